@@ -1,6 +1,5 @@
 package io.leeway.cli;
 
-import io.leeway.coordinator.allocation.Allocator;
 import java.util.List;
 
 /**
@@ -11,7 +10,4 @@ import java.util.List;
 public interface Extension {
   /** Classes annotated as picocli commands. */
   List<Class<?>> commands();
-
-  /** Further values for {@code --allocator}. */
-  List<Allocator> allocators();
 }

@@ -19,7 +19,6 @@ import io.leeway.cli.node.AgentCommand;
 import io.leeway.cli.node.CatalogCommand;
 import io.leeway.cli.node.CoordinatorCommand;
 import io.leeway.cli.node.RelayCommand;
-import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.protocol.time.ClockError;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -128,9 +127,7 @@ public final class Leeway {
   private static CommandLine commandLine(List<Class<?>> commands) {
     CommandLine line = new CommandLine(new Leeway());
     commands.forEach(line::addSubcommand);
-    if (HAS_SERVERS) {
-      line.registerConverter(Allocator.class, new AllocatorConverter(EXTENSIONS));
-    }
+
     line.registerConverter(Duration.class, new DurationConverter())
         .registerConverter(ClockError.class, new ClockErrorConverter())
         .registerConverter(InetSocketAddress.class, new AddressConverter())

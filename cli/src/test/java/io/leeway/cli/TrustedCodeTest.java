@@ -13,14 +13,12 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.leeway.agent.Rate;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
-import io.leeway.link.evidence.Claims;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
-import io.leeway.link.evidence.SessionState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -4,17 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
-import io.leeway.link.ExpressionPlan;
-import io.leeway.link.FilterRules;
-import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.Spike;
-import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
@@ -27,18 +23,19 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.wire.WireReader;
 import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.AgentRun;
 import io.leeway.relay.estimate.MoveForwarder;
+import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
-import io.leeway.relay.expression.ExpressionSession;
+import io.leeway.relay.expression.ExpressionOrderer;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Supplier;
@@ -67,7 +64,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private @Nullable Assignment assignment;
 
   private @Nullable Session session;
-  private @Nullable ExpressionSession expressions;
+  private @Nullable ExpressionOrderer expressions;
   private boolean assignedOnThisLink;
 
   public Relay(
@@ -137,7 +134,7 @@ public final class Relay implements StateMachine, Link.Listener {
     long nowUs = clock.monotonicUs();
     long nextUs = Math.min(uplink.poll(now, nowUs), spikes.poll(nowUs, uplink));
     if (now != null && isActive()) {
-      nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));
+      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     // A move must not overtake the spike that it ends.
     if (spikes.isEmpty()) {
@@ -215,7 +212,8 @@ public final class Relay implements StateMachine, Link.Listener {
         || incarnation.expressions().isOutdated(report)) {
       return;
     }
-    if (!incarnation.expressions().accept(report, assigned.timetable().leaseUs(), keys)) {
+    ReadingsDecoder.Readings readings = incarnation.expressions().accept(report, keys);
+    if (readings == null) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -230,7 +228,7 @@ public final class Relay implements StateMachine, Link.Listener {
                 incarnation.member(),
                 incarnation.fingerprint(),
                 incarnation.gauges(),
-                incarnation.trends()),
+                readings),
             now);
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
@@ -257,13 +255,6 @@ public final class Relay implements StateMachine, Link.Listener {
     if (report != null) {
       onReport(from, report, assigned, now);
     }
-  }
-
-  private void sendDigest(Digest digest) {
-    if (expressions != null) {
-      expressions.beforeDigest(digest);
-    }
-    uplink.send(digest);
   }
 
   private void onMove(Move move, TimeFix now) {
@@ -310,12 +301,12 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     session =
         next.active()
-            ? new Session(next, sourceTable.roster(), slots(next), new DigestBuilder(next))
+            ? new Session(next, sourceTable.roster(), slots(next), new DigestChecker(next, keys))
             : null;
     List<SourceState> roster = sourceTable.roster();
     expressions =
         next.active()
-            ? new ExpressionSession(next, source -> roster.get(source).agent(), port, uplink::send)
+            ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
             : null;
     collectors.attach(session);
     moves.endSession();
@@ -333,27 +324,17 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private void onSessionFrame(Session current, Frame frame) {
     TimeFix now = time.read();
-    if (frame instanceof PoolPlan plan) {
-      current.digestBuilder().follow(plan);
-    } else if (frame instanceof ExpressionPlan plan) {
-      requireNonNull(expressions).onPlan(plan, clock.monotonicUs());
+    if (frame instanceof Plan plan) {
+      current.checker().follow(plan);
+      requireNonNull(expressions).follow(current.checker().columns(), clock.monotonicUs());
+      collectors.onPlan(plan);
     } else if (frame instanceof MovePlan plan) {
       moves.onPlan(current.assignment(), plan, clock.monotonicUs());
     } else if (frame instanceof Probe probe) {
-      collectors.onProbe(probe, this::sendDigest);
+      collectors.onProbe(probe, uplink::send);
     } else if (frame instanceof Poll poll && now != null) {
-      requireNonNull(expressions).onPoll(poll);
+
       collectors.onPoll(poll, now);
-    } else if (frame instanceof FilterRules rules) {
-      for (ForSource one : rules.sources()) {
-        WireReader.require(one.position() < current.roster().size(), "an unknown source");
-        SourceState source = current.roster().get(one.position());
-        boolean changed = !source.rules().equals(one.rules());
-        source.follow(one.rules());
-        if (changed && now != null && source.isAwaited(now.monotonicUs())) {
-          order(source, current.assignment(), now);
-        }
-      }
     }
   }
 

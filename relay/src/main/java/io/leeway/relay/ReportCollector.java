@@ -2,10 +2,12 @@ package io.leeway.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.time.ReportTimes;
-import io.leeway.relay.evidence.InstantSamples;
+import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -67,7 +69,8 @@ final class ReportCollector {
 
   private State state = State.DETACHED;
   private @Nullable Session session;
-  private InstantSamples samples;
+  private InstantReports filed;
+  private @Nullable InstantDigests digests;
   private CollectionDeadlines deadlines = new CollectionDeadlines(NEVER, NEVER);
   private RetryLimiter retryLimiter = new RetryLimiter();
   private long slotsEndAtUs;
@@ -77,6 +80,12 @@ final class ReportCollector {
   private long nextBatchAtUs;
 
   /**
+   * Whether a digest is held back for the session's first plan, without which it could cover
+   * nothing.
+   */
+  private boolean awaitsPlan;
+
+  /**
    * Starts detached.
    *
    * @param atUs when the instant had certainly passed, on the monotonic clock
@@ -84,7 +93,7 @@ final class ReportCollector {
   ReportCollector(long instantUs, long atUs) {
     this.instantUs = instantUs;
     this.atUs = atUs;
-    this.samples = new InstantSamples(instantUs, List.of(), List.of());
+    this.filed = new InstantReports(instantUs, List.of(), List.of());
     this.slotsEndAtUs = atUs;
   }
 
@@ -113,18 +122,20 @@ final class ReportCollector {
     slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);
     askAtUs = Math.max(nowUs, slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US);
-    if (samples.present().equals(all)) {
+    if (filed.present().equals(all)) {
       digestAtUs = nowUs;
     }
   }
 
   /** The coordinator wants these sources' reports. Those not yet expected are asked for. */
-  void onPoll(Session current, BitSet sources, long nowUs, Requester requester) {
+  void onPoll(Session current, Poll poll, long nowUs, Requester requester) {
+    BitSet sources = poll.sources();
     BitSet added = (BitSet) sources.clone();
     if (session == current) {
-      added.andNot(samples.expected());
+      added.andNot(filed.expected());
     }
     expect(current, sources, 0, nowUs);
+    digests().request(poll.wanted());
     added.and(awaited);
     added.stream().forEach(position -> requester.ask(current.roster().get(position), instantUs));
     transitionToAsking(Math.max(nowUs, slotsEndAtUs));
@@ -134,8 +145,9 @@ final class ReportCollector {
   }
 
   /** A poll after the leases have ended gets what was collected, since no new report can count. */
-  void onLatePoll(Session current, BitSet sources, long nowUs) {
-    expect(current, sources, 0, nowUs);
+  void onLatePoll(Session current, Poll poll, long nowUs) {
+    expect(current, poll.sources(), 0, nowUs);
+    digests().request(poll.wanted());
     awaited.clear();
     transitionToAsking(nowUs);
     digestAtUs = nowUs;
@@ -145,10 +157,10 @@ final class ReportCollector {
   void onReport(SourceState source, SourceReport report, long nowUs) {
     reports.put(source, report);
     int position = source.position();
-    if (state == State.DETACHED || position < 0 || !samples.expected().get(position)) {
+    if (state == State.DETACHED || position < 0 || !filed.expected().get(position)) {
       return;
     }
-    addSamples(position, nowUs);
+    file(position, nowUs);
     if (mostArrivedAtUs.isEmpty() && !areManyOverdue()) {
       mostArrivedAtUs = OptionalLong.of(nowUs);
     }
@@ -171,7 +183,15 @@ final class ReportCollector {
 
   void onProbe(Probe probe, long nowUs, Consumer<Digest> uplink) {
     if (state != State.DETACHED) {
-      sendDigest(probe, nowUs, uplink);
+      digests().request(probe);
+      sendDigest(nowUs, uplink);
+    }
+  }
+
+  /** A plan may come after the first digest, as it does in a new session. */
+  void onPlan(Plan plan, long nowUs) {
+    if (state != State.DETACHED && (awaitsPlan || digests().lacks(plan))) {
+      digestAtUs = nowUs;
     }
   }
 
@@ -179,6 +199,8 @@ final class ReportCollector {
   void detach() {
     state = State.DETACHED;
     session = null;
+    digests = null;
+    awaitsPlan = false;
     askAtUs = NEVER;
     digestAtUs = NEVER;
   }
@@ -191,7 +213,7 @@ final class ReportCollector {
       retry(nowUs, requester);
     }
     if (nowUs >= digestAtUs) {
-      sendDigest(new Probe(instantUs, new BitSet(), List.of()), nowUs, uplink);
+      sendDigest(nowUs, uplink);
     }
     return Math.min(askAtUs, digestAtUs);
   }
@@ -200,18 +222,19 @@ final class ReportCollector {
     if (session != current) {
       state = State.LISTENING;
       session = current;
-      samples =
-          new InstantSamples(
+      filed =
+          new InstantReports(
               instantUs, current.assignment().sources(), current.assignment().metrics());
+      digests = new InstantDigests(filed, current);
       awaited.clear();
       retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
     deadlines = CollectionDeadlines.of(Math.max(nowUs, atUs), atUs + lateByUs, slotsEndAtUs);
-    samples.expected().or(sources);
+    filed.expected().or(sources);
     for (int position : sources.stream().toArray()) {
       if (hasReportFrom(sourceAt(position))) {
-        addSamples(position, nowUs);
+        file(position, nowUs);
       } else if (sourceAt(position).isAwaited(nowUs)) {
         awaited.set(position);
       }
@@ -226,7 +249,7 @@ final class ReportCollector {
       return;
     }
     dropExpired(nowUs);
-    BitSet notAwaited = (BitSet) samples.expected().clone();
+    BitSet notAwaited = (BitSet) filed.expected().clone();
     notAwaited.andNot(awaited);
     askAgain(notAwaited, requester);
     askAwaitedAgain(requester);
@@ -261,12 +284,12 @@ final class ReportCollector {
   }
 
   private void askAwaitedAgain(Requester requester) {
-    askAgain(retryLimiter.choose(awaited, samples.expected().cardinality()), requester);
+    askAgain(retryLimiter.choose(awaited, filed.expected().cardinality()), requester);
   }
 
   private void askAgain(BitSet positions, Requester requester) {
     positions.stream()
-        .filter(position -> !samples.isPresent(position))
+        .filter(position -> !filed.isPresent(position))
         .mapToObj(this::sourceAt)
         .filter(source -> !hasReportFrom(source))
         .forEach(source -> requester.askAgain(source, instantUs));
@@ -286,41 +309,43 @@ final class ReportCollector {
    */
   private boolean areOnlyTheDeadAbsent() {
     return awaited.isEmpty()
-        && !areMany(samples.expected().cardinality() - samples.present().cardinality());
+        && !areMany(filed.expected().cardinality() - filed.present().cardinality());
   }
 
   private boolean areMany(int sources) {
-    return sources > Math.max(FEW_OVERDUE, samples.expected().cardinality() / MANY_OVERDUE_ONE_IN);
+    return sources > Math.max(FEW_OVERDUE, filed.expected().cardinality() / MANY_OVERDUE_ONE_IN);
   }
 
   /** The last awaited report is passed on at once, and any other waits for a batch. */
   private long digestDueAtUs(long nowUs) {
-    boolean nobodyLeftToAsk = state == State.ASKING || samples.present().equals(samples.expected());
+    boolean nobodyLeftToAsk = state == State.ASKING || filed.present().equals(filed.expected());
     if (!awaited.isEmpty() || !nobodyLeftToAsk) {
       return Math.max(nextBatchAtUs, deadlines.firstDigestAtUs());
     }
     return nowUs < deadlines.giveUpAtUs() ? nowUs : Math.max(nextBatchAtUs, nowUs);
   }
 
-  private void addSamples(int position, long nowUs) {
+  private void file(int position, long nowUs) {
     SourceState source = sourceAt(position);
     awaited.clear(position);
-    if (!samples.isPresent(position) && !source.isTwinned(nowUs)) {
-      samples.add(
-          position,
-          requireNonNull(reports.get(source)),
-          session().digestBuilder().filteredMetrics(position));
+    if (!filed.isPresent(position) && !source.isTwinned(nowUs)) {
+      filed.add(position, requireNonNull(reports.get(source)));
     }
   }
 
-  private void sendDigest(Probe probe, long nowUs, Consumer<Digest> uplink) {
+  private void sendDigest(long nowUs, Consumer<Digest> uplink) {
+    awaitsPlan = session().checker().layout().plans() == 0;
+    if (awaitsPlan) {
+      digestAtUs = NEVER;
+      return;
+    }
     BitSet twins = new BitSet();
-    samples.expected().stream()
-        .filter(position -> !samples.isPresent(position))
+    filed.expected().stream()
+        .filter(position -> !filed.isPresent(position))
         .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
     boolean complete = awaited.isEmpty();
-    uplink.accept(session().digestBuilder().digest(samples, probe, twins, complete, nowUs));
+    uplink.accept(digests().next(twins, complete, nowUs));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {
@@ -334,5 +359,9 @@ final class ReportCollector {
 
   private Session session() {
     return requireNonNull(session);
+  }
+
+  private InstantDigests digests() {
+    return requireNonNull(digests);
   }
 }

@@ -1,10 +1,9 @@
 package io.leeway.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
@@ -80,9 +79,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     if (!source.renew(report, now, timetable)) {
       collector.onLapsedReport(source);
     } else if (!collector.hasReportFrom(source)) {
-      if (instantUs == beatUs) {
-        requireNonNull(source.incarnation()).updateTrends(report.readings());
-      }
+
       collector.onReport(source, sourceReport, now.monotonicUs());
     }
     return true;
@@ -101,10 +98,14 @@ final class ReportCollectors implements ReportCollector.Requester {
     long slotsEndAtUs = collector.atUs() + session.slots().delayUs() + ReportTimes.SPREAD_US;
     boolean leasesHaveEnded = now.monotonicUs() > slotsEndAtUs + Timetable.GRACE_US;
     if (timetable.isBeat(poll.instantUs()) && leasesHaveEnded) {
-      collector.onLatePoll(session, poll.sources(), now.monotonicUs());
+      collector.onLatePoll(session, poll, now.monotonicUs());
     } else {
-      collector.onPoll(session, poll.sources(), now.monotonicUs(), this);
+      collector.onPoll(session, poll, now.monotonicUs(), this);
     }
+  }
+
+  void onPlan(Plan plan) {
+    byInstant.values().forEach(collector -> collector.onPlan(plan, clock.monotonicUs()));
   }
 
   void onProbe(Probe probe, Consumer<Digest> uplink) {

@@ -1,6 +1,7 @@
 package io.leeway.relay;
 
 import io.leeway.link.Assignment;
+import io.leeway.relay.evidence.DigestChecker;
 import java.util.List;
 
 /**
@@ -9,7 +10,4 @@ import java.util.List;
  * @param roster the assignment's sources, by position
  */
 record Session(
-    Assignment assignment,
-    List<SourceState> roster,
-    ReportSchedule slots,
-    DigestBuilder digestBuilder) {}
+    Assignment assignment, List<SourceState> roster, ReportSchedule slots, DigestChecker checker) {}

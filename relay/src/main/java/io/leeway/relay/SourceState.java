@@ -7,7 +7,6 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
-import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
@@ -21,7 +20,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a relay knows of one source id: where its agent is, its lease, and its orders. */
@@ -30,35 +28,15 @@ final class SourceState {
 
   /** One run of an agent. */
   record Incarnation(
-      long id,
-      Member member,
-      long fingerprint,
-      List<String> gauges,
-      List<Trend> trends,
-      AgentExpressions expressions) {
+      long id, Member member, long fingerprint, List<String> gauges, AgentExpressions expressions) {
     static Incarnation of(Hello hello) {
       Member member =
           new Member(
               hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()));
-      List<Trend> trends = Stream.generate(Trend::new).limit(hello.gauges().size()).toList();
+
       List<String> gauges = hello.gauges().stream().map(String::intern).toList();
       return new Incarnation(
-          hello.incarnation(),
-          member,
-          member.fingerprint(),
-          gauges,
-          trends,
-          new AgentExpressions());
-    }
-
-    /** Takes in the readings of a beat. */
-    void updateTrends(List<Reading> readings) {
-      for (int gauge = 0; gauge < readings.size(); gauge++) {
-        Reading reading = readings.get(gauge);
-        if (Double.isFinite(reading.lo() + reading.hi())) {
-          trends.get(gauge).observe((reading.lo() + reading.hi()) / 2);
-        }
-      }
+          hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
   }
 
@@ -159,13 +137,7 @@ final class SourceState {
     if (current == null || address == null || position < 0) {
       return null;
     }
-    return new RunningAgent(
-        current.member(),
-        current.fingerprint(),
-        position,
-        address,
-        current.id(),
-        current.expressions());
+    return new RunningAgent(id, position, address, current.id(), current.expressions());
   }
 
   Reassembler reassembler() {

@@ -96,10 +96,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
 
   @Option(
       names = "--allocator",
-      defaultValue = "pooled",
+      defaultValue = "priced",
       paramLabel = "NAME",
-      description =
-          "For benchmarks: a rival way to share out a sum's width, if an extension has it.")
+      description = "For benchmarks: equal gives every cell of a sum the same share of its width.")
   Allocator allocator;
 
   @Option(

@@ -1,6 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -24,9 +25,9 @@ public record Assignment(
     implements Frame {
 
   /** A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels. */
-  public record Enrolled(String id, long fingerprint) {
+  public record Enrolled(String id, long fingerprint, Limits limits) {
     void write(WireWriter out) {
-      out.text(id).unsigned(fingerprint);
+      limits.write(out.text(id).unsigned(fingerprint));
     }
   }
 
@@ -51,6 +52,6 @@ public record Assignment(
         new Timetable(in.unsigned()),
         Math.max(ReportTimes.SPREAD_US, Math.min(ReportTimes.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
-        in.list(i -> new Enrolled(i.text(), i.unsigned())));
+        in.list(i -> new Enrolled(i.text(), i.unsigned(), Limits.read(i))));
   }
 }

@@ -1,8 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
-import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.Plan;
 import io.leeway.link.transport.TransportFrame;
 import io.leeway.protocol.wire.MessageCodec;
 
@@ -21,16 +20,13 @@ public interface Frame extends MessageCodec.Message {
         .with(6, AgentAddresses.class, AgentAddresses::read)
         .with(7, RosterRequests.class, RosterRequests::read)
         .with(8, Digest.class, Digest::read)
-        .with(9, PoolPlan.class, PoolPlan::read)
-        .with(10, FilterRules.class, FilterRules::read)
+        .with(9, Plan.class, Plan::read)
         .with(11, Poll.class, Poll::read)
         .with(12, Probe.class, Probe::read)
         .with(13, Spikes.class, Spikes::read)
         .with(17, ShortAssignment.class, ShortAssignment::read)
         .with(18, MovePlan.class, MovePlan::read)
         .with(19, Moves.class, Moves::read)
-        .with(40, ExpressionPlan.class, ExpressionPlan::read)
-        .with(41, ExpressionDigest.class, ExpressionDigest::read)
         .with(45, RelayKeys.class, RelayKeys::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

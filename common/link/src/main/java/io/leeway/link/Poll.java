@@ -1,27 +1,27 @@
 package io.leeway.link;
 
-import io.leeway.model.roster.Positions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
-import java.util.List;
 
 /**
- * Asks for a digest of some sources at an instant between beats, or at a beat that was missed.
+ * Asks a relay to collect some sources' reports for an instant between beats, or for a beat that
+ * was missed.
  *
- * @param groups those whose server expressions are wanted too. At a beat, all are
+ * @param wanted the instant, and the subjects that are wanted of it. At a beat they all are,
+ *     unasked
  */
-public record Poll(long instantUs, BitSet sources, List<Positions> groups) implements Frame {
-  public Poll(long instantUs, BitSet sources) {
-    this(instantUs, sources, List.of());
+public record Poll(BitSet sources, Probe wanted) implements Frame {
+  public long instantUs() {
+    return wanted.instantUs();
   }
 
   @Override
   public void write(WireWriter out) {
-    out.signed(instantUs).bits(sources).list(groups, Positions::write);
+    wanted.write(out.bits(sources));
   }
 
   static Poll read(WireReader in) {
-    return new Poll(in.signed(), in.bits(), in.list(Positions::read));
+    return new Poll(in.bits(), Probe.read(in));
   }
 }

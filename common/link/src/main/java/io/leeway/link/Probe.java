@@ -1,22 +1,32 @@
 package io.leeway.link;
 
-import io.leeway.link.evidence.SourceSet;
+import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.BitSet;
 import java.util.List;
 
-/** Asks for sharper evidence about an instant: the readings of some sources, and exact sums. */
-public record Probe(long instantUs, BitSet sources, List<SourceSet> groups) implements Frame {
-  /** For one instant, a zone is asked for one sum for each of its sources and this many more. */
-  public static final int SPARE_GROUPS = 64;
+/**
+ * Asks for the values that some subjects had at an instant, whether or not they were inside their
+ * filters.
+ */
+public record Probe(long instantUs, List<Request> requests) implements Frame {
+  /** A subject, by its number in the session's layout, and which of its keys to list. */
+  public record Request(int number, Listing listing) {
+    private void write(WireWriter out) {
+      out.unsigned(number).shared(listing, Listing::write);
+    }
+
+    private static Request read(WireReader in) {
+      return new Request(in.index(), in.shared(Listing.class, Listing::read));
+    }
+  }
 
   @Override
   public void write(WireWriter out) {
-    out.signed(instantUs).bits(sources).list(groups, SourceSet::write);
+    out.signed(instantUs).list(requests, Request::write);
   }
 
   static Probe read(WireReader in) {
-    return new Probe(in.signed(), in.bits(), in.list(SourceSet::read));
+    return new Probe(in.signed(), in.list(Request::read));
   }
 }

@@ -12,6 +12,7 @@ import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.allocation.Planner;
+import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Failover;
@@ -21,12 +22,10 @@ import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.estimate.EstimateContext;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.Tallies;
-import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.explain.StatisticsRequests;
-import io.leeway.coordinator.expression.ExpressionPlanner;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
@@ -45,7 +44,6 @@ import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
 import io.leeway.link.Spike;
-import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -94,7 +92,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final SpikeGate spikeGate;
   private final CatalogConfirmations confirmations;
   private final Planner planner;
-  private final ExpressionPlanner expressionPlanner;
+  private final ZonePlans plans;
   private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
   private final Surveyor surveyor;
@@ -161,8 +159,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             health,
             clock,
             failures);
-    this.planner = new Planner(config.allocator(), registry, failures, busyHeartbeats);
-    this.expressionPlanner = new ExpressionPlanner(registry, relayManager::send, busyHeartbeats);
+    this.plans = new ZonePlans(registry, wiring);
+    this.planner = new Planner(config.allocator(), registry, plans, failures);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
     this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
     this.peerFrames =
@@ -244,11 +242,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
-    nextUs =
-        Math.min(
-            nextUs,
-            expressionPlanner.poll(now.monotonicUs(), roster, relayManager.relaySessions()));
-    nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster, relayManager.ownedZones()));
+    nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
+    nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster));
     nextUs = Math.min(nextUs, estimator.poll(now, roster));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
     if (health.trustsClock()) {
@@ -278,11 +273,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
       return;
     }
     maintainedBeatUs = beatUs;
-    rounds.onBeatClosed(now);
+
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, now);
-    expressionPlanner.onBeatClosed();
+
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
       return;
     }
@@ -314,7 +309,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
    * Implements the parts' listeners and contexts, so that the parts need not refer to each other.
    */
   private final class Wiring
-      implements CatalogReplica.Observer, RelayManager.Listener, RoundContext, EstimateContext {
+      implements CatalogReplica.Observer,
+          RelayManager.Listener,
+          RoundContext,
+          EstimateContext,
+          ZonePlans.Context {
     @Override
     public void onApplied(Command command) {
       catalogChanges.onApplied(command);
@@ -332,20 +331,14 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void onSession(RelaySession relaySession) {
+      plans.onSession();
       rounds.onSession(relaySession, wallClock.read());
-      expressionPlanner.onSession(relaySession);
-      planner.onSession();
       onProgress();
     }
 
     @Override
-    public void onDigest(RelaySession relaySession, Digest digest) {
-      rounds.onDigest(relaySession, digest, wallClock.read());
-    }
-
-    @Override
-    public void onExpressions(Tallies tallies) {
-      rounds.onExpressions(tallies, wallClock.read());
+    public void onDigest(Claims claims) {
+      rounds.onDigest(claims, wallClock.read());
     }
 
     @Override
@@ -392,11 +385,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public RosterScanner scanner() {
       return replica.scanner();
-    }
-
-    @Override
-    public Workers workers() {
-      return config.workers();
     }
 
     @Override
@@ -474,8 +462,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public boolean poolsSums() {
-      return config.allocator().usesPools();
+    public ZonePlans plans() {
+      return plans;
+    }
+
+    @Override
+    public Roster rosterInFocus() {
+      return rounds.rosterInFocus(wallClock.read());
     }
   }
 }

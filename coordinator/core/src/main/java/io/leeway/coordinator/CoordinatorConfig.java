@@ -1,7 +1,6 @@
 package io.leeway.coordinator;
 
 import io.leeway.coordinator.allocation.Allocator;
-import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.seal.Expiry;
@@ -28,7 +27,6 @@ public record CoordinatorConfig(
     long spreadUs,
     Allocator allocator,
     Answering answering,
-    Workers workers,
     long heapBytes,
     Supplier<List<Expiry>> keys) {
   public CoordinatorConfig {

@@ -12,7 +12,6 @@ import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
-import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.link.Frame;
@@ -109,7 +108,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             "a:2",
             () -> clockErrorUs,
             ReportTimes.SPREAD_US,
-            Allocator.POOLED,
+            Allocator.PRICED,
             Answering.SHARE,
             Workers.NONE,
             512L << 20,

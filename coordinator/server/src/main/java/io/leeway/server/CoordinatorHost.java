@@ -149,7 +149,6 @@ public final class CoordinatorHost implements AutoCloseable {
         MICROSECONDS.convert(options.spread()),
         options.allocator(),
         options.answering(),
-        new ParallelWorkers(),
         Runtime.getRuntime().maxMemory(),
         Expiries.of(options.credentials()));
   }

@@ -77,7 +77,7 @@ final class Cluster implements AutoCloseable {
         false,
         ClockError.declared(Duration.ofMillis(1)),
         Duration.ofMillis(50),
-        Allocator.POOLED,
+        Allocator.PRICED,
         Answering.SHARE,
         alerting,
         null);

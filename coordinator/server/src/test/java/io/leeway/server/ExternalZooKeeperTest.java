@@ -75,7 +75,7 @@ class ExternalZooKeeperTest {
             true,
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
-            Allocator.POOLED,
+            Allocator.PRICED,
             Answering.SHARE,
             AlertingOptions.NONE,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));

@@ -76,7 +76,7 @@ final class SecureCluster implements AutoCloseable {
             false,
             ClockError.declared(Duration.ofMillis(1)),
             Duration.ofMillis(50),
-            Allocator.POOLED,
+            Allocator.PRICED,
             Answering.SHARE,
             alerting,
             Credentials.open(keys.coordinator(), Role.COORDINATOR));

@@ -2,161 +2,118 @@ package io.leeway.relay.evidence;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.link.evidence.Claims;
+import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
-import io.leeway.link.evidence.Digest.Update;
-import io.leeway.link.evidence.GroupExtreme;
-import io.leeway.link.evidence.GroupReport;
-import io.leeway.link.evidence.GroupReport.Extremum;
-import io.leeway.link.evidence.GroupReport.Subtotal;
-import io.leeway.link.evidence.PoolPlan;
-import io.leeway.link.evidence.PoolPlan.Band;
-import io.leeway.link.evidence.PoolPlan.Pool;
-import io.leeway.link.evidence.Ranks;
-import io.leeway.link.evidence.Sample;
-import io.leeway.link.evidence.SessionState;
-import io.leeway.link.evidence.SourceSet;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.roster.Positions;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Outliers;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Update;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.KeyPool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a session's digests, and so decides what a relay claims. Other code proposes what to pass
- * on. This class adds every source whose filter does not hold its reading, and calls a group kept
- * only if the coordinator's own calculation holds its true sum, max or min.
+ * on. This class works out what the coordinator will make of that, and lets a digest cover a
+ * subject only if the result holds the subject's true tally. So any proposal gives a true digest.
  */
 public final class DigestChecker {
-  /**
-   * What would make a digest cheap and useful. Any proposal gives a true digest.
-   *
-   * @param updates the sources whose readings to pass on
-   */
-  public record Proposal(
-      List<ScaleFactor> scaleFactors, BitSet updates, List<GroupUpdate> groups, PoolPlan plan) {}
+  /** Chooses the updates of a digest, once its scale factors have been applied. */
+  public interface Proposal {
+    List<ScaleFactor> scaleFactors();
 
-  /**
-   * A group to report as one.
-   *
-   * @param shifts for each metric whose sum to give, how far to shift the members' centres
-   * @param filters for each max or min to give, its next filter
-   * @param windows those about which to give ranks
-   */
-  public record GroupUpdate(
-      Positions sources,
-      SortedMap<Integer, Long> shifts,
-      Map<GroupExtreme, Interval> filters,
-      List<PoolPlan.Window> windows) {}
-
-  private final long session;
-  private final SessionState sent;
-
-  public DigestChecker(long session, int sources, int metrics) {
-    this.session = session;
-    this.sent = new SessionState(sources, metrics);
+    /** Returns the updates in order of their subjects' numbers. */
+    List<Update> updates();
   }
 
-  /** What the coordinator has, once it has received every digest made so far. */
-  public SessionState sent() {
-    return sent;
+  private final Assignment assignment;
+  private final Layout layout;
+  private final OutlierFinder outliers;
+  private Columns columns;
+
+  public DigestChecker(Assignment assignment, KeyPool keys) {
+    this.assignment = assignment;
+    this.layout = new Layout(assignment.sources().size(), keys);
+    this.outliers = new OutlierFinder(assignment.metrics());
+    this.columns = new Columns(layout, assignment.sources().size(), null);
   }
 
-  /** The next digest for an instant. Each one must be sent, in order, or the session must end. */
-  public Digest digest(
-      InstantSamples samples, Proposal proposal, BitSet twins, boolean complete, long nowUs) {
-    boolean first = samples.claims == null;
-    Claims claims = samples.claims == null ? new Claims(sent) : samples.claims;
-    samples.claims = claims;
-
-    BitSet present = samples.present();
-    List<Update> updates =
-        present.stream()
-            .filter(source -> proposal.updates().get(source) || needsUpdate(samples, source))
-            .mapToObj(samples::update)
-            .toList();
-    List<GroupReport> groups =
-        proposal.groups().stream().map(group -> report(samples, group)).toList();
-    sent.apply(present, proposal.scaleFactors(), updates, groups);
-    claims.add(present, updates, groups);
-
-    return new Digest(
-        session,
-        nowUs,
-        samples.instantUs(),
-        first,
-        present,
-        twins,
-        samples.unasked(),
-        complete,
-        proposal.scaleFactors(),
-        updates,
-        proposal.plan().id(),
-        kept(samples, claims, proposal.plan()),
-        groups);
+  /** Returns what the coordinator has, once it has received every digest made so far. */
+  public Layout layout() {
+    return layout;
   }
 
-  /** Whether the coordinator would be misled if the source were only marked present. */
-  private boolean needsUpdate(InstantSamples samples, int source) {
-    if (requireNonNull(samples.claims).isPresent(source)) {
-      return false;
+  public Columns columns() {
+    return columns;
+  }
+
+  public void follow(Plan plan) {
+    layout.apply(plan);
+    if (plan.changesSubjects()) {
+      columns = new Columns(layout, assignment.sources().size(), columns);
+      outliers.watch(columns.all());
     }
-    for (int metric = 0; metric < sent.metrics(); metric++) {
-      Sample was = sent.last(source, metric);
-      Sample now = samples.sample(source, metric);
-      boolean holds = was != null && now != null && was.filter().contains(now.reading());
-      if (!holds && (was != null || now != null)) {
-        return true;
+  }
+
+  /** Works out the tallies of the subjects that have a listing, which is null for the others. */
+  public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
+    return new TrueTallies(reports, layout, columns, outliers, listings);
+  }
+
+  /**
+   * Returns the next digest of an instant. Each one must be sent, in order, or the session must
+   * end.
+   */
+  public Digest digest(TrueTallies truth, Presence presence, Proposal proposal, long nowUs) {
+    if (!presence.present().equals(truth.present())) {
+      throw new IllegalArgumentException("the tallies are of other sources than the digest");
+    }
+    InstantReports reports = truth.reports();
+    List<ScaleFactor> factors = proposal.scaleFactors();
+    layout.scale(factors);
+    List<Update> updates = proposal.updates();
+    boolean isBeat = assignment.timetable().isBeat(reports.instantUs());
+    Digest.Changes changes =
+        new Digest.Changes(
+            layout.plans(),
+            factors,
+            Update.encode(updates),
+            isBeat,
+            layout.countGroups(factors, updates));
+    BitSet covered = truth.numbers();
+    @Nullable Tally[] claims = layout.apply(changes, covered, Layout.Listener.NONE);
+    for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
+      covered.set(number, requireNonNull(claims[number]).contains(truth.of(number)));
+    }
+    boolean first = !reports.isDigested();
+    reports.markDigested();
+    return new Digest(
+        assignment.session(),
+        nowUs,
+        reports.instantUs(),
+        first,
+        presence,
+        checkRanges(reports),
+        changes,
+        covered);
+  }
+
+  private List<RangeCheck> checkRanges(InstantReports reports) {
+    List<RangeCheck> checks = new ArrayList<>();
+    for (int metric = 0; metric < assignment.metrics().size(); metric++) {
+      RangeCheck ofGauges = reports.checkRange(metric);
+      Outliers all = ofGauges.outliers().and(outliers.found(metric).besides(ofGauges.measured()));
+      if (!ofGauges.measured().isEmpty() || !all.isEmpty()) {
+        checks.add(new RangeCheck(ofGauges.measured(), all));
       }
     }
-    return !sent.hasUpdateOf(source);
-  }
-
-  private static BitSet kept(InstantSamples samples, Claims claims, PoolPlan plan) {
-    BitSet kept = new BitSet();
-    int index = 0;
-    for (Pool pool : plan.pools()) {
-      kept.set(index++, claims.sumIfKept(pool).contains(samples.sum(pool.group())));
-    }
-    for (Band band : plan.bands()) {
-      Interval truth = samples.extreme(band.of());
-      kept.set(index++, truth != null && claims.extremeIfKept(band.of()).contains(truth));
-    }
-    return kept;
-  }
-
-  private static GroupReport report(InstantSamples samples, GroupUpdate group) {
-    List<Subtotal> subtotals = new ArrayList<>();
-    group
-        .shifts()
-        .forEach(
-            (metric, shift) -> {
-              SourceSet summed = new SourceSet(metric, group.sources());
-              subtotals.add(
-                  new Subtotal(metric, samples.sum(summed), shift, samples.noise(summed)));
-            });
-    List<Extremum> extrema = new ArrayList<>();
-    group
-        .filters()
-        .forEach(
-            (proposed, filter) -> {
-              int metric = proposed.group().metric();
-              GroupExtreme of =
-                  new GroupExtreme(new SourceSet(metric, group.sources()), proposed.extreme());
-              Interval value = samples.extreme(of);
-              if (value != null) {
-                extrema.add(new Extremum(metric, of.extreme(), value, samples.peak(of), filter));
-              }
-            });
-    List<Ranks> ranks = new ArrayList<>();
-    for (PoolPlan.Window window : group.windows()) {
-      int metric = window.group().metric();
-      List<Interval> readings = samples.readings(new SourceSet(metric, group.sources()));
-      ranks.add(Ranks.of(metric, window.expected(), window.detail(), readings));
-    }
-    return new GroupReport(group.sources(), subtotals, extrema, ranks);
+    return checks;
   }
 }

@@ -3,6 +3,7 @@ package io.leeway.relay.expression;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.relay.evidence.Columns;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,19 +27,19 @@ final class ExpressionOrders {
   }
 
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
-  static List<ExpressionOrder> of(RunningAgent agent, PlanIndex plan) {
+  static List<ExpressionOrder> of(RunningAgent agent, Columns plan) {
     List<Long> held = agent.expressions().held();
-    ExpressionOrders batch = new ExpressionOrders(agent.member().id(), agent.incarnation());
+    ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     for (Long id : held) {
-      if (!plan.has(agent.position(), id)) {
+      if (!plan.isOrderedOf(agent.position(), id)) {
         batch.withRoomFor(Long.BYTES).dropped().add(id);
       }
     }
-    if (batch.orders.isEmpty() && held.size() == plan.countOf(agent.position())) {
+    if (batch.orders.isEmpty() && held.size() == plan.countOrderedOf(agent.position())) {
       return List.of();
     }
     Set<Long> ids = new HashSet<>(held);
-    for (EncodedExpression expression : plan.expressionsOf(agent.position())) {
+    for (EncodedExpression expression : plan.orderedOf(agent.position())) {
       if (!ids.contains(expression.id())) {
         batch.withRoomFor(LENGTH_BYTES + expression.length()).added().add(expression);
       }

@@ -1,17 +1,10 @@
 package io.leeway.relay.expression;
 
-import io.leeway.model.roster.Member;
 import java.net.InetSocketAddress;
 
-/**
- * The running agent of an enrolled source.
- *
- * @param member as the agent's hello describes it
- * @param fingerprint that of {@code member}
- */
+/** The run of an agent that last said hello for an enrolled source. */
 public record RunningAgent(
-    Member member,
-    long fingerprint,
+    String source,
     int position,
     InetSocketAddress address,
     long incarnation,

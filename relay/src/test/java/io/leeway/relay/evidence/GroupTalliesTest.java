@@ -2,12 +2,9 @@ package io.leeway.relay.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.link.evidence.ExpressionDigest.Group;
-import io.leeway.link.evidence.ExpressionDigest.Question;
-import io.leeway.link.evidence.TallyDecoder;
-import io.leeway.link.evidence.TallyEncoder;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;

@@ -31,9 +31,9 @@ public final class ReplayCommand implements Callable<Integer> {
 
   @Option(
       names = "--allocator",
-      defaultValue = "pooled",
+      defaultValue = "priced",
       paramLabel = "NAME",
-      description = "pooled, priced, uniform or olston. Default: ${DEFAULT-VALUE}.")
+      description = "priced or equal. Default: ${DEFAULT-VALUE}.")
   Allocator allocator;
 
   @Option(

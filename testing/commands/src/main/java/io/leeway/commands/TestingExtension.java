@@ -1,8 +1,6 @@
 package io.leeway.commands;
 
 import io.leeway.cli.Extension;
-import io.leeway.coordinator.allocation.Allocator;
-import io.leeway.simulation.allocators.PerSourceAllocator;
 import java.util.List;
 
 /** What the {@code leeway} command has in a checkout, beyond what it has in a release. */
@@ -15,10 +13,5 @@ public final class TestingExtension implements Extension {
         ReplayCommand.class,
         RivalsCommand.class,
         BenchCommand.class);
-  }
-
-  @Override
-  public List<Allocator> allocators() {
-    return PerSourceAllocator.ALL;
   }
 }

@@ -34,7 +34,7 @@ class TestingExtensionTest {
         leeway
             .parseArgs("replay", "--workload", "w", "--allocator", "Olston")
             .subcommand()
-            .matchedOptionValue("--allocator", Allocator.POOLED);
+            .matchedOptionValue("--allocator", Allocator.PRICED);
     assertThat(chosen.id()).isEqualTo("olston");
   }
 }

@@ -2,8 +2,7 @@ package io.leeway.fuzz;
 
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Frame;
-import io.leeway.link.evidence.Sample;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.formula.Sample;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;

@@ -67,8 +67,8 @@ final class SmallCluster implements AnswerListener {
   }
 
   SmallCluster(List<String> queries) {
-    world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, host -> this).start();
-    world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, host -> this).start();
+    world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> this).start();
+    world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> this).start();
     List.of("a", "a", "b").forEach(zone -> world.addRelay(zone, OptionalLong.empty()).start());
     addSource("b1", "b").set(0, HONEST_VALUE);
     SplittableRandom random = new SplittableRandom(1);

@@ -1,17 +1,12 @@
 package io.leeway.fuzz;
 
-import io.leeway.link.evidence.ExpressionDigest;
-import io.leeway.link.evidence.ExpressionDigest.Group;
-import io.leeway.link.evidence.ExpressionDigest.Question;
-import io.leeway.link.evidence.ExpressionDigest.Tally;
-import io.leeway.link.evidence.ExpressionDigest.UnknownSources;
-import io.leeway.link.evidence.TallyDecoder;
-import io.leeway.link.evidence.TallyEncoder;
+import io.leeway.link.evidence.Tally;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;

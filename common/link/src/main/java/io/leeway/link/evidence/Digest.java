@@ -1,121 +1,81 @@
 package io.leeway.link.evidence;
 
+import static io.leeway.protocol.wire.WireReader.require;
+
 import io.leeway.link.Frame;
-import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A relay's evidence about one instant, as a difference from what it has said in this session. More
- * digests for the instant may follow, as late reports come in and probes are answered.
+ * A relay's evidence about one instant. More digests for the instant may follow, as late reports
+ * come in and probes are answered.
  *
- * @param first the first of this instant. Later ones build on it, and prove nothing without it
- * @param present the sources that vouched for the instant: each is inside the filter last passed on
- * @param twins the sources that are left out because two agents claim them
- * @param unasked the sources that no poll has asked for yet; none at a beat
- * @param complete no more reports are expected from those that were asked
- * @param scaleFactors scale every centre, before the updates set some of them anew
- * @param plan the id of the plan whose pools are meant
- * @param kept that plan's pools and then its bands. A pool that is kept adds up to its centres give
- *     or take the slack, and a band's max or min is inside the filter last passed on for it
- * @param groups those that have left their slack or their filter, or that a probe asked for
+ * @param first whether it is the first of its instant. Later ones prove nothing without that one
+ * @param ranges one for each declared metric of which the relay knows anything
+ * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
+ *     gives, or else is inside its filters
  */
 public record Digest(
     long session,
     long sentAtUs,
     long instantUs,
     boolean first,
-    BitSet present,
-    BitSet twins,
-    BitSet unasked,
-    boolean complete,
-    List<ScaleFactor> scaleFactors,
-    List<Update> updates,
-    long plan,
-    BitSet kept,
-    List<GroupReport> groups)
+    Presence presence,
+    List<RangeCheck> ranges,
+    Changes changes,
+    BitSet covered)
     implements Frame {
-
-  /** The whole zone's values of a metric have moved by about this factor. */
-  public record ScaleFactor(int metric, float factor) {
-
-    void write(WireWriter out) {
-      out.unsigned(metric).float32(factor);
+  /**
+   * The centres of every sum that has the same question as this subject are multiplied by a factor.
+   */
+  public record ScaleFactor(int subject, float factor) {
+    private void write(WireWriter out) {
+      out.unsigned(subject).float32(factor);
     }
 
-    static ScaleFactor read(WireReader in) {
+    private static ScaleFactor read(WireReader in) {
       return new ScaleFactor(in.index(), in.float32());
     }
   }
 
-  /** A source's sample of each metric, or null where its value is unknown. */
-  public record Update(int position, List<@Nullable Sample> samples) {
-    private static final Update NONE = new Update(0, List.of());
-
-    private static void writeAll(List<Update> updates, WireWriter out) {
-      out.unsigned(updates.size());
-      Update previous = NONE;
-      for (Update update : updates) {
-        out.unsigned(update.position).unsigned(update.samples.size());
-        for (int metric = 0; metric < update.samples.size(); metric++) {
-          Sample.write(update.samples.get(metric), previous.sampleIfAny(metric), out);
-        }
-        previous = update;
-      }
+  /**
+   * What a digest does to its session's {@link Layout}, in this order.
+   *
+   * @param plans how many plans the relay has applied
+   * @param updates as {@link Update#encode} wrote them
+   * @param recentres whether the updates become their cells' centres, as they do at a beat
+   * @param groups how many groups of sources the factors and the updates tell of
+   */
+  public record Changes(
+      long plans, List<ScaleFactor> factors, Bytes updates, boolean recentres, int groups) {
+    private void write(WireWriter out) {
+      updates.write(out.unsigned(plans).list(factors, ScaleFactor::write));
+      out.flag(recentres).unsigned(groups);
     }
 
-    private static List<Update> readAll(WireReader in) {
-      List<Update> updates = new ArrayList<>();
-      Update previous = NONE;
-      for (int left = in.length(); left > 0; left--) {
-        int position = in.index();
-        List<@Nullable Sample> samples = new ArrayList<>();
-        for (int metrics = in.length(); samples.size() < metrics; ) {
-          samples.add(Sample.read(previous.sampleIfAny(samples.size()), in));
-        }
-        previous = new Update(position, samples);
-        updates.add(previous);
-      }
-      return updates;
-    }
-
-    private @Nullable Sample sampleIfAny(int metric) {
-      return metric < samples.size() ? samples.get(metric) : null;
+    private static Changes read(WireReader in) {
+      Changes changes =
+          new Changes(
+              in.unsigned(), in.list(ScaleFactor::read), Bytes.read(in), in.flag(), in.index());
+      require(changes.groups <= changes.updates.length(), "a digest claims too many groups");
+      return changes;
     }
   }
 
-  /**
-   * One for each source or group, and for each reading listed in a group's ranks. Scale factors are
-   * a statistic of the group of all present.
-   */
   @Override
   public int reports() {
-    Set<Positions> reported = new HashSet<>();
-    updates.forEach(update -> reported.add(Positions.only(update.position())));
-    groups.forEach(group -> reported.add(group.sources()));
-    if (!scaleFactors.isEmpty()) {
-      reported.add(Positions.of(present));
-    }
-    return reported.size()
-        + groups.stream()
-            .flatMap(group -> group.ranks().stream())
-            .mapToInt(ranks -> ranks.listed().size())
-            .sum();
+    return changes.groups();
   }
 
   @Override
   public void write(WireWriter out) {
-    out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first);
-    out.bits(present).bits(twins).bits(unasked).flag(complete);
-    out.list(scaleFactors, ScaleFactor::write);
-    Update.writeAll(updates, out);
-    out.unsigned(plan).bits(kept).list(groups, GroupReport::write);
+    presence.write(out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first));
+    changes.write(out.list(ranges, RangeCheck::write));
+    Runs.write(covered, out);
   }
 
   public static Digest read(WireReader in) {
@@ -124,14 +84,9 @@ public record Digest(
         in.signed(),
         in.signed(),
         in.flag(),
-        in.bits(),
-        in.bits(),
-        in.bits(),
-        in.flag(),
-        in.list(ScaleFactor::read),
-        Update.readAll(in),
-        in.unsigned(),
-        in.bits(),
-        in.list(GroupReport::read));
+        Presence.read(in),
+        in.list(Roster.MAX_METRICS, RangeCheck::read),
+        Changes.read(in),
+        Runs.read(in, Layout.MAX_SUBJECTS));
   }
 }

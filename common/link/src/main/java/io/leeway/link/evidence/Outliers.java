@@ -1,13 +1,16 @@
 package io.leeway.link.evidence;
 
-import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Ticks;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
 
 /** The sources of one zone whose last known value of a metric was outside their assumed range. */
 public record Outliers(int metric, BitSet above, BitSet below) {
+  public static Outliers none(int metric) {
+    return new Outliers(metric, new BitSet(), new BitSet());
+  }
+
   public BitSet all() {
     BitSet all = (BitSet) above.clone();
     all.or(below);
@@ -22,6 +25,14 @@ public record Outliers(int metric, BitSet above, BitSet below) {
     return both;
   }
 
+  /** Returns those of these that are not among some sources. */
+  public Outliers besides(BitSet sources) {
+    Outliers rest = and(none(metric));
+    rest.above.andNot(sources);
+    rest.below.andNot(sources);
+    return rest;
+  }
+
   /** Whether there are some, and a zone with so many metrics and sources has them all. */
   public boolean areAmong(int metrics, int sources) {
     return metric < metrics && !isEmpty() && all().length() <= sources;
@@ -32,10 +43,10 @@ public record Outliers(int metric, BitSet above, BitSet below) {
   }
 
   /** What may be assumed of a source with this range: nothing, on a side where it was outside. */
-  public Interval widen(int source, Interval range) {
-    return new Interval(
-        below.get(source) ? -Ticks.LIMIT : range.lo(),
-        above.get(source) ? Ticks.LIMIT : range.hi());
+  public Range widen(int source, Range range) {
+    return new Range(
+        below.get(source) ? Range.ALL.lo() : range.lo(),
+        above.get(source) ? Range.ALL.hi() : range.hi());
   }
 
   public void write(WireWriter out) {

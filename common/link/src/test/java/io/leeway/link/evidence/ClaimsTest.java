@@ -2,9 +2,9 @@ package io.leeway.link.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.link.evidence.Digest.Update;
-import io.leeway.link.evidence.GroupReport.Subtotal;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.formula.Sample;
 import io.leeway.model.roster.Positions;
 import java.util.BitSet;
 import java.util.List;

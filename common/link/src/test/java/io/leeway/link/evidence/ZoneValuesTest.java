@@ -2,7 +2,6 @@ package io.leeway.link.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.model.metric.Interval;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Positions;
 import java.util.BitSet;

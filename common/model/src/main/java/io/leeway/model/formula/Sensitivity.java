@@ -1,94 +1,198 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Shares the width that a bound allows a formula among its terms, by how strongly each moves the
- * result. It is a first-order rule that guides allocation and probes, and no answer relies on it.
- * The formula must have no labels.
+ * Shares the width that a bound allows a formula among its terms' groups, by how strongly each
+ * moves the result. It is a first-order rule that guides allocation, and no answer relies on it.
  */
 public final class Sensitivity {
   /** The share that is given out where terms meet. The rest is for higher-order effects. */
   private static final double MARGIN = 0.9;
 
-  /** Of a divisor's or a factor's size. Any wider, and the first-order rule would not hold. */
+  /**
+   * A divisor or a factor may be this share of its size wide. Beyond it the rule would not hold.
+   */
   private static final double WIDEST_FACTOR = 0.2;
 
-  /** Of a value that only decides a condition. It is probed if it leaves that open. */
+  /** A value that only decides a condition may be this share of its size wide. */
   private static final double CONDITION_SHARE = 0.1;
 
+  /** A group that is behind in a ranking may reach this share of the way to the last leader. */
+  private static final double GAP_SHARE = 0.7;
+
   private final Formula.Inputs inputs;
-  private final double[] widths;
+  private final Map<Formula, Vector> results = new IdentityHashMap<>(4);
+  private final Vector whole;
+  private final List<Map<Labels, Double>> widths = new ArrayList<>();
 
-  private Sensitivity(Formula.Inputs inputs) {
+  /**
+   * Shares out the widths that are allowed to the formula's groups, if its terms have these exact
+   * values.
+   */
+  public Sensitivity(Formula formula, Formula.Inputs inputs, ToDoubleFunction<Range> allowedWidth) {
     this.inputs = inputs;
-    this.widths = new double[inputs.terms().size()];
+    inputs.terms().forEach(term -> widths.add(new HashMap<>(2)));
+    Map<Labels, Double> allowed = new HashMap<>(2);
+    this.whole = resultOf(formula);
+    whole
+        .listed()
+        .forEach(
+            (group, sample) ->
+                allowed.put(
+                    group,
+                    sample.range() == null ? 0 : allowedWidth.applyAsDouble(sample.range())));
+    share(formula, allowed);
   }
 
-  /** How wide each term may be, in its own unit, for the result to be no wider than this. */
-  public static double[] termWidths(Formula formula, Formula.Inputs inputs, double width) {
-    Sensitivity sensitivity = new Sensitivity(inputs);
-    sensitivity.share(formula, width);
-    return sensitivity.widths;
+  /** Returns the values of the formula's groups, where they have any. */
+  public List<Range> results() {
+    return whole.listed().values().stream().map(Sample::range).filter(Objects::nonNull).toList();
   }
 
-  private void share(Formula formula, double width) {
+  /** Returns how wide one of a term's groups may be, in the term's own unit. */
+  public double widthOf(int term, Labels group) {
+    Double width = widths.get(term).get(group);
+    double wanted =
+        width == null ? CONDITION_SHARE * sizeOf(inputs.terms().get(term), group) : width;
+    return Double.isFinite(wanted) ? Math.abs(wanted) : 0;
+  }
+
+  private void share(Formula formula, Map<Labels, Double> allowed) {
     if (formula instanceof Formula.Leaf leaf) {
-      widths[leaf.term()] = Double.isFinite(width) ? Math.abs(width) : 0;
+      allowed.forEach((group, width) -> widths.get(leaf.term()).merge(group, width, Math::min));
+    } else if (formula instanceof Ranking ranking) {
+      share(ranking.operand(), widenBehindLeaders(ranking, allowed));
     } else if (formula instanceof Arithmetic arithmetic) {
-      shareBetween(arithmetic, width);
+      shareBetween(arithmetic, allowed);
     } else if (formula instanceof MathFunction function) {
-      share(function.operand(), width / function.slopeAt(sizeOf(function.operand())));
-    } else if (formula instanceof SetOperation set && set.operator() != Operator.OR) {
-      share(set.left(), width);
-      share(set.right(), CONDITION_SHARE * sizeOf(set.right()));
-    } else {
-      formula.operands().forEach(operand -> share(operand, width));
+      Vector operand = resultOf(function.operand());
+      allowed.replaceAll((group, width) -> width / function.slopeAt(sizeOf(operand, group)));
+      share(function.operand(), allowed);
+    } else if (formula instanceof SetOperation set) {
+      share(set.left(), new HashMap<>(allowed));
+      share(set.right(), set.operator() == Operator.OR ? allowed : new HashMap<>());
+    } else if (formula instanceof GroupAggregate aggregate) {
+      share(aggregate.operand(), divide(aggregate, allowed));
+    } else if (!(formula instanceof Formula.Absent)) {
+      formula.operands().forEach(this::requireExact);
     }
   }
 
-  private void shareBetween(Arithmetic arithmetic, double width) {
+  private void requireExact(Formula formula) {
+    Map<Labels, Double> none = new HashMap<>();
+    resultOf(formula).listed().keySet().forEach(group -> none.put(group, 0.0));
+    share(formula, none);
+  }
+
+  private Map<Labels, Double> widenBehindLeaders(Ranking ranking, Map<Labels, Double> allowed) {
+    Vector groups = resultOf(ranking);
+    List<Labels> leaders = ranking.leaders(groups);
+    if (!leaders.isEmpty()) {
+      Labels last = leaders.get(leaders.size() - 1);
+      double lastValue = valueOf(groups, last);
+      double lastWidth = allowed.getOrDefault(last, 0.0);
+      allowed.replaceAll(
+          (group, width) -> {
+            double gap = ranking.direction() * (lastValue - valueOf(groups, group));
+            return gap > 0 ? Math.max(lastWidth, 2 * GAP_SHARE * gap) : width;
+          });
+    }
+    return allowed;
+  }
+
+  /**
+   * The parts of a sum share its width equally, and each part of any other aggregate has all of it.
+   */
+  private Map<Labels, Double> divide(GroupAggregate aggregate, Map<Labels, Double> allowed) {
+    Map<Labels, Double> divided = new HashMap<>();
+    Aggregation.Function function = aggregate.function();
+    if (function != Aggregation.Function.COUNT && function != Aggregation.Function.GROUP) {
+      resultOf(aggregate.operand())
+          .partition(aggregate.labels())
+          .forEach(
+              (whole, parts) -> {
+                Double width = allowed.get(whole);
+                if (width != null) {
+                  int sharers = function == Aggregation.Function.SUM ? parts.listed().size() : 1;
+                  parts.listed().keySet().forEach(part -> divided.put(part, width / sharers));
+                }
+              });
+    }
+    return divided;
+  }
+
+  private void shareBetween(Arithmetic arithmetic, Map<Labels, Double> allowed) {
     Formula left = arithmetic.left();
     Formula right = arithmetic.right();
-    double leftSize = sizeOf(left);
-    double rightSize = sizeOf(right);
+    List<String> leftLabels = left.labels();
+    List<String> rightLabels = right.labels();
     double leftTerms = (double) countTerms(left);
     double rightTerms = (double) countTerms(right);
-    boolean bothVary = leftTerms > 0 && rightTerms > 0;
-    double each = (bothVary ? MARGIN : 1) * width / (leftTerms + rightTerms);
-    double forLeft = each * leftTerms;
-    double forRight = each * rightTerms;
-    switch (arithmetic.operator()) {
-      case ADD, SUBTRACT -> {
-        share(left, forLeft);
-        share(right, forRight);
-      }
-      case MULTIPLY -> {
-        share(left, ofFactor(forLeft, rightSize, leftSize));
-        share(right, ofFactor(forRight, leftSize, rightSize));
-      }
-      case DIVIDE -> {
-        share(left, forLeft * rightSize);
-        share(right, ofFactor(forRight, leftSize / rightSize / rightSize, rightSize));
-      }
-      default -> {
-        boolean showsLeft = arithmetic.operator().kind() == Operator.Kind.FILTER;
-        share(left, showsLeft ? width : CONDITION_SHARE * leftSize);
-        share(right, CONDITION_SHARE * rightSize);
-      }
-    }
+    double shareOfEach = (leftTerms > 0 && rightTerms > 0 ? MARGIN : 1) / (leftTerms + rightTerms);
+    Map<Labels, Double> forLeft = new HashMap<>();
+    Map<Labels, Double> forRight = new HashMap<>();
+    allowed.forEach(
+        (group, width) -> {
+          Labels onLeft = group.only(leftLabels);
+          Labels onRight = group.only(rightLabels);
+          Pair sizes = new Pair(sizeOf(resultOf(left), onLeft), sizeOf(resultOf(right), onRight));
+          Pair parts = new Pair(width * shareOfEach * leftTerms, width * shareOfEach * rightTerms);
+          Pair operandWidths = widthsOfOperands(arithmetic.operator(), width, parts, sizes);
+          forLeft.merge(onLeft, operandWidths.left(), Math::min);
+          forRight.merge(onRight, operandWidths.right(), Math::min);
+        });
+    share(left, forLeft);
+    share(right, forRight);
+  }
+
+  private record Pair(double left, double right) {}
+
+  /** Turns each operand's part of the result's width into a width of the operand itself. */
+  private static Pair widthsOfOperands(Operator operator, double width, Pair parts, Pair sizes) {
+    return switch (operator) {
+      case ADD, SUBTRACT -> parts;
+      case MULTIPLY ->
+          new Pair(
+              ofFactor(parts.left(), sizes.right(), sizes.left()),
+              ofFactor(parts.right(), sizes.left(), sizes.right()));
+      case DIVIDE ->
+          new Pair(
+              parts.left() * sizes.right(),
+              ofFactor(parts.right(), sizes.left() / sizes.right() / sizes.right(), sizes.right()));
+      default ->
+          new Pair(
+              operator.kind() == Operator.Kind.FILTER ? width : CONDITION_SHARE * sizes.left(),
+              CONDITION_SHARE * sizes.right());
+    };
   }
 
   private static double ofFactor(double width, double slope, double size) {
     return slope == 0 ? WIDEST_FACTOR * size : Math.min(width / slope, WIDEST_FACTOR * size);
   }
 
-  /** NaN if it has no value, which leaves its terms no width. */
-  private double sizeOf(Formula formula) {
-    Sample sample = formula.evaluate(inputs).get(Labels.NONE);
+  private Vector resultOf(Formula formula) {
+    return results.computeIfAbsent(formula, absent -> formula.evaluate(inputs));
+  }
+
+  private static double sizeOf(Vector groups, Labels group) {
+    return Math.abs(valueOf(groups, group));
+  }
+
+  /** Returns NaN if the group has no value, which leaves its terms no width. */
+  private static double valueOf(Vector groups, Labels group) {
+    Sample sample = groups.get(group);
     Range range = sample == null ? null : sample.range();
-    return range == null ? Double.NaN : range.smallestMagnitude();
+    return range == null ? Double.NaN : range.middle();
   }
 
   private static long countTerms(Formula formula) {

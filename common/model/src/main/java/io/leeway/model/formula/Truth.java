@@ -43,7 +43,7 @@ public enum Truth {
   }
 
   /** As a count: 0, 1 or either. */
-  Range asNumber() {
+  public Range asNumber() {
     return new Range(this == TRUE ? 1 : 0, this == FALSE ? 0 : 1);
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -16,7 +15,7 @@ public enum Combination {
   HIGHEST,
   /** The same, for a ranking of the lowest. */
   LOWEST,
-  /** The values are counted in the cells of a {@link Distribution}. */
+  /** The values are counted in the bins of a {@link Distribution}. */
   DISTRIBUTION;
 
   /** Whether each key belongs to one server. */
@@ -24,17 +23,27 @@ public enum Combination {
     return this == HIGHEST || this == LOWEST;
   }
 
-  /** Whether it is the lowest values that matter, if not all can be listed. */
-  boolean prefersLow() {
-    return this == MIN || this == LOWEST;
+  /** Returns -1 if it is the lowest values that matter most, and otherwise 1. */
+  public int direction() {
+    return this == MIN || this == LOWEST ? -1 : 1;
+  }
+
+  /** Returns whether every server's value adds to the result. */
+  public boolean adds() {
+    return this == SUM || this == DISTRIBUTION;
+  }
+
+  /** Returns the further of two peaks, where NaN stands for none. */
+  public double further(double one, double other) {
+    return Double.isNaN(one) || direction() * other > direction() * one ? other : one;
   }
 
   /** What one server's value contributes. */
-  KeyedValue partOf(String server, KeyedValue value, FloatGrid cells) {
+  KeyedValue partOf(String server, KeyedValue value, Bins bins) {
     return switch (this) {
       case SUM, MAX, MIN -> value;
       case HIGHEST, LOWEST -> value.withKey(prefixed(server, value.key()));
-      case DISTRIBUTION -> Distribution.countOf(value, cells);
+      case DISTRIBUTION -> bins.countOf(value);
     };
   }
 
@@ -49,7 +58,7 @@ public enum Combination {
 
   /** The greatest that it can be, given the greatest of each. */
   double upper(double one, double other) {
-    return this == SUM || this == DISTRIBUTION ? -Range.sumAtMost(-one, -other) : lower(one, other);
+    return adds() ? -Range.sumAtMost(-one, -other) : lower(one, other);
   }
 
   private static Key prefixed(String server, Key key) {

@@ -1,8 +1,8 @@
 package io.leeway.model.keyed;
 
-import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the values of different servers, key by key. Relays, coordinators and the merge all use
@@ -66,7 +67,7 @@ public final class Combiner {
 
     /** Lower for a key that is more worth listing. */
     double place() {
-      return combination.prefersLow() ? lo : -hi;
+      return combination.direction() < 0 ? lo : -hi;
     }
 
     KeyedValue value() {
@@ -75,27 +76,30 @@ public final class Combiner {
   }
 
   private final Combination combination;
-  private final FloatGrid cells;
-  private final Map<Key, Running> byKey = new HashMap<>();
-  private final List<Running> inOrder = new ArrayList<>();
+  private final Bins bins;
+  private final List<Running> inOrder = new ArrayList<>(1);
+
+  /** Most questions have one key, so this index is made only when a second comes. */
+  private @Nullable Map<Key, Running> byKey;
+
   private final Running unlisted = new Running(Key.NONE);
   private int summaries;
   private int weight;
 
   public Combiner(Combination combination) {
-    this(combination, Distribution.COARSEST_BITS);
+    this(combination, Listing.ALL);
   }
 
-  /** A {@link Distribution} counts servers' values in cells of this precision. */
-  public Combiner(Combination combination, int cellBits) {
+  /** A {@link Distribution} counts servers' values in the bins of this listing. */
+  public Combiner(Combination combination, Listing ofBins) {
     this.combination = combination;
-    this.cells = new FloatGrid(cellBits);
+    this.bins = new Bins(ofBins);
   }
 
   /** Adds all of one server's values. */
   public void add(String server, List<KeyedValue> values) {
-    for (KeyedValue value : values) {
-      KeyedValue part = combination.partOf(server, value, cells);
+    for (int index = 0; index < values.size(); index++) {
+      KeyedValue part = combination.partOf(server, values.get(index), bins);
       runningOf(part.key()).add(part);
     }
   }
@@ -134,24 +138,25 @@ public final class Combiner {
     return summary(listing, KeyedSummary.MAX_WEIGHT);
   }
 
-  /** Call it once. It lists fewer keys than asked if they have more than this {@link #weight}. */
+  /** It lists fewer keys than asked if they have more than this {@link #weight}. */
   public KeyedSummary summary(Listing listing, int mostWeight) {
     int weightLeft = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
-        inOrder.size() > listing.leaders() || weight > weightLeft || unlisted.possibly > 0;
-    if (leavesOut) {
-      listing.wanted().forEach(key -> runningOf(key).isWanted = true);
+        inOrder.size() > listing.leaders()
+            || weight > weightLeft
+            || unlisted.possibly > 0
+            || !listing.window().equals(Range.ALL);
+    if (!leavesOut) {
+      return everything();
     }
+
+    listing.wanted().forEach(key -> runningOf(key).isWanted = true);
     Running rest = new Running(Key.NONE);
     rest.cover(unlisted);
     boolean namesServers = combination.keepsServersApart() && listing.leaders() >= Listing.LONG;
     List<Running> candidates =
         namesServers ? new ArrayList<>(inOrder) : keepCandidates(listing, rest);
-    // Rounded values are written as steps, which are short if they are in order.
-    boolean rounds = listing.bits() < Listing.EXACT && combination != Combination.DISTRIBUTION;
-    if (candidates.size() > listing.leaders() || weight > weightLeft || rounds) {
-      candidates.sort((one, other) -> Double.compare(one.place(), other.place()));
-    }
+    candidates.sort((one, other) -> Double.compare(one.place(), other.place()));
     List<KeyedValue> listed = new ArrayList<>(candidates.size());
     int leadersLeft = listing.leaders();
     Set<String> servers = new HashSet<>();
@@ -161,7 +166,9 @@ public final class Combiner {
               && !running.key.equals(Key.NONE)
               && servers.size() < listing.leaders()
               && servers.add(running.key.values().get(0));
-      boolean chosen = running.isWanted || leadersLeft-- > 0 || isServersFirst;
+      boolean isInWindow =
+          combination == Combination.DISTRIBUTION || listing.reaches(running.lo, running.hi);
+      boolean chosen = running.isWanted || (isInWindow && (leadersLeft-- > 0 || isServersFirst));
       if (chosen && KeyedSummary.weightOf(running.key) <= weightLeft) {
         weightLeft -= KeyedSummary.weightOf(running.key);
         listed.add(running.value());
@@ -169,8 +176,13 @@ public final class Combiner {
         rest.cover(running);
       }
     }
-    KeyedSummary summary = new KeyedSummary(listed, rest.possibly == 0 ? null : rest.value());
-    return rounds ? summary.rounded(listing.bits()) : summary;
+    return new KeyedSummary(listed, rest.possibly == 0 ? null : rest.value());
+  }
+
+  private KeyedSummary everything() {
+    KeyedValue[] values = new KeyedValue[inOrder.size()];
+    Arrays.setAll(values, index -> inOrder.get(index).value());
+    return new KeyedSummary(List.of(values), null);
   }
 
   /** Returns the keys that may be listed, which are few to sort. The rest covers the others. */
@@ -195,16 +207,29 @@ public final class Combiner {
 
   /** A key that is new here was unlisted in every summary so far. */
   private Running runningOf(Key key) {
-    Running running = byKey.get(key);
+    Running running = find(key);
     if (running == null) {
       running = new Running(key);
       if (!combination.keepsServersApart()) {
         running.cover(unlisted);
       }
-      byKey.put(key, running);
+      if (byKey != null) {
+        byKey.put(key, running);
+      }
       inOrder.add(running);
       weight += KeyedSummary.weightOf(key);
     }
     return running;
+  }
+
+  private @Nullable Running find(Key key) {
+    if (byKey == null) {
+      Running only = inOrder.isEmpty() ? null : inOrder.get(0);
+      if (only == null || only.key.equals(key)) {
+        return only;
+      }
+      byKey = new HashMap<>(Map.of(only.key, only));
+    }
+    return byKey.get(key);
   }
 }

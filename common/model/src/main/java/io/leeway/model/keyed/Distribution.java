@@ -4,7 +4,6 @@ import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.MalformedMessageException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,55 +12,62 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How many values lie in each of some narrow intervals, which is all that a quantile needs. It is
- * kept as a sum whose keys are the intervals. They are cells of a {@link FloatGrid}, as in DDSketch
- * (Masson, Rim and Lee, 2019). Each key names its grid, so summaries of different precisions can be
- * merged.
+ * kept as a sum whose keys are {@link Bins}.
  */
 public final class Distribution {
-  /** Cells are then 0.2% wide, and whole numbers up to 1,024 are exact. */
-  public static final int COARSEST_BITS = 9;
+  /** Bins are then 0.2% wide, and whole numbers up to 1,024 are exact. */
+  public static final int USUAL_BITS = 9;
+
+  /** A summary has room for several times as many bins as this. */
+  private static final int MOST_BINS = 500;
 
   /** Stands for any number of values. It is more than all servers together can report. */
   private static final long COUNTLESS = 1L << 40;
 
-  private record Cell(Range range, long surely, long possibly) {}
+  private record Bin(Range range, long surely, long possibly) {}
 
-  private final List<Cell> cells = new ArrayList<>();
+  private final List<Bin> bins = new ArrayList<>();
 
   /** Takes a summary that {@link Combination#DISTRIBUTION} made. */
   public Distribution(KeyedSummary summary) {
     for (KeyedValue count : summary.listed()) {
       long surely = count.surely() == 0 ? 0 : countOf(Math.ceil(count.lo()));
-      cells.add(new Cell(rangeOf(count.key()), surely, countOf(count.hi())));
+      bins.add(new Bin(Bins.rangeOf(count.key()), surely, countOf(count.hi())));
     }
     if (summary.unlisted() != null) {
       addUnknown(Range.ALL);
     }
   }
 
-  static KeyedValue countOf(KeyedValue value, FloatGrid grid) {
-    long first = grid.floor(value.lo());
-    Key cell =
-        Key.of(
-            Long.toString(first, Character.MAX_RADIX),
-            (grid.ceiling(value.hi()) - first) + "/" + grid.bits());
-    return new KeyedValue(cell, 1, 1, value.surely(), value.possibly());
+  /**
+   * Returns the coarsest precision at which two neighbouring bins of a window fit in a width, or
+   * else the finest at which so many values fill few enough bins.
+   */
+  public static int bitsFor(Range window, double width, int values) {
+    if (window.isOpen()) {
+      return USUAL_BITS;
+    }
+    double finest = values > MOST_BINS ? Math.max(width, window.width() / MOST_BINS) : width;
+    int bits = Math.getExponent(Math.max(-window.lo(), window.hi())) - Math.getExponent(finest) + 1;
+    return finest == 0
+        ? FloatGrid.BITS_OF_A_DOUBLE
+        : Math.max(0, Math.min(FloatGrid.BITS_OF_A_DOUBLE, bits));
   }
 
-  /** Adds up to so many values, of which none is certain. */
-  public void addPossible(Range range, int values) {
-    cells.add(new Cell(range, 0, values));
+  /** Adds some values, of which so many certainly exist and so many may. */
+  public void add(Range range, int surely, int possibly) {
+    bins.add(new Bin(range, surely, possibly));
   }
 
   /** Adds any number of values. */
   public void addUnknown(Range range) {
-    cells.add(new Cell(range, 0, COUNTLESS));
+    bins.add(new Bin(range, 0, COUNTLESS));
   }
 
   /** The value of nearest rank. Null if there is certainly no value. */
   public @Nullable KeyedValue quantile(BigDecimal q) {
-    long surely = cells.stream().mapToLong(Cell::surely).sum();
-    long possibly = cells.stream().mapToLong(Cell::possibly).sum();
+    long surely = bins.stream().mapToLong(Bin::surely).sum();
+    long possibly = bins.stream().mapToLong(Bin::possibly).sum();
     if (possibly == 0) {
       return null;
     }
@@ -75,28 +81,28 @@ public final class Distribution {
 
   /** It is least if all the doubtful values below it exist, and none above it. */
   private double least(BigDecimal q, long surely) {
-    cells.sort(Comparator.comparingDouble(cell -> cell.range().lo()));
+    bins.sort(Comparator.comparingDouble(bin -> bin.range().lo()));
     long below = 0;
     long above = surely;
-    for (Cell cell : cells) {
-      below += cell.possibly();
-      above -= cell.surely();
+    for (Bin bin : bins) {
+      below += bin.possibly();
+      above -= bin.surely();
       if (reaches(q, below, above)) {
-        return cell.range().lo();
+        return bin.range().lo();
       }
     }
     return Range.ALL.lo();
   }
 
   private double greatest(BigDecimal q, long possibly) {
-    cells.sort(Comparator.comparingDouble(cell -> cell.range().hi()));
+    bins.sort(Comparator.comparingDouble(bin -> bin.range().hi()));
     long below = 0;
     long above = possibly;
-    for (Cell cell : cells) {
-      below += cell.surely();
-      above -= cell.possibly();
+    for (Bin bin : bins) {
+      below += bin.surely();
+      above -= bin.possibly();
       if (above == 0 || reaches(q, below, above)) {
-        return cell.range().hi();
+        return bin.range().hi();
       }
     }
     return Range.ALL.hi();
@@ -110,22 +116,5 @@ public final class Distribution {
 
   private static long countOf(double count) {
     return (long) Math.max(0, Math.min(count, COUNTLESS));
-  }
-
-  /** A relay made the key, so it may be anything. */
-  private static Range rangeOf(Key cell) {
-    try {
-      long first = Long.parseLong(cell.values().get(0), Character.MAX_RADIX);
-      String[] widthAndBits = cell.values().get(1).split("/");
-      long width = Long.parseLong(widthAndBits[0]);
-      int bits = Integer.parseInt(widthAndBits[1]);
-      if (width < 0 || first + width < first || bits < 0 || bits > FloatGrid.BITS_OF_A_DOUBLE) {
-        return Range.ALL;
-      }
-      FloatGrid grid = new FloatGrid(bits);
-      return new Range(grid.valueAt(first), grid.valueAt(first + width));
-    } catch (NumberFormatException | IndexOutOfBoundsException | MalformedMessageException e) {
-      return Range.ALL;
-    }
   }
 }

@@ -1,15 +1,17 @@
 package io.leeway.model.keyed;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.protocol.datagram.Floats;
 import io.leeway.protocol.keyed.Dictionary;
-import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,10 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     }
   }
 
+  public static KeyedSummary of(KeyedValue only) {
+    return new KeyedSummary(List.of(only), null);
+  }
+
   static int weightOf(Key key) {
     return VALUE_WEIGHT + key.length();
   }
@@ -46,26 +52,54 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return combiner.summary(Listing.ALL);
   }
 
-  /** Says less in fewer bytes: coarser values, and of each key only whether some server has it. */
-  KeyedSummary rounded(int bits) {
-    FloatGrid grid = new FloatGrid(bits);
-    int mostHolders = listed.stream().mapToInt(KeyedValue::possibly).max().orElse(0);
-    List<KeyedValue> coarse = new ArrayList<>(listed.size());
-    for (KeyedValue value : listed) {
-      coarse.add(
-          new KeyedValue(
-              value.key(),
-              grid.valueAt(grid.floor(value.lo())),
-              grid.valueAt(grid.ceiling(value.hi())),
-              Math.min(1, value.surely()),
-              value.possibly() == 0 ? 0 : mostHolders));
-    }
-    return new KeyedSummary(coarse, unlisted);
+  /** Returns the same summary with only the keys of a listing listed. */
+  public KeyedSummary cut(Listing listing, Combination combination) {
+    Combiner combiner = new Combiner(combination);
+    combiner.add(this);
+    return combiner.summary(listing);
   }
 
-  /** Rounds outwards. */
-  public void write(Dictionary<Key> keys, WireWriter out) {
-    KeyedValueCodec.write(listed, KeyedValueCodec.FINEST_BITS, keys, out);
+  /** Returns what it says of a key, listed or not. It is null if no server has the key. */
+  public @Nullable KeyedValue get(Key key) {
+    for (KeyedValue value : listed) {
+      if (value.key().equals(key)) {
+        return value.possibly() == 0 ? null : value;
+      }
+    }
+    return unlisted;
+  }
+
+  /** Returns a new map of the listed values, in their order. */
+  public Map<Key, KeyedValue> byKey() {
+    Map<Key, KeyedValue> byKey = new LinkedHashMap<>(2 * listed.size());
+    listed.forEach(value -> byKey.put(value.key(), value));
+    return byKey;
+  }
+
+  /** Returns whether this summary is true of some servers whenever the other is. */
+  public boolean contains(KeyedSummary other) {
+    KeyedValue none = KeyedValue.absent(Key.NONE);
+    KeyedValue rest = requireNonNullElse(unlisted, none);
+    KeyedValue otherRest = requireNonNullElse(other.unlisted, none);
+    if (!rest.contains(otherRest)) {
+      return false;
+    } else if (listed.size() == 1
+        && other.listed.size() == 1
+        && listed.get(0).key().equals(other.listed.get(0).key())) {
+      return listed.get(0).contains(other.listed.get(0));
+    }
+    Map<Key, KeyedValue> unmatched = byKey();
+    for (KeyedValue value : other.listed) {
+      if (!requireNonNullElse(unmatched.remove(value.key()), rest).contains(value)) {
+        return false;
+      }
+    }
+    return unmatched.values().stream().allMatch(value -> value.contains(otherRest));
+  }
+
+  /** Rounds outwards, to no more than so many bits. */
+  public void write(int bits, Dictionary<Key> keys, WireWriter out) {
+    KeyedValueCodec.write(listed, bits, keys, out);
     out.optional(
         unlisted,
         (rest, to) ->
@@ -76,9 +110,11 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
 
   public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
     List<KeyedValue> listed = KeyedValueCodec.read(in, keysByNumber);
-    WireReader.require(
-        listed.stream().mapToLong(value -> weightOf(value.key())).sum() <= MAX_WEIGHT,
-        "a summary lists too much");
+    long weight = 0;
+    for (KeyedValue value : listed) {
+      weight += weightOf(value.key());
+    }
+    WireReader.require(weight <= MAX_WEIGHT, "a summary lists too much");
     return new KeyedSummary(
         listed,
         in.optional(from -> new KeyedValue(Key.NONE, in.float32(), in.float32(), 0, in.index())));

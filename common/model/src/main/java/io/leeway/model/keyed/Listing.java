@@ -2,6 +2,7 @@ package io.leeway.model.keyed;
 
 import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -10,55 +11,69 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * Which keys a summary is to list, and how precisely. The others are bounded together, so any
- * choice is sound.
+ * Which keys a summary is to list. The others are bounded together, so any choice is sound.
  *
  * @param leaders how many of the highest to list, or of the lowest for a min
  * @param wanted these are listed besides, even if no server has them
- * @param bits the precision to which to round the values outwards, or {@link #EXACT}. Of a {@link
- *     Distribution} it is that of the cells, whose counts stay exact
+ * @param window any other key is listed only if its value reaches into this range. A {@link
+ *     Distribution} tells apart only the values that do
+ * @param limits a distribution's first and last bins end here, unless a value is further out
+ * @param bits the precision of a distribution's bins inside the window
  */
-public record Listing(int leaders, Set<Key> wanted, int bits) {
-  public static final int EXACT = FloatGrid.BITS_OF_A_DOUBLE;
-
+public record Listing(int leaders, Set<Key> wanted, Range window, Range limits, int bits) {
   /**
    * A listing of servers' series that has this many leaders also has the foremost series of as many
    * servers, so that one server with many series cannot hide all the others.
    */
   public static final int LONG = 100;
 
-  /** As many as a summary can hold. */
+  /** Lists as many keys as a summary can hold. */
   public static final Listing ALL = of(Integer.MAX_VALUE);
 
   public Listing {
-    if (bits > EXACT) {
+    if (bits > FloatGrid.BITS_OF_A_DOUBLE) {
       throw new IllegalArgumentException("no double has " + bits + " bits");
     }
   }
 
   public static Listing of(int leaders) {
-    return new Listing(leaders, Set.of(), EXACT);
+    return of(leaders, Set.of(), Range.ALL);
   }
 
-  public void write(WireWriter out) {
-    out.unsigned(leaders).list(wanted, Key::writeShared).unsigned(bits);
+  public static Listing of(int leaders, Set<Key> wanted, Range window) {
+    return new Listing(leaders, wanted, window, Range.ALL, Distribution.USUAL_BITS);
   }
 
-  public static Listing read(WireReader in) {
-    return new Listing(in.index(), new TreeSet<>(in.list(Key::readShared)), in.index());
+  /** Returns a listing of a distribution. */
+  public static Listing ofBins(Range window, Range limits, int bits) {
+    return new Listing(Integer.MAX_VALUE, Set.of(), window, limits, bits);
   }
 
-  public Listing withBits(int others) {
-    return new Listing(leaders, wanted, others);
-  }
-
-  /** One that serves both. */
+  /** Returns a listing that serves both. */
   public Listing and(Listing other) {
+    if (equals(other)) {
+      return this;
+    }
     SortedSet<Key> both = new TreeSet<>(wanted);
     both.addAll(other.wanted);
     return new Listing(
         Math.max(leaders, other.leaders),
         Collections.unmodifiableSet(both),
+        window.hull(other.window),
+        limits.hull(other.limits),
         Math.max(bits, other.bits));
+  }
+
+  boolean reaches(double lo, double hi) {
+    return lo <= window.hi() && window.lo() <= hi;
+  }
+
+  public void write(WireWriter out) {
+    out.unsigned(leaders).list(wanted, Key::writeShared).range(window).range(limits).unsigned(bits);
+  }
+
+  public static Listing read(WireReader in) {
+    return new Listing(
+        in.index(), new TreeSet<>(in.list(Key::readShared)), in.range(), in.range(), in.index());
   }
 }

@@ -1,10 +1,6 @@
 package io.leeway.model.query;
 
-import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Sides;
 import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -43,21 +39,6 @@ public enum Aggregate {
   /** Whether it is zero when there are no members, rather than having no value. */
   public boolean isZeroWhenEmpty() {
     return this == SUM || this == COUNT;
-  }
-
-  /**
-   * What its reduction's result over so many members means to the user.
-   *
-   * @param openSum the sides on which the result has no bound, if it is a sum
-   */
-  public Range rangeOf(Interval result, Sides openSum, Metric metric, int members) {
-    return switch (this) {
-      case COUNT -> new Range((double) result.lo(), (double) result.hi());
-      case SUM -> openSum.open(metric.range(result));
-      case AVG -> openSum.open(metric.range(result).dividedBy(members));
-      case MIN, MAX, QUANTILE, TOPK, BOTTOMK -> metric.rangeOfOne(result);
-      case GROUP, STDDEV, STDVAR -> throw new IllegalStateException(this + " is not of a gauge");
-    };
   }
 
   @Override

@@ -16,6 +16,14 @@ public record Bound(double absolute, double relative) {
     return 2 * Math.max(absolute, relative * range.smallestMagnitude());
   }
 
+  /**
+   * Returns the width allowed to an answer that is centred on this value. A share is of its nearer
+   * end.
+   */
+  public double allowedWidthAround(Range value) {
+    return 2 * Math.max(absolute, relative * value.smallestMagnitude() / (1 + relative));
+  }
+
   /** Whether the width allowed to this range comes from the relative part. */
   public boolean isRelativeAt(Range range) {
     return relative * range.smallestMagnitude() > absolute;

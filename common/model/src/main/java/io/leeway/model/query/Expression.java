@@ -24,7 +24,10 @@ public record Expression(
     List<Use> uses,
     List<String> by) {
 
-  /** What the query makes of a term. An average of a gauge shares its term with the sum. */
+  /**
+   * What the query makes of a term. An average is the term divided by its members, and so shares it
+   * with the sum.
+   */
   public record Use(Aggregate aggregate, Need need) {}
 
   public boolean isOfGauges() {
@@ -33,7 +36,8 @@ public record Expression(
 
   /** Null unless it is just one aggregate of a gauge. */
   public @Nullable Aggregate aggregate() {
-    return isOfGauges() && formula instanceof Formula.Leaf ? uses.get(0).aggregate() : null;
+    Formula ranked = formula instanceof Ranking ranking ? ranking.operand() : formula;
+    return isOfGauges() && ranked instanceof Formula.Leaf ? uses.get(0).aggregate() : null;
   }
 
   /** False if an earlier release stored it, and this one would refuse it. */
@@ -52,7 +56,7 @@ public record Expression(
   }
 
   public boolean isRanking() {
-    return formula instanceof Ranking || uses.get(0).aggregate().isRanking();
+    return formula instanceof Ranking;
   }
 
   /** The metrics that it names. */

@@ -42,6 +42,11 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
     return expression instanceof Aggregation root ? root.by().labels() : List.of();
   }
 
+  /** Whether its result may have other keys than the empty one. */
+  public boolean hasKeys() {
+    return !keys().isEmpty() || reduction instanceof TopK;
+  }
+
   /** The labels of the group that has this key in the term's result. */
   public Labels labelsOf(List<String> key) {
     boolean isBy =

@@ -98,7 +98,9 @@ final class Terms {
     if (ofGauges) {
       Series gauge = (Series) gaugeIn(reduce);
       Term term = new Term(reductionOf(reduce), gauge.metric(), gauge.selector());
-      return leaf(term, use, List.of());
+      return reduce.aggregate().isRanking()
+          ? ranking(reduce, leaf(term, use, SERVER))
+          : leaf(term, use, List.of());
     }
     List<String> keys = keysAmong(reduce.by().labels());
     if (keys.stream().anyMatch(schema::isId)) {
@@ -111,8 +113,14 @@ final class Terms {
       case AVG ->
           new Arithmetic(
               Operator.DIVIDE,
-              leaf(part.term(reduction, Aggregation.Function.SUM, keys), use, keys),
-              leaf(part.term(reduction, Aggregation.Function.COUNT, keys), use, keys));
+              leaf(
+                  part.term(reduction, Aggregation.Function.SUM, keys),
+                  new Expression.Use(Aggregate.SUM, need),
+                  keys),
+              leaf(
+                  part.term(reduction, Aggregation.Function.COUNT, keys),
+                  new Expression.Use(Aggregate.SUM, need),
+                  keys));
       case QUANTILE -> leaf(part.termOfEachSeries(reduction), use, List.of());
       case TOPK, BOTTOMK -> ranking(reduce, leaf(part.termOfEachSeries(reduction), use, SERVER));
       default -> leaf(part.term(reduction, reduce.aggregate().onServer(), keys), use, keys);

@@ -7,6 +7,7 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.LabelReplace;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.HashSet;
 import java.util.List;
@@ -28,10 +29,7 @@ public final class KeyValidator {
   private final Set<String> replaced = new HashSet<>();
 
   public KeyValidator(ServerExpression expression) {
-    this.by =
-        expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY
-            ? root.by().labels()
-            : null;
+    this.by = expression instanceof Aggregation root ? labelsOf(root.by()) : List.of();
     for (ServerExpression part : expression.parts()) {
       if (part instanceof LabelReplace replace) {
         replaced.add(replace.target());
@@ -51,7 +49,7 @@ public final class KeyValidator {
       return summary.listed().stream()
           .allMatch(value -> isKeyOfOne(zone, sources, value.key().values()));
     }
-    // The keys of a distribution are its cells, which name nobody.
+    // The keys of a distribution are its bins, which name nobody.
     return combination == Combination.DISTRIBUTION
         || (by != null && areGroupsOf(zone, sources, by, summary.listed()));
   }
@@ -66,6 +64,9 @@ public final class KeyValidator {
   /** A key that is listed only to say that no server has it may have any values. */
   private boolean areGroupsOf(
       Zone zone, Positions sources, List<String> labels, List<KeyedValue> values) {
+    if (labels.isEmpty() && values.size() == 1) {
+      return values.get(0).key().equals(Key.NONE);
+    }
     List<Predicate<String>> allowed =
         labels.stream().map(label -> valuesOf(label, zone, sources)).toList();
     for (KeyedValue value : values) {
@@ -130,5 +131,9 @@ public final class KeyValidator {
       return "";
     }
     return label.equals(Schema.INSTANCE) ? server.id() : server.labels().getOrDefault(label, "");
+  }
+
+  private static @Nullable List<String> labelsOf(LabelChoice choice) {
+    return choice.mode() == LabelChoice.Mode.ONLY ? choice.labels() : null;
   }
 }

@@ -1,10 +1,10 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -42,9 +42,8 @@ public record Member(
   }
 
   /** What is assumed of its value while it is missing: the metric's range, up to its own limit. */
-  public Interval assumedRange(Metric metric) {
-    double max = limits.byMetric().getOrDefault(metric.name(), metric.max());
-    return metric.ticks(Math.min(metric.min(), max), max);
+  public Range assumedRange(Metric metric) {
+    return metric.assumedRange(limits);
   }
 
   /** The labels {@code id} and {@code instance} are its id, whatever labels it claims. */

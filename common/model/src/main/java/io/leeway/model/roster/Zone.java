@@ -1,11 +1,11 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -45,7 +45,7 @@ public final class Zone {
   /** Up to an eighth of the members are tested one by one, and more by the index of values. */
   private static final int SHARE_THAT_IS_FEW = 8;
 
-  private record AssumedRanges(List<Interval> byPosition, @Nullable Interval common) {}
+  private record AssumedRanges(List<Range> byPosition, @Nullable Range common) {}
 
   private final int number;
   private final String name;
@@ -139,19 +139,19 @@ public final class Zone {
   }
 
   /** Each member's {@link Member#assumedRange}, by position. */
-  public List<Interval> assumedRanges(Metric metric) {
+  public List<Range> assumedRanges(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
   }
 
   /** Null unless there are members, and all have the same {@link Member#assumedRange}. */
-  public @Nullable Interval commonAssumedRange(Metric metric) {
+  public @Nullable Range commonAssumedRange(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).common();
   }
 
   /** Members with the same limit share one interval. */
   private AssumedRanges findAssumedRanges(Metric metric) {
-    Map<Interval, Interval> distinct = new HashMap<>();
-    List<Interval> ranges =
+    Map<Range, Range> distinct = new HashMap<>();
+    List<Range> ranges =
         members.stream()
             .map(member -> distinct.computeIfAbsent(member.assumedRange(metric), range -> range))
             .toList();

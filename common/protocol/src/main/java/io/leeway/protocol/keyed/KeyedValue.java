@@ -1,5 +1,7 @@
 package io.leeway.protocol.keyed;
 
+import io.leeway.protocol.number.Range;
+
 /**
  * The value of one key at one instant, on one server or combined over several.
  *
@@ -29,6 +31,23 @@ public record KeyedValue(Key key, double lo, double hi, int surely, int possibly
   /** Of one server that may or may not have it. */
   public static KeyedValue perhaps(Key key, double lo, double hi) {
     return new KeyedValue(key, lo, hi, 0, 1);
+  }
+
+  /** Of a key that none of the servers has. */
+  public static KeyedValue absent(Key key) {
+    return new KeyedValue(key, 0, 0, 0, 0);
+  }
+
+  public Range range() {
+    return new Range(lo, hi);
+  }
+
+  /**
+   * Returns whether this is true of the servers whenever the other is, whatever the two keys are.
+   */
+  public boolean contains(KeyedValue other) {
+    boolean allowsItsHolders = surely <= other.surely && other.possibly <= possibly;
+    return allowsItsHolders && (other.possibly == 0 || (lo <= other.lo && other.hi <= hi));
   }
 
   public KeyedValue withKey(Key other) {

@@ -19,10 +19,17 @@ public final class KeyedValueCodec {
   /** One part in 16,384. No value is rounded by more at one hop, unless it is already wider. */
   public static final int COARSEST_BITS = 14;
 
+  /** An agent sends no more than this many bits, unless a value is alone in its list. */
   public static final int FINEST_BITS = 28;
 
+  /**
+   * A step on this grid is the finest that fits in a head. Relays and coordinators may need it for
+   * large sums.
+   */
+  public static final int MOST_BITS = 47;
+
   /** The grid is this many bits finer than the narrowest value, so that it adds little to it. */
-  private static final int SPARE_BITS = 3;
+  private static final int SPARE_BITS = 7;
 
   private static final double LARGEST_WHOLE = 0x1p53;
   private static final int FORM_MASK = 3;
@@ -80,7 +87,7 @@ public final class KeyedValueCodec {
       return List.of();
     }
     int bits = in.octet();
-    WireReader.require(bits <= FINEST_BITS, "an unknown precision");
+    WireReader.require(bits <= MOST_BITS, "an unknown precision");
     KeyedValueCodec codec = new KeyedValueCodec(bits);
     List<KeyedValue> values = new ArrayList<>(keys.size());
     for (Key key : keys) {
@@ -110,7 +117,7 @@ public final class KeyedValueCodec {
   private Form formOf(KeyedValue value, int inList) {
     if (isWhole(value)) {
       return Form.WHOLE;
-    } else if (inList == 1 && grid.bits() == FINEST_BITS && value.lo() == value.hi()) {
+    } else if (inList == 1 && grid.bits() >= FINEST_BITS && value.lo() == value.hi()) {
       return Form.EXACT;
     }
     return grid.ceiling(value.hi()) - grid.floor(value.lo()) == 1 ? Form.ONE_CELL : Form.CELLS;

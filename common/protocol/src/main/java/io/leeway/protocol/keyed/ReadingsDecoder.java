@@ -6,7 +6,6 @@ import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,15 +41,6 @@ public final class ReadingsDecoder {
     private Readings(Bytes body, Edition edition) {
       this.body = body;
       this.edition = edition;
-    }
-
-    /** The size of all the dictionaries that these readings keep in memory, as they were sent. */
-    public static int bytesOfNames(Collection<Readings> kept) {
-      return kept.stream()
-          .map(readings -> readings.edition)
-          .distinct()
-          .mapToInt(edition -> edition.bytesOfNames)
-          .sum();
     }
 
     /** The ids of the expressions that the agent has. None if the report is malformed. */

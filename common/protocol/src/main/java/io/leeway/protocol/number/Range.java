@@ -41,6 +41,10 @@ public record Range(double lo, double hi) {
     return Math.max(0, Math.max(lo, -hi));
   }
 
+  public boolean contains(Range other) {
+    return lo <= other.lo && other.hi <= hi;
+  }
+
   public Range hull(Range other) {
     return new Range(Math.min(lo, other.lo), Math.max(hi, other.hi));
   }

@@ -5,29 +5,29 @@ import static io.leeway.protocol.time.Timetable.LONGEST_ONE_WAY_US;
 import static io.leeway.protocol.time.Timetable.LONGEST_ROUND_TRIP_US;
 
 /**
- * The quiet part of a beat, from when it closes to the next beat. Filters and pools are planned
- * then, and zones and relays are moved, since at any other time that could cost an answer.
+ * The quiet part of a beat, from when it closes to the next beat. Filters are planned then, and
+ * zones and relays are moved, since at any other time that could cost an answer.
  */
 public final class PlanningTimes {
   /** For a coordinator to plan the filters of a large share of the fleet. */
   private static final long PLANNING_US = 150_000;
 
-  /** If queries or sessions have changed, a second plan is made this long before the next beat. */
+  /** A plan is begun at least this long before the next beat. */
   public static final long LAST_PLAN_US = PLANNING_US + LONGEST_ONE_WAY_US;
 
   /** No move is proposed later than this after a beat, as by a coordinator that has stalled. */
   public static final long LAST_MOVE_US = Timetable.PREVIOUS_EXPIRY_US;
 
-  /** While queries keep changing, relays are told of their server expressions this often. */
-  public static final long EXPRESSION_PLAN_US = 400_000;
+  /** While queries keep changing, relays are told of their new subjects this often. */
+  public static final long LAYOUT_CHANGE_US = 100_000;
 
   private PlanningTimes() {}
 
   static void check(long beatUs) {
     require(
-        AnswerTimes.LATEST_DEADLINE_US + PLANNING_US,
+        AnswerTimes.LATEST_DEADLINE_US,
         beatUs - LAST_PLAN_US,
-        "the first plan is finished before the second");
+        "a plan reaches its relay before the next beat");
     require(AnswerTimes.LATEST_DEADLINE_US, LAST_MOVE_US, "every beat has time for moves");
     AnswerTimes farthest =
         new AnswerTimes(LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US, LONGEST_ROUND_TRIP_US);

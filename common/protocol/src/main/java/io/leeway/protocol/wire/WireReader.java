@@ -1,5 +1,6 @@
 package io.leeway.protocol.wire;
 
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -193,6 +194,12 @@ public final class WireReader {
     long latestUs = earliestUs + unsigned();
     require(earliestUs <= latestUs, "a time overflows");
     return new TimeInterval(earliestUs, latestUs);
+  }
+
+  public Range range() {
+    Range range = new Range(float64(), float64());
+    require(range.lo() <= range.hi(), "a range is inverted");
+    return range;
   }
 
   public SortedMap<String, String> labels() {

@@ -1,5 +1,6 @@
 package io.leeway.protocol.wire;
 
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -102,6 +103,10 @@ public final class WireWriter {
 
   public WireWriter bracket(TimeInterval value) {
     return signed(value.earliestUs()).unsigned(value.widthUs());
+  }
+
+  public WireWriter range(Range value) {
+    return float64(value.lo()).float64(value.hi());
   }
 
   public WireWriter labels(SortedMap<String, String> labels) {

@@ -1,25 +1,20 @@
 package io.leeway.coordinator.aggregation;
 
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.LocalEvidence.Request;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
-import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.Tallies;
-import io.leeway.coordinator.evidence.TermsByZone;
-import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.link.evidence.Digest;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.reduction.PartialAggregate;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,18 +40,18 @@ public final class LocalAggregator {
   /** Those of them that have had a digest since the last partial. */
   private final BitSet newlySharpenedZones = new BitSet();
 
-  private final Set<LiveTerm> probedTerms = new LinkedHashSet<>();
+  /** Each has the listing of its latest probe. */
+  private final Map<LiveTerm, Listing> probedTerms = new LinkedHashMap<>();
+
   private final Set<LiveTerm> addedTerms = new LinkedHashSet<>();
-  private final Map<LiveTerm, Interval> focuses = new HashMap<>();
 
   public LocalAggregator(
       long instantUs,
       Roster roster,
-      TermsByZone index,
       OutlierRegistry outliers,
       FailureListener failures,
       Progress progress) {
-    this(new LocalEvidence(instantUs, roster, index), outliers, failures, progress);
+    this(new LocalEvidence(instantUs, roster), outliers, failures, progress);
   }
 
   private LocalAggregator(
@@ -111,17 +106,18 @@ public final class LocalAggregator {
     }
   }
 
-  public void add(RelaySession relaySession, Digest digest, long nowUs) {
-    int zone = relaySession.zone().number();
+  public void add(Claims claims, long nowUs) {
+    int zone = claims.session().zone().number();
     if (digestsByZone[zone] == MAX_DIGESTS_PER_ZONE) {
       // What the earlier ones said stays true.
       return;
     }
     digestsByZone[zone]++;
     ZoneEvidence known = evidence(zone);
-    boolean changesMembers = digest.first() || known == null || known.changesSilentSources(digest);
+    boolean changesMembers =
+        claims.digest().first() || known == null || known.changesMembers(claims);
     try {
-      if (!evidence.add(relaySession, digest)) {
+      if (!evidence.add(claims)) {
         return;
       }
     } catch (RuntimeException e) {
@@ -137,21 +133,6 @@ public final class LocalAggregator {
     schedule.onDigest(zone, nowUs);
   }
 
-  /** They usually come just ahead of a digest, which then has the zone summarised. */
-  public void add(Tallies tallies, long nowUs) {
-    RelaySession relaySession = tallies.session();
-    int zone = relaySession.zone().number();
-    if (digestsByZone[zone] == MAX_DIGESTS_PER_ZONE) {
-      return;
-    }
-    digestsByZone[zone]++;
-    evidence.add(tallies);
-    if (evidence.isHeard(relaySession)) {
-      changedZones.set(zone);
-      schedule.onChange(nowUs);
-    }
-  }
-
   public void add(LiveTerm term, long nowUs) {
     if (evidence.hasZones() && !evidence.hasSummaryOf(term)) {
       addedTerms.add(term);
@@ -163,17 +144,9 @@ public final class LocalAggregator {
    * Only a term that is too wide is summarised again when a probe is answered. For the others the
    * blunter evidence is just as true, and there are a hundred times as many.
    */
-  public void onProbed(LiveTerm term, long nowUs) {
-    if (probedTerms.add(term) && touches(term, sharpenedZones)) {
-      addedTerms.add(term);
-      schedule.onChange(nowUs);
-    }
-  }
-
-  /** Has a term summarised again, more finely around where its result has turned out to be. */
-  public void refocus(LiveTerm term, Interval focus, long nowUs) {
-    if (summaryOf(term).partial() instanceof PartialAggregate.Spread) {
-      focuses.put(term, focus);
+  public void onProbed(LiveTerm term, Listing listing, long nowUs) {
+    Listing earlier = probedTerms.put(term, listing);
+    if (earlier == null ? touches(term, sharpenedZones) : !earlier.equals(listing)) {
       addedTerms.add(term);
       schedule.onChange(nowUs);
     }
@@ -184,14 +157,14 @@ public final class LocalAggregator {
   }
 
   /** What has changed since the last call; null if nothing has. */
-  public @Nullable Partial amend(Collection<LiveTerm> terms, Workers workers, long nowUs) {
+  public @Nullable Partial amend(Collection<LiveTerm> terms, long nowUs) {
     List<Request> stale =
         (changedZones.isEmpty() ? singledOut() : terms)
             .stream()
                 .filter(term -> term.existsIn(roster) && isStale(term))
                 .map(this::request)
                 .toList();
-    Partial partial = evidence.amend(stale, outliers, failures, progress, workers);
+    Partial partial = evidence.amend(stale, outliers, failures, progress);
     changedZones.clear();
     newlySharpenedZones.clear();
     addedTerms.clear();
@@ -209,8 +182,12 @@ public final class LocalAggregator {
   }
 
   private Request request(LiveTerm term) {
-    Interval focus = focuses.getOrDefault(term, term.statistics().focus());
-    return new Request(term, focus, (float) term.statistics().ownDemand());
+    Listing probed = probedTerms.isEmpty() ? null : probedTerms.get(term);
+    return new Request(
+        term,
+        probed == null ? term.listing() : probed,
+        term.isCoarse(),
+        (float) term.statistics().ownDemand());
   }
 
   private void onDiscarded(int zone, long nowUs) {
@@ -220,7 +197,7 @@ public final class LocalAggregator {
 
   private Set<LiveTerm> singledOut() {
     Set<LiveTerm> terms = new LinkedHashSet<>(addedTerms);
-    terms.addAll(probedTerms);
+    terms.addAll(probedTerms.keySet());
     return terms;
   }
 
@@ -228,7 +205,7 @@ public final class LocalAggregator {
     progress.onStep();
     return touches(term, changedZones)
         || addedTerms.contains(term)
-        || (probedTerms.contains(term) && touches(term, newlySharpenedZones));
+        || (probedTerms.containsKey(term) && touches(term, newlySharpenedZones));
   }
 
   private boolean touches(LiveTerm term, BitSet zones) {

@@ -1,26 +1,19 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.link.evidence.SourceSet;
-import java.util.List;
+import java.util.Locale;
 
 /**
- * A way to share out the width of sums. Answers are right whichever is used; only traffic differs.
- * A release has only {@link #POOLED}. The rivals that it is measured against are in the simulation.
+ * How a sum's width is shared among its cells. Answers are right either way, and only the traffic
+ * differs.
  */
-public interface Allocator {
-  Allocator POOLED = new PooledAllocator();
+public enum Allocator {
+  /** Width goes where it saves the most reports: to noisy cells, and away from quiet ones. */
+  PRICED,
+  /** Every cell has an equal share. It is kept to show what reallocation saves. */
+  EQUAL;
 
-  /** In lower case, as {@code --allocator} takes it. */
-  String id();
-
-  /** Whether the units are pools at the relays, and not the sources' own filters. */
-  boolean usesPools();
-
-  /** Divides a sum's members in one zone into the units that are each given some width. */
-  List<SourceSet> divide(SourceSet members);
-
-  WidthPolicy newPolicy();
-
-  /** Puts into effect the widths that the policy has given to the zone's units. */
-  void grant(ZonePlanBuilder zone);
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

@@ -1,145 +1,147 @@
 package io.leeway.coordinator.allocation;
 
-import static java.util.Objects.requireNonNull;
-
-import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.coordinator.zone.OwnedZone;
-import io.leeway.model.reduction.BandedReduction;
-import io.leeway.model.reduction.Extreme;
-import io.leeway.model.reduction.Reduction;
-import io.leeway.model.roster.Progress;
+import io.leeway.link.evidence.Rule;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.PlanningTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.time.TokenBucket;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
-/** Draws up the filters and pools of this coordinator's zones, once a beat, and sends them out. */
+/**
+ * Draws up the rules of this coordinator's zones, after each beat, and sends out those that have
+ * changed.
+ */
 public final class Planner {
-  /** The share of a zone's sources that may be sent an order at each beat, in the long run. */
-  private static final double ORDERS_PER_BEAT = 0.15;
+  /**
+   * Sums are most of the work, and their noise changes slowly. So all are planned only once in so
+   * many beats.
+   */
+  private static final int BEATS_PER_FULL_PLAN = 6;
 
-  /** Pools are most of the work of planning, and their noise changes slowly. */
-  private static final int POOL_PLAN_BEATS = 3;
+  /** After a zone has come without rules, so many plans in a row are full ones. */
+  private static final int FULL_PLANS_AT_FIRST = 3;
 
-  private static final int SPARE_ORDERS = 10;
+  private static final int TERMS_PER_TASK = 200;
+  private static final int CELLS_PER_TASK = 20_000;
+  private static final int ZONES_PER_TASK = 16;
 
-  static final int TERMS_PER_TASK = 200;
-  static final int ZONES_PER_TASK = 16;
-
+  private final Allocator allocator;
   private final TermRegistry registry;
-  private final Progress progress;
-  private final SumAllocation sums;
+  private final ZonePlans plans;
   private final TaskQueue tasks;
-  private final Map<RelaySession, TokenBucket> orderBudgets = new HashMap<>();
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
-  private boolean replanned;
-  private long plannedVersion;
-  private boolean sessionsChanged;
-  private long plansSinceChange;
+  private long zonesGained;
+  private long plansSinceGain;
+  private long sweptVersion;
 
   public Planner(
-      Allocator allocator, TermRegistry registry, FailureListener failures, Progress progress) {
-    this.progress = progress;
+      Allocator allocator, TermRegistry registry, ZonePlans plans, FailureListener failures) {
+    this.allocator = allocator;
     this.registry = registry;
+    this.plans = plans;
     this.tasks = new TaskQueue(failures);
-    this.sums = new SumAllocation(allocator);
   }
 
-  /** Plans wait for this, since a new filter or pool could disturb the answers of an open beat. */
+  /** Plans wait for this, since they are made from the beat's results. */
   public void onBeatClosed(long beatUs) {
     closedBeatUs = beatUs;
   }
 
-  public void onSession() {
-    sessionsChanged = true;
-  }
-
   /** Plans if it is time to, and returns when to be called again. */
-  public long poll(
-      TimeFix now, Timetable timetable, Roster roster, Collection<OwnedZone> ownedZones) {
+  public long poll(TimeFix now, Timetable timetable, Roster roster) {
     if (!tasks.isEmpty()) {
       tasks.doNext();
-      return now.monotonicUs() + 1;
+    } else if (plannedBeatUs != closedBeatUs) {
+      plannedBeatUs = closedBeatUs;
+      plan(roster, timetable.beatUs());
     }
-    long earliestUs = now.time().earliestUs();
-    long beatUs = timetable.beatAtOrBefore(earliestUs);
-    long secondUs = beatUs + timetable.beatUs() - PlanningTimes.LAST_PLAN_US;
-    if (beatUs != plannedBeatUs && beatUs == closedBeatUs) {
-      plannedBeatUs = beatUs;
-      replanned = false;
-      plan(roster, ownedZones, timetable, now.monotonicUs());
-    } else if (!replanned && earliestUs >= secondUs) {
-      replanned = true;
-      if (sessionsChanged || registry.version() != plannedVersion) {
-        plan(roster, ownedZones, timetable, now.monotonicUs());
-      }
-    }
-    if (!tasks.isEmpty()) {
-      return now.monotonicUs() + 1;
-    }
-    return earliestUs < secondUs ? now.monotonicAfter(secondUs) : Long.MAX_VALUE;
+    return tasks.isEmpty() ? Long.MAX_VALUE : now.monotonicUs() + 1;
   }
 
-  private void plan(
-      Roster roster, Collection<OwnedZone> ownedZones, Timetable timetable, long nowUs) {
-    boolean changed = sessionsChanged || registry.version() != plannedVersion;
-    plansSinceChange = changed ? 0 : plansSinceChange + 1;
-    plannedVersion = registry.version();
-    sessionsChanged = false;
-    ZonePlanBuilders zones = new ZonePlanBuilders(roster, ownedZones, progress);
-    Map<Boolean, List<LiveTerm>> byBeingSum =
-        registry.terms().stream()
-            .filter(term -> term.metricIn(roster) >= 0)
-            .collect(Collectors.partitioningBy(term -> term.reduction() == Reduction.SUM));
-    tasks.forEach(
-        requireNonNull(byBeingSum.get(false)), TERMS_PER_TASK, term -> constrain(term, zones));
-    if (!sums.isPooled()
-        || plansSinceChange < POOL_PLAN_BEATS
-        || plansSinceChange % POOL_PLAN_BEATS == 0) {
-      sums.allocate(requireNonNull(byBeingSum.get(true)), zones, tasks);
+  private void plan(Roster roster, long beatUs) {
+    plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
+    zonesGained = plans.zonesGained();
+    boolean isFull =
+        plansSinceGain < FULL_PLANS_AT_FIRST || plansSinceGain % BEATS_PER_FULL_PLAN == 0;
+    if (isFull || registry.version() != sweptVersion) {
+      sweptVersion = registry.version();
+      tasks.forEach(plans.all(), ZONES_PER_TASK, this::dropUnused);
     }
-    tasks.forEach(zones.all(), ZONES_PER_TASK, ZonePlanBuilder::sendPlan);
-    orderBudgets
-        .keySet()
-        .retainAll(
-            zones.all().stream().map(ZonePlanBuilder::relaySession).collect(Collectors.toSet()));
+    List<SumRules> sums = new ArrayList<>();
     tasks.forEach(
-        zones.all(),
-        ZONES_PER_TASK,
-        zone ->
-            zone.sendOrders(
-                orderBudgets.computeIfAbsent(
-                    zone.relaySession(),
-                    relaySession -> orderBudget(relaySession.zone(), timetable, nowUs)),
-                nowUs));
+        List.copyOf(registry.terms()),
+        TERMS_PER_TASK,
+        term -> {
+          if (isFull
+              || term.question().combination() != Combination.SUM
+              || term.statistics().needsPlan()) {
+            plan(term, roster, sums);
+          }
+        });
+    tasks.then(() -> share(sums, beatUs));
+    tasks.forEach(plans.all(), ZONES_PER_TASK, plans::send);
   }
 
-  private static void constrain(LiveTerm term, ZonePlanBuilders zones) {
-    if (term.groups().isEmpty()) {
+  private void dropUnused(ZonePlan zone) {
+    plans.send(zone);
+    zone.dropUnused();
+    plans.send(zone);
+  }
+
+  /** Sums share their cells' widths, so they are only collected here. */
+  private void plan(LiveTerm term, Roster roster, List<SumRules> sums) {
+    TermResult latest = term.statistics().latest();
+    List<PlannedSubject> subjects =
+        latest == null || term.groups().isEmpty() ? List.of() : plans.subjectsOf(term, roster);
+    if (latest == null || subjects.isEmpty()) {
       return;
     }
-    switch (term.reduction().kind()) {
-      case BANDED -> ExclusionFilters.allocate(term, (BandedReduction) term.reduction(), zones);
-      case EXTREME -> ExtremeFilters.allocate(term, (Extreme) term.reduction(), zones);
-      case SUM -> throw new IllegalArgumentException("sums are allocated together");
+    term.statistics().onPlanned(term.findAllowance());
+    if (term.question().combination() == Combination.SUM) {
+      sums.add(new SumRules(term, subjects, term.resolveMembers(roster), latest));
+    } else {
+      Rule rule =
+          term.reduction() instanceof Quantile
+              ? QuantileRules.of(term, roster)
+              : ExtremeRules.of(term, roster);
+      subjects.forEach(subject -> subject.require(term, rule));
     }
   }
 
-  /** Enough to order every source twice at the start, as its filters are first learned. */
-  private static TokenBucket orderBudget(Zone zone, Timetable timetable, long nowUs) {
-    double perBeat = ORDERS_PER_BEAT * zone.size() + SPARE_ORDERS;
-    return new TokenBucket(
-        2.0 * zone.size() + SPARE_ORDERS, perBeat * 1e6 / timetable.beatUs(), nowUs);
+  private void share(List<SumRules> sums, long beatUs) {
+    List<WidthBudget> budgets = new ArrayList<>();
+    List<Cell> cells = new ArrayList<>();
+    tasks.forEach(
+        sums, TERMS_PER_TASK, sum -> budgets.addAll(sum.findBudgets(cells, plannedBeatUs, beatUs)));
+    tasks.then(
+        () -> {
+          cells.forEach(cell -> cell.slack = cell.equalPart());
+          if (allocator == Allocator.PRICED) {
+            trade(budgets, cells);
+          }
+          tasks.forEach(cells, CELLS_PER_TASK, Cell::grant);
+        });
+    tasks.forEach(sums, TERMS_PER_TASK, SumRules::grant);
+  }
+
+  private void trade(List<WidthBudget> budgets, List<Cell> cells) {
+    Market market =
+        new Market(budgets.stream().filter(budget -> budget.cells.size() > 1).toList(), cells);
+    for (int round = 0; round < Market.ROUNDS; round++) {
+      tasks.then(market::trade);
+    }
+    tasks.then(
+        () -> {
+          market.close();
+          WidthBudget.fit(budgets, cells, 1);
+          WidthBudget.fit(budgets, cells, Market.LARGEST_STEP);
+        });
   }
 }

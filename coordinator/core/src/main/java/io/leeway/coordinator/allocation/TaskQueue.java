@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * <p>A task that throws is left out. An incomplete plan costs reports and probes, and cannot make
  * an answer wrong.
  */
-public final class TaskQueue {
+final class TaskQueue {
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private final Deque<Runnable> added = new ArrayDeque<>();
 

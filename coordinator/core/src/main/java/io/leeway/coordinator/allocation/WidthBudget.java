@@ -1,50 +1,38 @@
 package io.leeway.coordinator.allocation;
 
-import static java.util.Objects.requireNonNull;
-
-import io.leeway.coordinator.terms.LiveTerm;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
-/** This coordinator's share of one sum's width, and the units that must fit in it together. */
-public final class WidthBudget {
-  final LiveTerm term;
-  public final List<AllocationUnit> units;
+/**
+ * This coordinator's share of the slack of one key of one sum, and the cells that must fit in it
+ * together.
+ */
+final class WidthBudget {
+  final List<Cell> cells = new ArrayList<>();
 
-  /** The most that the units' slacks may add up to, in ticks. */
-  public final double limit;
+  /** The most that the cells' slacks may add up to. */
+  double limit;
 
-  /** What a tick of slack is worth here, in reports a beat. */
-  public double price;
+  /** What a unit of slack is worth here, in reports a beat. It is zero until it has been found. */
+  double price;
 
-  WidthBudget(LiveTerm term, List<AllocationUnit> units, double limit) {
-    this.term = term;
-    this.units = units;
-    this.limit = limit;
-  }
+  private double room;
 
-  public double spent() {
-    double spent = 0;
-    for (AllocationUnit unit : units) {
-      spent += unit.slack;
-    }
-    return spent;
-  }
-
-  /** Scales each unit by the room in its fullest budget, after which every budget fits. */
-  public static void fit(List<WidthBudget> budgets, List<AllocationUnit> units, double mostGrowth) {
-    Map<WidthBudget, Double> room = new IdentityHashMap<>();
+  /** Scales each cell's slack by the room in its fullest budget, after which every budget fits. */
+  static void fit(List<WidthBudget> budgets, List<Cell> cells, double mostGrowth) {
     for (WidthBudget budget : budgets) {
-      double spent = budget.spent();
-      room.put(budget, spent > 0 ? budget.limit / spent : mostGrowth);
-    }
-    for (AllocationUnit unit : units) {
-      double factor = mostGrowth;
-      for (WidthBudget budget : unit.budgets) {
-        factor = Math.min(factor, requireNonNull(room.get(budget)));
+      double spent = 0;
+      for (Cell cell : budget.cells) {
+        spent += cell.slack;
       }
-      unit.slack *= factor;
+      budget.room = spent > 0 ? budget.limit / spent : mostGrowth;
+    }
+    for (Cell cell : cells) {
+      double factor = mostGrowth;
+      for (WidthBudget budget : cell.budgets) {
+        factor = Math.min(factor, budget.room);
+      }
+      cell.slack *= factor;
     }
   }
 }

@@ -1,9 +1,6 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Truth;
-import io.leeway.model.query.Alert;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Whether an alert's condition holds of one value at one instant, apart from its "for".
@@ -20,17 +17,6 @@ public record Condition(Truth overAll, Truth overReported, Truth overTolerated) 
   static Condition of(Truth overAll, Truth overReported, Coverage coverage) {
     boolean fallsBack = overAll == Truth.UNKNOWN && coverage.tolerated();
     return new Condition(overAll, overReported, fallsBack ? overReported : overAll);
-  }
-
-  /** Of a value that is just one aggregate of a gauge. Null if it is unavailable. */
-  static @Nullable Condition of(Alert alert, Result value) {
-    if (value.range() == null) {
-      return null;
-    }
-    return of(
-        alert.holdsOf(Sample.certain(value.range())),
-        alert.holdsOf(Sample.certain(value.reported())),
-        value.coverage());
   }
 
   /** Turns false into unknown, for a query that has no data and so may have a misspelt name. */

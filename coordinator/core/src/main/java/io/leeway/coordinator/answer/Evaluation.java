@@ -3,9 +3,6 @@ package io.leeway.coordinator.answer;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.query.Aggregate;
-import io.leeway.model.query.Alert;
-import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
@@ -44,56 +41,25 @@ public final class Evaluation {
   }
 
   /**
-   * Of a query of gauges.
+   * Evaluates a query's formula over the results of its terms.
    *
-   * @param members how many sources are members of any of its terms
+   * @param members how many sources are members of any of the terms
    */
-  public static Evaluation ofGauges(
-      Query query, List<TermResult> terms, int members, WorkMeter meter) {
-    if (query.aggregate() != null) {
-      return ofOneTerm(query, terms.get(0));
+  public static Evaluation of(Query query, List<TermResult> terms, int members, WorkMeter meter) {
+    List<Operand> operands = new ArrayList<>(terms.size());
+    for (int index = 0; index < terms.size(); index++) {
+      KeyedSummary keys = terms.get(index).overAll();
+      meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
+      operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
-    List<Operand> operands = operandsOf(query.expression(), terms);
     return new FormulaResult(query, operands, members, terms.get(0).instantUs(), meter)
         .evaluation();
   }
 
-  /** The same, of a query of series. */
-  public static Evaluation ofSeries(
-      Query query, List<SeriesResult> terms, int members, long instantUs, WorkMeter meter) {
-    Expression expression = query.expression();
-    List<Operand> operands = new ArrayList<>();
-    for (int index = 0; index < terms.size(); index++) {
-      KeyedSummary keys = terms.get(index).overAll();
-      meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * SeriesResult.extraKeysOf(keys));
-      operands.add(Operand.of(terms.get(index), expression.terms().get(index), expression));
-    }
-    return new FormulaResult(query, operands, members, instantUs, meter).evaluation();
-  }
-
-  /** Of a query of gauges of which nothing can be said. */
+  /** Of a query of which nothing can be said. */
   public static Evaluation unavailable(Reason reason) {
     Value none = new Value(Labels.NONE, Result.unavailable(reason), null);
     return new Evaluation(List.of(none), null, new BitSet());
-  }
-
-  public static List<Operand> operandsOf(Expression expression, List<TermResult> terms) {
-    List<Operand> operands = new ArrayList<>();
-    for (int index = 0; index < terms.size(); index++) {
-      Aggregate aggregate = expression.uses().get(index).aggregate();
-      operands.add(
-          terms.get(index).asOperand(aggregate, expression.terms().get(index).reduction()));
-    }
-    return operands;
-  }
-
-  private static Evaluation ofOneTerm(Query query, TermResult term) {
-    Result result = term.result(query);
-    Alert alert = query.alert();
-    Condition condition = alert == null ? null : Condition.of(alert, result);
-    BitSet withData = new BitSet();
-    withData.set(0, term.members() > 0);
-    return new Evaluation(List.of(new Value(Labels.NONE, result, condition)), null, withData);
   }
 
   /** Its one value. The query must have no groups of series. */
@@ -101,10 +67,27 @@ public final class Evaluation {
     return values.get(0).result();
   }
 
-  /** Whether it is an alert on gauges which sharper values might decide. */
+  /** Returns the results of its values, in order. */
+  public List<Result> results() {
+    return values.stream().map(Value::result).toList();
+  }
+
+  /** Returns whether the members that reported may have groups that are not among the values. */
+  public boolean mayLackGroups() {
+    return rest != null && rest.result().coverage().tolerated() && rest.result().actOn() == null;
+  }
+
+  /** Returns whether it is an alert of which sharper values might decide some condition. */
   public boolean isUndecided() {
-    Condition condition = values.get(0).condition();
-    return condition == null || condition.overTolerated() == Truth.UNKNOWN;
+    for (Value value : values) {
+      Condition condition = value.condition();
+      if (condition != null
+          && condition.overTolerated() == Truth.UNKNOWN
+          && value.result().coverage().tolerated()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** With each of its results changed. */

@@ -9,6 +9,8 @@ import io.leeway.model.formula.Ranking;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a query's formula for one group of members, twice: over all of them, and over those
- * that reported. It then labels each value by its evidence, as for a single term.
+ * that reported. It then labels each value by its evidence.
  */
 final class FormulaResult {
   /** A value is labelled, recorded in the history and encoded for clients. */
@@ -193,14 +195,48 @@ final class FormulaResult {
               Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
               coverage.isComplete() ? null : rangeOf(overReported.get(leader)),
               ranking.bestRank(contenders, leader),
-              ranking.worstRank(contenders, leader)));
+              worstRank(ranking, contenders, leader)));
     }
     Range reported = coverage.isComplete() ? null : ranking.cutOff(overReported, leaders);
     return measure(ranking.cutOff(overAll, leaders), reported, ranked);
   }
 
+  /** Where each member has one value, a missing member can pass a leader only once. */
+  private int worstRank(Ranking ranking, Vector contenders, Labels leader) {
+    int worst = ranking.worstRank(contenders, leader);
+    if (worst < Ranking.UNBOUNDED || !expression.isOfGauges()) {
+      return worst;
+    }
+    long amongReported = ranking.worstRank(overReported, leader);
+    return (int) Math.min(coverage.members(), amongReported + coverage.missing().count());
+  }
+
   private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
-    return new Measurement(coverage, range, reported, null, ranking).label(query.bound());
+    Result result =
+        new Measurement(coverage, range, reported, peak(), ranking).label(query.bound());
+    boolean isOpenedByFilters =
+        result.reason() == Reason.VALUE_TOO_LARGE
+            && !operands.stream().allMatch(operand -> operand.result().summary().isSharp());
+    return isOpenedByFilters ? result.withReason(Reason.TOO_WIDE) : result;
+  }
+
+  /** Returns the furthest that a lone max or min is known to have gone since the last beat. */
+  private @Nullable Double peak() {
+    Expression.Use use = expression.uses().get(0);
+    if (!(expression.formula() instanceof Formula.Leaf)
+        || (use.aggregate() != Aggregate.MAX && use.aggregate() != Aggregate.MIN)) {
+      return null;
+    }
+    TermResult term = operands.get(0).result();
+    Range value = term.reportedValue();
+    if (value == null || term.overReported().listed().get(0).surely() == 0) {
+      return null;
+    }
+    Combination combination = expression.terms().get(0).reduction().combination();
+    double peak =
+        combination.further(
+            term.summary().peak(), combination.direction() > 0 ? value.lo() : value.hi());
+    return Math.abs(peak) < Double.MAX_VALUE ? peak : null;
   }
 
   private Reason whyNoValue(@Nullable Sample reported) {

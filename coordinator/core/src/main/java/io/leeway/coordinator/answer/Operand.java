@@ -5,9 +5,9 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
-import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -18,63 +18,78 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** One term's result, as a formula reads it: over all its members, and over those that reported. */
-public record Operand(
-    Vector overAll, Vector overReported, int members, MissingMembers missingMembers) {
-  /** Of one of an expression's terms of series. */
-  static Operand of(SeriesResult result, Term term, Expression expression) {
+public record Operand(Vector overAll, Vector overReported, TermResult result) {
+  /** Reads the result of the expression's term with this index. */
+  public static Operand of(TermResult result, Expression expression, int index) {
+    Term term = expression.terms().get(index);
+    Aggregate aggregate = expression.uses().get(index).aggregate();
+    if (result.members() == 0 && term.isOfGauge() && aggregate.isZeroWhenEmpty()) {
+      Vector zero = Vector.of(Sample.certain(Range.exactly(0)));
+      return new Operand(zero, zero, result);
+    }
     boolean isHistogram =
         term.keys().contains(HistogramQuantile.EDGE)
             && expression.formula().parts().anyMatch(HistogramQuantile.class::isInstance);
     UnaryOperator<KeyedSummary> prepare =
         summary -> isHistogram ? allowForOtherBuckets(summary, term) : summary;
-    Vector overAll = vectorOf(prepare.apply(result.overAll()), term);
-    return new Operand(
-        overAll,
-        result.missing() == 0 ? overAll : vectorOf(prepare.apply(result.overReported()), term),
-        result.members(),
-        result.missingMembers());
+    boolean averages = aggregate == Aggregate.AVG;
+    Vector overAll =
+        vectorOf(prepare.apply(result.overAll()), term, averages ? result.members() : 1);
+    Vector overReported =
+        result.missing() == 0
+            ? overAll
+            : vectorOf(
+                prepare.apply(result.overReported()),
+                term,
+                averages ? result.summary().reporting() : 1);
+    return new Operand(overAll, overReported, result);
   }
 
-  /** Of a term of a gauge that has members, and nothing from any of them. */
-  static Operand blank(int members, MissingMembers missing) {
-    return new Operand(Vector.of(Sample.certain(null)), Vector.EMPTY, members, missing);
+  int members() {
+    return result.members();
+  }
+
+  MissingMembers missingMembers() {
+    return result.missingMembers();
   }
 
   boolean isBlank() {
-    return members > 0 && missingMembers.count() == members;
+    return result.isBlank();
   }
 
   /** As it would be if every value were known exactly, and were in the middle of its range. */
   Operand sharpened() {
-    return new Operand(overAll.atMiddles(), overReported.atMiddles(), members, missingMembers);
+    return new Operand(overAll.atMiddles(), overReported.atMiddles(), result);
   }
 
-  private static Vector vectorOf(KeyedSummary summary, Term term) {
+  private static Vector vectorOf(KeyedSummary summary, Term term, int divisor) {
+    if (!term.hasKeys()) {
+      KeyedValue only = summary.get(Key.NONE);
+      return Vector.of(only == null ? null : sampleOf(only, divisor));
+    }
     Map<Labels, Sample> listed = new HashMap<>(2 * summary.listed().size());
     for (KeyedValue value : summary.listed()) {
-      listed.put(term.labelsOf(value.key().values()), sampleOf(value));
+      listed.put(term.labelsOf(value.key().values()), sampleOf(value, divisor));
     }
-    Sample unlisted = summary.unlisted() == null ? null : sampleOf(summary.unlisted());
-    Vector vector = new Vector(listed, unlisted);
-    boolean hasLabels = !term.keys().isEmpty() || term.reduction() instanceof TopK;
-    return hasLabels ? vector : Vector.of(vector.get(Labels.NONE));
+    return new Vector(
+        listed, summary.unlisted() == null ? null : sampleOf(summary.unlisted(), divisor));
   }
 
-  private static Sample sampleOf(KeyedValue value) {
-    Range range = new Range(value.lo(), value.hi());
+  private static Sample sampleOf(KeyedValue value, int divisor) {
+    Range range = divisor == 1 ? value.range() : value.range().dividedBy(divisor);
     return value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
   }
 
   /** A bucket that some of a histogram's servers do not have lacks their observations. */
   private static KeyedSummary allowForOtherBuckets(KeyedSummary buckets, Term term) {
     if (buckets.listed().stream()
-        .allMatch(one -> one.surely() == buckets.listed().get(0).surely())) {
+        .allMatch(one -> one.surely() == buckets.listed().get(0).possibly())) {
       return buckets;
     }
     int edge = term.keys().indexOf(HistogramQuantile.EDGE);
     Map<Key, Integer> servers = new HashMap<>();
     for (KeyedValue bucket : buckets.listed()) {
-      servers.merge(histogramOf(bucket, edge), bucket.surely(), Math::max);
+      servers.merge(histogramOf(bucket, edge), bucket.possibly(), Math::max);
     }
     List<KeyedValue> widened = new ArrayList<>();
     for (KeyedValue bucket : buckets.listed()) {

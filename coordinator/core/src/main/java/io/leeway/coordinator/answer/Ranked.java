@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * strictly ahead of it, and lies from {@code bestRank} to {@code worstRank}.
  *
  * @param source a server's id, or the values of a group's labels
- * @param labels empty in a ranking of a gauge
  * @param reported its value over the members that reported, if {@code range} allows for others
  */
 public record Ranked(
@@ -19,11 +18,6 @@ public record Ranked(
     @Nullable Range reported,
     int bestRank,
     int worstRank) {
-
-  /** Of one server's gauge. */
-  public Ranked(String source, Range range, int bestRank, int worstRank) {
-    this(source, Map.of(), range, null, bestRank, worstRank);
-  }
 
   static Ranked ofGroup(
       Map<String, String> labels,

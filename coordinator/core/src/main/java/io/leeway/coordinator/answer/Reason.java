@@ -12,7 +12,9 @@ public enum Reason {
   /** A divisor is zero, or too near it to tell; or a function or a quantile has no value. */
   DIVISION_BY_ZERO,
 
-  /** A member's value is infinite or too large for ticks, so the interval is open on that side. */
+  /**
+   * A member's value is infinite, or a sum has overflowed, so the interval is open on that side.
+   */
   VALUE_TOO_LARGE,
   /** A member has just been given the expression, or a window has not filled there yet. */
   WARMING_UP,

@@ -2,89 +2,118 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.reduction.PartialAggregate;
-import io.leeway.model.reduction.PartialAggregate.Keyed;
-import io.leeway.model.reduction.PartialAggregate.Total;
-import io.leeway.model.reduction.Reduction;
+import io.leeway.protocol.keyed.Dictionary;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * What the evidence for one instant says of a term, over some or all of its zones. Whoever is not
  * counted as reporting is missing, whether listed as absent or not.
  *
  * @param reporting how many members have a known value
- * @param partial their reduction; meaningless if there are none
+ * @param values the combination of their values
+ * @param peak for a max or a min, a value that a member held since the last beat, or NaN
+ * @param isSharp whether no probe could narrow the values
  * @param absences the other members in the same zones
  */
-public record TermSummary(int reporting, PartialAggregate partial, List<Absence> absences) {
+public record TermSummary(
+    int reporting, KeyedSummary values, double peak, boolean isSharp, List<Absence> absences) {
   public static final TermSummary NOTHING = ofAbsent(List.of());
 
+  /** A term with no more keys than this is paid for by its query's memory. */
+  public static final int ORDINARY_KEYS = 200;
+
+  private static final int IS_SHARP = 1;
+  private static final int HAS_PEAK = 2;
+
+  /** Adds up the summaries of different members. */
+  public static final class Builder {
+    private final Combination combination;
+    private final Combiner combiner;
+    private final List<Absence> absences = new ArrayList<>(0);
+    private int reporting;
+    private double peak = Double.NaN;
+    private boolean isSharp = true;
+
+    public Builder(Combination combination) {
+      this.combination = combination;
+      this.combiner = new Combiner(combination);
+    }
+
+    public void add(TermSummary part) {
+      if (!part.absences.isEmpty()) {
+        absences.addAll(part.absences);
+      }
+      if (part.reporting > 0) {
+        reporting += part.reporting;
+        combiner.add(part.values);
+        peak = combination.further(peak, part.peak);
+        isSharp &= part.isSharp;
+      }
+    }
+
+    /** Says that a probe could narrow the values, although no filter has widened them. */
+    public void markCoarse() {
+      isSharp = false;
+    }
+
+    public TermSummary build(Listing listing) {
+      return new TermSummary(
+          reporting, combiner.summary(listing), peak, isSharp, List.copyOf(absences));
+    }
+  }
+
   public static TermSummary ofAbsent(List<Absence> absences) {
-    return new TermSummary(0, new Total(Interval.ZERO), absences);
+    return new TermSummary(0, KeyedSummary.EMPTY, Double.NaN, true, absences);
   }
 
-  /** The result over the members that reported. */
-  public Interval value() {
-    return partial.value();
+  /** Returns how many keys a summary lists beyond the ordinary. */
+  public static int extraKeysOf(KeyedSummary summary) {
+    return Math.max(0, summary.listed().size() - ORDINARY_KEYS);
   }
 
-  /** How many members are known not to be coming. */
+  /** Returns how many members are known not to be coming. */
   public int givenUp() {
     int members = 0;
-    for (Absence absence : absences) {
-      members += absence.awaited() ? 0 : absence.sources().size();
+    for (int index = 0; index < absences.size(); index++) {
+      members += absences.get(index).awaited() ? 0 : absences.get(index).sources().size();
     }
     return members;
   }
 
-  /** The summary of a gauge over both, which must cover different members. */
-  public TermSummary with(TermSummary other, Reduction reduction) {
-    List<Absence> absent =
-        other.absences.isEmpty()
-            ? absences
-            : Stream.concat(absences.stream(), other.absences.stream()).toList();
-    if (reporting == 0 || other.reporting == 0) {
-      TermSummary only = reporting == 0 ? other : this;
-      return new TermSummary(only.reporting, only.partial, absent);
-    }
-    return new TermSummary(
-        reporting + other.reporting, reduction.merge(partial, other.partial), absent);
-  }
-
-  /** The same of several summaries of a server expression, whose keys are combined in one pass. */
-  public static TermSummary ofSeries(List<TermSummary> parts, Combination combination) {
-    if (parts.size() == 1) {
-      return parts.get(0);
-    }
-    Combiner combiner = new Combiner(combination);
-    int reporting = 0;
-    List<Absence> absences = new ArrayList<>();
-    for (TermSummary part : parts) {
-      absences.addAll(part.absences);
-      if (part.reporting > 0) {
-        reporting += part.reporting;
-        combiner.add(((Keyed) part.partial).summary());
-      }
-    }
-    return reporting == 0
-        ? ofAbsent(absences)
-        : new TermSummary(
-            reporting, new Keyed(combination, combiner.summary(Listing.ALL)), absences);
+  public TermSummary withValues(KeyedSummary others) {
+    return new TermSummary(reporting, others, peak, isSharp, absences);
   }
 
   public void write(WireWriter out) {
-    PartialAggregate.WIRE.write(partial, out.unsigned(reporting));
+    Dictionary<Key> keys = new Dictionary<>();
+    keys.numberOf(Key.NONE);
+    WireWriter encoded = new WireWriter(out.version());
+    values.write(KeyedValueCodec.MOST_BITS, keys, encoded);
+    out.octet((isSharp ? IS_SHARP : 0) | (Double.isNaN(peak) ? 0 : HAS_PEAK)).unsigned(reporting);
+    out.list(keys.from(1), Key::writeShared).append(encoded);
+    if (!Double.isNaN(peak)) {
+      out.float64(peak);
+    }
     out.list(absences, Absence::write);
   }
 
   public static TermSummary read(WireReader in) {
+    int flags = in.octet();
+    int reporting = in.index();
+    List<Key> keys = new ArrayList<>(List.of(Key.NONE));
+    keys.addAll(in.list(Key::readShared));
     return new TermSummary(
-        in.index(), PartialAggregate.WIRE.read(in), List.copyOf(in.list(Absence::read)));
+        reporting,
+        KeyedSummary.read(in, keys),
+        (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
+        (flags & IS_SHARP) != 0,
+        List.copyOf(in.list(Absence::read)));
   }
 }

@@ -141,7 +141,7 @@ final class MovePlanner {
   private void aim(LiveTerm term, Roster roster, Map<Long, TermEstimate> followed) {
     TermEstimate estimate = terms.get(term.key());
     Target target = Target.of(term, roster, estimate == null ? null : estimate.target());
-    if (target == null || term.metricIn(roster) < 0) {
+    if (target == null || !term.existsIn(roster)) {
       return;
     }
     if (estimate == null || !estimate.term().equals(term)) {

@@ -40,7 +40,8 @@ final class PlanGroups {
     Kind kind = estimate.target().kind();
     List<ZoneGroup> groups = new ArrayList<>();
     for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
-      SourceSet members = new SourceSet(term.metricIn(roster), slice.positions());
+      SourceSet members =
+          new SourceSet(roster.metricIndex(term.term().metric()), slice.positions());
       ZoneGroup group =
           byZone
               .computeIfAbsent(slice.zone().number(), number -> new LinkedHashMap<>())

@@ -29,10 +29,10 @@ record Target(Kind kind, double bound, double level, double floor) {
   static @Nullable Target of(LiveTerm term, Roster roster, @Nullable Target last) {
     Kind kind = kindOf(term.reduction());
     TermResult latest = term.statistics().latest();
-    if (kind == null || latest == null) {
+    Range range = latest == null ? null : latest.reportedValue();
+    if (kind == null || latest == null || range == null) {
       return null;
     }
-    Range range = latest.metric().range(latest.summary().value());
     double bound = strictestBound(term, range, latest.members());
     if (!(bound > 0 && Double.isFinite(bound))) {
       return null;
@@ -43,10 +43,9 @@ record Target(Kind kind, double bound, double level, double floor) {
     double level =
         term.statistics()
             .recent()
-            .map(latest.metric()::range)
             .mapToDouble(recent -> kind == Kind.MAX ? recent.lo() : -recent.hi())
             .min()
-            .orElseThrow();
+            .orElse(0);
     if (last != null) {
       level = Math.min(level, last.level + FASTEST_RISE * bound);
     }

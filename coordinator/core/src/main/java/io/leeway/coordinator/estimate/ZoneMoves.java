@@ -4,6 +4,7 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Moves;
 import io.leeway.link.Spike;
+import io.leeway.link.evidence.Subject;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
@@ -117,10 +118,7 @@ final class ZoneMoves {
 
   /** About what the group added up to at the last beat. */
   private double usualTotal(ZoneGroup group) {
-    double ticks = 0;
-    for (int i = 0; i < group.sources().size(); i++) {
-      ticks += (double) session.centre(group.sources().get(i), group.metric());
-    }
-    return ticks * session.metrics().get(group.metric()).tick();
+    Subject subject = new Subject(group.terms().get(0).term().question(), group.sources());
+    return session.centresOf(subject).stream().mapToDouble(centre -> centre.range().middle()).sum();
   }
 }

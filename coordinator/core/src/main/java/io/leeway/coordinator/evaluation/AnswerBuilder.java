@@ -2,12 +2,13 @@ package io.leeway.coordinator.evaluation;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.SeriesResult;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +30,7 @@ final class AnswerBuilder {
 
   private final Certifier.Batch batch;
   private final Map<LiveTerm, TermResult> termResults = new LinkedHashMap<>();
-  private final Map<LiveTerm, SeriesResult> seriesResults = new LinkedHashMap<>();
+
   private final Set<LiveTerm> tooWide = new HashSet<>();
   private final Set<LiveTerm> beyondBound = new HashSet<>();
   private final Map<LiveTerm, ProbeTarget> targets = new HashMap<>();
@@ -39,44 +40,37 @@ final class AnswerBuilder {
   }
 
   Draft of(StandingQuery standing, List<LiveGroup> groups, WorkMeter meter) {
-    Query query = standing.query();
     Answer answer = batch.answer(standing, groups, meter);
-
-    if (!query.expression().isOfGauges()) {
-      // Relays pass on server expressions as exactly as they have them, so no probe could help.
-      boolean settled = true;
-      for (LiveGroup group : groups) {
-        for (LiveTerm term : group.terms()) {
-          settled &= seriesResults.computeIfAbsent(term, batch::seriesResultOf).isSettled();
-        }
-      }
-      return new Draft(answer, settled, false);
-    }
     boolean settled = true;
     boolean narrowable = false;
     for (LiveGroup group : groups) {
-      List<TermResult> terms = group.terms().stream().map(this::find).toList();
-
-      boolean groupSettled = terms.stream().allMatch(TermResult::isSettled);
-      settled &= groupSettled;
-      if (groupSettled && batch.isConfirmed()) {
-        Set<Shortfall> shortfalls = noteShortfalls(group, meter);
-        narrowable |= !shortfalls.isEmpty();
-        settled &= !Shortfall.areWorthWaitingFor(shortfalls, group, terms);
+      boolean isIn = true;
+      boolean isSharp = true;
+      for (LiveTerm term : group.terms()) {
+        isIn &= find(term).isSettled();
+        isSharp &= find(term).summary().isSharp();
       }
+      boolean isFinal = answer.status() == Status.BOUNDED && standing.query().alert() == null;
+      Shortfall shortfall =
+          isIn && batch.isConfirmed() && !isFinal ? Shortfall.of(group, batch, meter) : null;
+      // No probe narrows sharp evidence, but another instant may do if the clocks were in doubt.
+      boolean mayImprove =
+          shortfall != null
+              && (!isSharp
+                  || (shortfall.kind() == Shortfall.Kind.TOO_WIDE
+                      && answer.result().reason() == Reason.TOO_WIDE));
+      if (shortfall != null && mayImprove) {
+        note(shortfall, group);
+      }
+      narrowable |= mayImprove;
+      settled &= isIn && !mayImprove;
     }
-
     return new Draft(answer, settled, narrowable);
   }
 
   /** Of every term that an answer has used. */
   Map<LiveTerm, TermResult> termResults() {
     return termResults;
-  }
-
-  /** Likewise, of those over server expressions. */
-  Map<LiveTerm, SeriesResult> seriesResults() {
-    return seriesResults;
   }
 
   /** Whether a value that the term goes into had all its members, and still missed its bound. */
@@ -98,14 +92,15 @@ final class AnswerBuilder {
     return termResults.computeIfAbsent(term, batch::resultOf);
   }
 
-  private Set<Shortfall> noteShortfalls(LiveGroup group, WorkMeter meter) {
-    Set<Shortfall> shortfalls = Shortfall.addTargets(group, batch, meter, targets);
-    if (shortfalls.stream().anyMatch(shortfall -> shortfall != Shortfall.UNDECIDED)) {
+  private void note(Shortfall shortfall, LiveGroup group) {
+    group
+        .terms()
+        .forEach(term -> targets.merge(term, shortfall.target(term, find(term)), ProbeTarget::and));
+    if (shortfall.kind() != Shortfall.Kind.UNDECIDED) {
       beyondBound.addAll(group.terms());
     }
-    if (shortfalls.contains(Shortfall.TOO_WIDE)) {
+    if (shortfall.kind() == Shortfall.Kind.TOO_WIDE) {
       tooWide.addAll(group.terms());
     }
-    return shortfalls;
   }
 }

@@ -29,11 +29,11 @@ final class AwaitedMembers {
     return merger.accountsFor(term) >= term.resolveMembers(roster).members();
   }
 
-  /** Whether a term of a gauge awaits no more members than it lacked at the last beat. */
+  /** Whether a term awaits no more members than it lacked at the last beat. */
   boolean areAsManyInAsLastTime(LiveTerm term, Roster roster) {
     TermResult last = term.statistics().latest();
     return last != null
-        && term.metricIn(roster) >= 0
+        && term.existsIn(roster)
         && merger.accountsFor(term) + last.missing() >= term.resolveMembers(roster).members();
   }
 

@@ -6,22 +6,24 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.reduction.Extreme;
-import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.number.Range;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -33,7 +35,7 @@ final class EarlyProbes {
   private final RoundQueries queries;
   private final TimeBudget time;
   private final FailureListener failures;
-  private final Map<LiveTerm, Interval> ownParts = new LinkedHashMap<>();
+  private final Map<LiveTerm, KeyedSummary> ownParts = new LinkedHashMap<>();
   private final Set<LiveTerm> merged = new LinkedHashSet<>();
   private final Map<LiveQuery, WorkMeter> meters = new HashMap<>();
 
@@ -54,14 +56,16 @@ final class EarlyProbes {
       return;
     }
     boolean hasLeaders = term.reduction() instanceof Extreme || term.reduction() instanceof TopK;
-    if (hasLeaders) {
-      term.statistics().keepOwnPartSharp(queries.instantUs(), summary.value());
+    Range pivot = hasLeaders ? term.pivotOf(summary.values()) : null;
+    if (pivot != null && !pivot.isOpen()) {
+      term.statistics().keepOwnPartSharp(queries.instantUs(), pivot);
     }
     boolean isWholeSum =
-        term.reduction() == Reduction.SUM
+        term.question().combination() == Combination.SUM
+            && !term.isCoarse()
             && summary.absences().stream().noneMatch(Absence::awaited);
-    if (!areAllIn && (hasLeaders || isWholeSum)) {
-      ownParts.put(term, summary.value());
+    if (!areAllIn && !summary.isSharp() && (hasLeaders || isWholeSum)) {
+      ownParts.put(term, summary.values());
     }
   }
 
@@ -83,10 +87,7 @@ final class EarlyProbes {
     for (LiveTerm term : merged) {
       isolate(term, () -> findTargets(term, batch, roster, targets));
     }
-    targets.forEach(
-        (term, target) ->
-            isolate(
-                term, () -> planner.narrow(term, target.interval(), target.aim(pacing), pacing)));
+    targets.forEach((term, target) -> isolate(term, () -> planner.narrow(term, target, pacing)));
     ownParts.forEach((term, own) -> isolate(term, () -> probeOwn(term, own, planner, pacing)));
     merged.clear();
     ownParts.clear();
@@ -95,27 +96,34 @@ final class EarlyProbes {
   private void findTargets(
       LiveTerm term, Certifier.Batch batch, Roster roster, Map<LiveTerm, ProbeTarget> targets) {
     TermResult result = batch.resultOf(term);
-    if (!isAllIn(term, result)) {
+    if (!isAllIn(term, result) || result.summary().isSharp()) {
       return;
     }
-    overReported(term, result).ifPresent(target -> targets.merge(term, target, ProbeTarget::and));
+    boolean isTooWide = isTooWide(term, result.overReported());
     for (LiveGroup group : term.groups()) {
       // Only missing members or a threshold can ask more of a term than its allowance does.
-      if ((result.missing() > 0 || group.query().standing().query().alert() != null)
+      if ((isTooWide || result.missing() > 0 || group.query().standing().query().alert() != null)
           && group.terms().stream()
-              .allMatch(
-                  each -> each.metricIn(roster) >= 0 && isAllIn(each, batch.resultOf(each)))) {
-        addShortfalls(group, batch, targets);
+              .allMatch(each -> each.existsIn(roster) && isAllIn(each, batch.resultOf(each)))) {
+        addTargets(group, batch, targets);
       }
     }
   }
 
-  private void addShortfalls(
+  private void addTargets(
       LiveGroup group, Certifier.Batch batch, Map<LiveTerm, ProbeTarget> targets) {
     WorkMeter meter =
         meters.computeIfAbsent(group.query(), query -> time.meterFor(query.standing()));
     try {
-      Shortfall.addTargets(group, batch, meter, targets);
+      Shortfall shortfall = Shortfall.of(group, batch, meter);
+      if (shortfall != null) {
+        group
+            .terms()
+            .forEach(
+                term ->
+                    targets.merge(
+                        term, shortfall.target(term, batch.resultOf(term)), ProbeTarget::and));
+      }
     } catch (WorkMeter.Overrun e) {
       // A query that is this slow goes without early probes, and is judged when it is answered.
     }
@@ -127,28 +135,27 @@ final class EarlyProbes {
         && (result.isSettled() || (last != null && result.missing() <= last.missing()));
   }
 
-  private Optional<ProbeTarget> overReported(LiveTerm term, TermResult result) {
-    for (Interval shown : result.summary().partial().intervals()) {
-      double allowed = term.allowance(shown, result.metric(), result.members()).ticks();
-      if (shown.width() > allowed) {
-        noteTooWide(term, shown.width() / allowed);
-        return Optional.of(new ProbeTarget(result.summary().value(), allowedTicks(term, result)));
+  /** A sum is at least as wide as any part, and any part may turn out to hold the leaders. */
+  private void probeOwn(LiveTerm term, KeyedSummary own, ProbePlanner planner, Pacing pacing) {
+    TermResult last = term.statistics().latest();
+    Range part = term.pivotOf(own);
+    if (last != null && part != null && term.pivotOf(last.overReported()) != null) {
+      double allowed =
+          term.statistics().allowance().widthOf(term.foremostFirst(last.overReported()).get(0));
+      if (allowed > 0 && part.width() > allowed) {
+        noteTooWide(term, part.width() / allowed);
+        // The other parts are not known yet, so this one is made as narrow as it can be.
+        planner.narrow(term, new ProbeTarget(Key.NONE, part, 0), pacing);
       }
     }
-    return Optional.empty();
   }
 
-  /**
-   * A sum is at least as wide as any part, and any part may turn out to hold the leaders. What the
-   * bound allows is judged by the last beat.
-   */
-  private void probeOwn(LiveTerm term, Interval own, ProbePlanner planner, Pacing pacing) {
-    TermResult last = term.statistics().latest();
-    if (last != null && own.width() > allowedTicks(term, last)) {
-      noteTooWide(term, own.width() / allowedTicks(term, last));
-      // The other parts are not known yet, so this one is made as narrow as it can be.
-      planner.narrow(term, own, 0, pacing);
+  private boolean isTooWide(LiveTerm term, KeyedSummary values) {
+    double share = term.statistics().allowance().shareUsedBy(values);
+    if (share > 1) {
+      noteTooWide(term, share);
     }
+    return !(share <= 1);
   }
 
   private void noteTooWide(LiveTerm term, double excess) {
@@ -163,9 +170,5 @@ final class EarlyProbes {
     } catch (RuntimeException e) {
       failures.onFailure("narrowing " + term.term(), e);
     }
-  }
-
-  private static double allowedTicks(LiveTerm term, TermResult result) {
-    return term.allowance(result.summary().value(), result.metric(), result.members()).ticks();
   }
 }

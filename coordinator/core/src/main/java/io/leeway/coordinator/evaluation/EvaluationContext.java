@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -36,6 +37,5 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
   /** Does nothing if the session has ended. */
   void sendToRelay(RelaySession relaySession, Frame frame);
 
-  /** Whether relays may be probed for the sums of groups. */
-  boolean poolsSums();
+  ZonePlans plans();
 }

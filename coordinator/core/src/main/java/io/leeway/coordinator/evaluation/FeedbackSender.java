@@ -1,9 +1,9 @@
 package io.leeway.coordinator.evaluation;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.frame.Feedback;
-import io.leeway.coordinator.frame.Feedback.Leaders;
 import io.leeway.coordinator.frame.Feedback.Merged;
 import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.terms.LiveGroup;
@@ -30,7 +30,7 @@ final class FeedbackSender {
   private static final class Batch {
     final Map<LiveTerm, Merged> terms = new LinkedHashMap<>();
     final List<Pass> passes = new ArrayList<>();
-    final List<Leaders> leaders = new ArrayList<>();
+
     long dueAtUs = NEVER;
   }
 
@@ -51,13 +51,14 @@ final class FeedbackSender {
       return;
     }
     TermStatistics.Width width = term.statistics().latestWidth();
+    TermSummary summary = term.trim(result.summary());
     List<String> ids = tooWide.stream().map(query -> query.standing().id()).toList();
     long dueAtUs = ids.isEmpty() ? nowUs + SharingTimes.FEEDBACK_BATCH_US : nowUs;
     for (String peer : planners(term)) {
       Merged merged =
           new Merged(
               term.key(),
-              result.summary(),
+              summary,
               (float) merger.demandOfOthers(peer, term),
               width.fitted(),
               (float) width.shareOfAllowed(),
@@ -74,15 +75,6 @@ final class FeedbackSender {
     }
   }
 
-  void addLeaders(LiveTerm term, long nowUs) {
-    if (isSenderFor(term)) {
-      Leaders leaders = new Leaders(term.key(), term.listing());
-      for (String peer : planners(term)) {
-        batchFor(peer, nowUs + SharingTimes.FEEDBACK_BATCH_US).leaders.add(leaders);
-      }
-    }
-  }
-
   /** Sends the batches that are due, and returns when the next is. */
   long poll(Roster roster, long nowUs) {
     long nextUs = NEVER;
@@ -92,9 +84,7 @@ final class FeedbackSender {
         List<Merged> terms = List.copyOf(batch.terms.values());
         context
             .subscribers()
-            .send(
-                peer.getKey(),
-                new Feedback(instantUs, roster.version(), terms, batch.passes, batch.leaders));
+            .send(peer.getKey(), new Feedback(instantUs, roster.version(), terms, batch.passes));
       } else {
         nextUs = Math.min(nextUs, batch.dueAtUs);
       }

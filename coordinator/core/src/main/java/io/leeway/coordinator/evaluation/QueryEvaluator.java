@@ -107,7 +107,7 @@ public final class QueryEvaluator {
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
-      if (!isConfirmed() && term.metricIn(roster) >= 0) {
+      if (!isConfirmed() && term.existsIn(roster)) {
         earlyProbes.onMerged(term);
       }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
@@ -119,7 +119,7 @@ public final class QueryEvaluator {
   public void onOwnPartial(Partial partial) {
     for (Partial.Entry entry : partial.entries()) {
       LiveTerm term = registry.withKey(entry.term());
-      if (term != null && term.term().isOfGauge()) {
+      if (term != null) {
         earlyProbes.onOwnSummary(term, entry.summary(), members.areAllAccountedFor(term, roster));
       }
     }
@@ -253,9 +253,7 @@ public final class QueryEvaluator {
     // All are remembered first, since what a ratio allows one sum depends on the other.
     Map<LiveTerm, TermResult> results = builder.termResults();
     results.forEach((term, result) -> tuner.isolate(term, () -> tuner.remember(term, result)));
-    builder
-        .seriesResults()
-        .forEach((term, result) -> tuner.adaptListing(term, result, pacing.nowUs()));
+
     if (isConfirmed()) {
       results.forEach(
           (term, result) -> tuner.isolate(term, () -> narrow(term, result, builder, pacing)));
@@ -332,7 +330,7 @@ public final class QueryEvaluator {
         queue.markTooWide(query.number());
       } else if (bounded) {
         queue.markFinished(query.number());
-      } else if (draft.settled() && isConfirmed() && !standing.query().expression().isOfGauges()) {
+      } else if (draft.settled() && isConfirmed()) {
         // No probe can be on its way, so the end of a wait would give the same answer again.
         queue.markSettled(query.number());
       }

@@ -4,6 +4,7 @@ import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.query.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -24,8 +25,8 @@ final class QueryQueue {
   /** A turn ends early once its queries have taken this many steps. */
   static final long STEPS_PER_TURN = 75_000;
 
-  /** A term of series has many keys, and takes as long as this many queries of gauges. */
-  private static final int COST_OF_A_SERIES_TERM = 5;
+  /** A term that has keys takes as long as this many queries that have none. */
+  private static final int COST_OF_A_KEYED_TERM = 5;
 
   private final BitSet waiting = new BitSet();
   private final BitSet watched = new BitSet();
@@ -139,8 +140,9 @@ final class QueryQueue {
   }
 
   private static int costOf(LiveQuery query) {
-    boolean isOfGauges = query.standing().query().expression().isOfGauges();
-    return isOfGauges ? 1 : COST_OF_A_SERIES_TERM * query.terms().size();
+    boolean hasKeys =
+        query.standing().query().expression().terms().stream().anyMatch(Term::hasKeys);
+    return hasKeys ? COST_OF_A_KEYED_TERM * query.terms().size() : 1;
   }
 
   /** Removes the candidates that wait for others, and returns the rank of the rest. */

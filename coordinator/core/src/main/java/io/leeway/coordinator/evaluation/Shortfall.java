@@ -1,156 +1,143 @@
 package io.leeway.coordinator.evaluation;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.leeway.coordinator.allocation.QuantileRules;
 import io.leeway.coordinator.answer.Evaluation;
-import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
+import io.leeway.coordinator.frame.ProbeTarget;
+import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.formula.Formula;
-import io.leeway.model.formula.Labels;
-import io.leeway.model.formula.Sample;
-import io.leeway.model.formula.Vector;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Quantile;
-import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A way in which a value is worse than probes could make it. */
-enum Shortfall {
-  /** No member is missing, and it still misses its bound. */
-  TOO_WIDE,
-
-  /** Its whole interval misses the bound, though the missing members leave room. */
-  TOO_WIDE_BESIDE_MISSING,
-
-  /** It tolerates the missing members, and its interval over the others misses the bound. */
-  TOO_WIDE_OVER_REPORTED,
-
-  /** It could be on either side of an alert's threshold. */
-  UNDECIDED;
+/**
+ * How a group's values are worse than probes could make them.
+ *
+ * @param share the share of their width that the group's terms may keep
+ */
+record Shortfall(Kind kind, double share) {
+  /** The kinds of shortfall, the gravest first. */
+  enum Kind {
+    /** No member is missing, and a value still misses its bound. */
+    TOO_WIDE,
+    /** Members are missing, but they leave room within the bound, or the query tolerates them. */
+    TOO_WIDE_BESIDE_MISSING,
+    /** A value could be on either side of an alert's threshold. */
+    UNDECIDED
+  }
 
   /**
-   * Finds the shortfalls of a group's value, and adds what each asks of probes to the targets of
-   * the group's terms. No more of their members must be expected.
+   * Returns a group's shortfall, or null if it has none. No more of its members must be expected.
    */
-  static Set<Shortfall> addTargets(
-      LiveGroup group, Certifier.Batch batch, WorkMeter meter, Map<LiveTerm, ProbeTarget> targets) {
+  static @Nullable Shortfall of(LiveGroup group, Certifier.Batch batch, WorkMeter meter) {
     Query query = group.query().standing().query();
-    List<TermResult> terms = group.terms().stream().map(batch::resultOf).toList();
-    Set<Shortfall> found = of(query, group, batch.evaluationOf(query, group, meter), terms);
-    for (Shortfall shortfall : found) {
-      for (LiveTerm term : group.terms()) {
-        targets.merge(
-            term, shortfall.target(group, term, batch.resultOf(term), terms), ProbeTarget::and);
+    Evaluation evaluation = batch.evaluationOf(query, group, meter);
+    Shortfall found = evaluation.isUndecided() ? new Shortfall(Kind.UNDECIDED, 0) : null;
+    for (Result value : evaluation.results()) {
+      if (!value.withinBound()) {
+        found = either(found, ofValue(value, query.bound(), group, batch));
       }
     }
-    return found;
+    if (evaluation.mayLackGroups()
+        && group.terms().stream()
+            .anyMatch(
+                term ->
+                    !(term.reduction() instanceof TopK)
+                        && batch.resultOf(term).overReported().unlisted() != null)) {
+      found = either(found, new Shortfall(Kind.TOO_WIDE, 0));
+    }
+    boolean isBlank =
+        found != null && group.terms().stream().map(batch::resultOf).anyMatch(TermResult::isBlank);
+    return isBlank ? null : found;
   }
 
-  private static Set<Shortfall> of(
-      Query query, LiveGroup group, Evaluation evaluation, List<TermResult> terms) {
-    Result value = evaluation.result();
-    Set<Shortfall> found = EnumSet.noneOf(Shortfall.class);
-    if (value.reason() == Reason.NO_MEMBERS || terms.stream().anyMatch(TermResult::isBlank)) {
-      return found;
+  /** Returns what it asks of the probes of one of the group's terms. */
+  ProbeTarget target(LiveTerm term, TermResult result) {
+    Allowance allowance = term.statistics().allowance();
+    KeyedValue widest =
+        term.term().hasKeys()
+            ? allowance.widestOf(result.overReported())
+            : result.overReported().get(Key.NONE);
+    if (widest == null) {
+      return new ProbeTarget(Key.NONE, Range.ALL, 0);
     }
-    boolean tolerated = value.coverage().tolerated();
-    if (value.missing() == 0 && !value.withinBound()) {
-      found.add(TOO_WIDE);
-    } else if (!value.withinBound() && missingLeaveRoom(query, group, terms)) {
-      found.add(TOO_WIDE_BESIDE_MISSING);
-    } else if (tolerated && value.actOn() == null) {
-      found.add(TOO_WIDE_OVER_REPORTED);
+    double width = share == 0 || widest.range().isOpen() ? 0 : share * widest.range().width();
+    if (term.reduction() instanceof Quantile) {
+      // The missing move a quantile to other members, and those must be sharp too.
+      Range window = widest.range().hull(requireNonNullElse(result.wholeValue(), Range.ALL));
+      return new ProbeTarget(
+          Key.NONE,
+          window,
+          kind == Kind.UNDECIDED ? 0 : Math.max(width, allowance.widthOf(widest)));
     }
-    if (query.alert() != null && tolerated && evaluation.isUndecided()) {
-      found.add(UNDECIDED);
+    return new ProbeTarget(widest.key(), widest.range(), width);
+  }
+
+  private static @Nullable Shortfall ofValue(
+      Result value, Bound bound, LiveGroup group, Certifier.Batch batch) {
+    Kind kind = value.missing() == 0 ? Kind.TOO_WIDE : Kind.TOO_WIDE_BESIDE_MISSING;
+    Range whole = value.range();
+    Range reported = value.missing() == 0 ? whole : value.reported();
+    boolean isWanted = value.coverage().tolerated() && value.actOn() == null;
+    if (whole == null || reported == null) {
+      return isWanted && mayComeOfFilters(value, group, batch) ? new Shortfall(kind, 0) : null;
+    } else if (reported.isOpen() || !value.ranking().isEmpty()) {
+      return isWanted ? new Shortfall(kind, 0) : null;
     }
-    return found;
+    double room = value.allowedWidth() - (whole.width() - reported.width());
+    if (room >= 0
+        || group.terms().stream().anyMatch(term -> isOutsideWindow(term, batch.resultOf(term)))) {
+      return new Shortfall(kind, shareOf(reported, room));
+    }
+    return isWanted ? new Shortfall(kind, shareOf(reported, bound.allowedWidth(reported))) : null;
+  }
+
+  private static double shareOf(Range range, double width) {
+    return width > 0 ? Math.min(1, width / range.width()) : 0;
   }
 
   /**
-   * Whether to hold an answer back for probes. An alert whose value is on its threshold stays
-   * undecided, since each reading is rounded outwards to a tick.
+   * A filter can leave it open whether a divisor is zero, or whether a value passes a comparison.
    */
-  static boolean areWorthWaitingFor(
-      Set<Shortfall> shortfalls, LiveGroup group, List<TermResult> terms) {
-    if (!shortfalls.equals(EnumSet.of(UNDECIDED))) {
-      return !shortfalls.isEmpty();
+  private static boolean mayComeOfFilters(Result value, LiveGroup group, Certifier.Batch batch) {
+    if (value.reason() != Reason.DIVISION_BY_ZERO) {
+      return value.reason() != Reason.NO_MEMBERS && value.reason() != Reason.NO_SERIES;
     }
-    boolean areSums = group.terms().get(0).reduction() == Reduction.SUM;
-    return terms.stream()
-        .map(TermResult::summary)
-        .anyMatch(summary -> summary.value().width() > (areSums ? summary.reporting() : 1));
+    return group.terms().stream()
+        .flatMap(term -> batch.resultOf(term).overReported().listed().stream())
+        .anyMatch(one -> one.lo() < one.hi() && one.range().smallestMagnitude() == 0);
   }
 
-  private ProbeTarget target(
-      LiveGroup group, LiveTerm term, TermResult result, List<TermResult> terms) {
-    Interval reported = result.summary().value();
-    return switch (this) {
-      case UNDECIDED -> new ProbeTarget(reported, 0);
-      // The shares of a formula's bound are estimates. If all are met, they were too generous.
-      case TOO_WIDE ->
-          new ProbeTarget(reported, meetTheirShares(group, terms) ? 0 : allowedTicks(term, result));
-      case TOO_WIDE_OVER_REPORTED ->
-          new ProbeTarget(reported, group.roomOverReported(term, result));
-      case TOO_WIDE_BESIDE_MISSING -> {
-        double room = Math.max(0, group.roomBesideMissing(term, result));
-        // The missing move a quantile to other members, and it is those that must be sharp. Each
-        // end may then be that of a different member, so at worst the two share the room.
-        yield term.reduction() instanceof Quantile
-            ? new ProbeTarget(result.whole(term.reduction()), room, room / 2)
-            : new ProbeTarget(reported, room);
-      }
-    };
+  /**
+   * A few missing members may have moved a quantile into a wide bin, and yet leave room within the
+   * bound.
+   */
+  private static boolean isOutsideWindow(LiveTerm term, TermResult result) {
+    Range whole = result.wholeValue();
+    return term.reduction() instanceof Quantile
+        && whole != null
+        && result.missing() <= QuantileRules.MOST_MISSING
+        && !term.listing().window().contains(whole);
   }
 
-  private static boolean meetTheirShares(LiveGroup group, List<TermResult> terms) {
-    return group.query().standing().query().aggregate() == null
-        && IntStream.range(0, terms.size())
-            .allMatch(
-                index ->
-                    terms.get(index).summary().value().width()
-                        <= allowedTicks(group.terms().get(index), terms.get(index)));
-  }
-
-  private static double allowedTicks(LiveTerm term, TermResult result) {
-    return term.allowance(result.summary().value(), result.metric(), result.members()).ticks();
-  }
-
-  /** Whether the whole interval might meet the bound if every reported value were exact. */
-  private static boolean missingLeaveRoom(Query query, LiveGroup group, List<TermResult> terms) {
-    if (query.aggregate() != null) {
-      return group.roomBesideMissing(group.terms().get(0), terms.get(0)) >= 0;
+  private static @Nullable Shortfall either(@Nullable Shortfall one, @Nullable Shortfall other) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
     }
-    List<Vector> ifExact =
-        Evaluation.operandsOf(query.expression(), terms).stream().map(Shortfall::ifExact).toList();
-    Formula.Inputs inputs = new Formula.Inputs(ifExact, terms.get(0).instantUs());
-    Sample best = query.expression().formula().evaluate(inputs).get(Labels.NONE);
-    Range range = best == null ? null : best.range();
-    return range != null && !range.isOpen() && range.width() <= query.bound().allowedWidth(range);
-  }
-
-  /** A term's whole interval, if the reported part turned out to be at its middle. */
-  private static Vector ifExact(Operand term) {
-    Sample whole = term.overAll().get(Labels.NONE);
-    Sample reported = term.overReported().get(Labels.NONE);
-    if (whole == null || reported == null || whole.range() == null || reported.range() == null) {
-      return term.overAll();
-    }
-    if (whole.range().isOpen()) {
-      return term.overAll();
-    }
-    double middle = whole.range().middle();
-    double reach = Math.max(0, whole.range().width() - reported.range().width()) / 2;
-    return Vector.of(Sample.certain(new Range(middle - reach, middle + reach)));
+    return new Shortfall(
+        one.kind.compareTo(other.kind) <= 0 ? one.kind : other.kind,
+        Math.min(one.share, other.share));
   }
 }

@@ -1,20 +1,23 @@
 package io.leeway.coordinator.evaluation;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.coordinator.aggregation.LocalAggregator;
-import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.probe.ProbePlanner;
 import io.leeway.coordinator.probe.ProbePlanner.Pacing;
+import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.reduction.PartialAggregate;
-import io.leeway.model.reduction.Reduction;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +48,7 @@ final class TermTuner {
     this.registry = registry;
     this.feedback = new FeedbackSender(queries.instantUs(), merger, context);
     this.roster = own.roster();
-    this.probePlanner = new ProbePlanner(own, context.poolsSums(), feedback::addPass);
+    this.probePlanner = new ProbePlanner(own, context.plans(), feedback::addPass);
   }
 
   ProbePlanner probePlanner() {
@@ -55,25 +58,16 @@ final class TermTuner {
   /** The evidence has been moved to another roster. */
   void onMoved(LocalAggregator own) {
     roster = own.roster();
-    probePlanner = new ProbePlanner(own, context.poolsSums(), feedback::addPass);
+    probePlanner = new ProbePlanner(own, context.plans(), feedback::addPass);
     feedback.discardAll();
   }
 
   void remember(LiveTerm term, TermResult result) {
     if (queries.isBeat() && result.isSettled()) {
-      term.statistics().remember(result);
-      if (term.reduction() == Reduction.SUM) {
+      term.remember(result);
+      if (term.question().combination() == Combination.SUM) {
         term.statistics().onOthersDemand(merger.demandOfOthers(context.self(), term));
       }
-    }
-  }
-
-  /** Has relays list the keys that the next beat is likely to need, and precisely enough. */
-  void adaptListing(LiveTerm term, SeriesResult result, long nowUs) {
-    if (queries.isBeat()
-        && result.isSettled()
-        && term.adaptListing(queries.instantUs(), result.overReported())) {
-      feedback.addLeaders(term, nowUs);
     }
   }
 
@@ -87,14 +81,14 @@ final class TermTuner {
     if (!result.isSettled() || result.summary().reporting() == 0) {
       return Long.MAX_VALUE;
     }
-    refocus(term, result);
+
     if (queries.isBeat()) {
       measureWidth(term, result, builder);
     }
     long againAtUs = Long.MAX_VALUE;
     ProbeTarget target = builder.targetOf(term);
     if (target != null) {
-      againAtUs = probePlanner.narrow(term, target.interval(), target.aim(pacing), pacing);
+      againAtUs = probePlanner.narrow(term, target, pacing);
       context.progress().onStep();
     }
     if (queries.isBeat()) {
@@ -116,12 +110,7 @@ final class TermTuner {
         isolate(term, () -> learn(term, merged, batch));
       }
     }
-    for (Feedback.Leaders chosen : received.leaders()) {
-      LiveTerm term = registry.withKey(chosen.term());
-      if (term != null) {
-        term.adoptListing(chosen.listing());
-      }
-    }
+
     for (Feedback.Pass pass : received.passes()) {
       LiveTerm term = termWithKey(pass.term());
       if (term != null) {
@@ -150,10 +139,10 @@ final class TermTuner {
     if (result == null) {
       return;
     }
-    term.statistics().remember(result);
+    term.remember(result);
     term.statistics().onOthersDemand(merged.othersDemand());
     term.statistics().onWidth(queries.instantUs(), merged.fitted(), merged.shareOfAllowed());
-    refocus(term, result);
+
     maybeRetry(
         term,
         result,
@@ -167,33 +156,29 @@ final class TermTuner {
    */
   private void measureWidth(LiveTerm term, TermResult result, AnswerBuilder builder) {
     if (context.answered().areAll() || context.answered().isHomeOf(term)) {
-      long width = result.summary().value().width();
-      double planned = allowedTicks(term, result) * term.shareBesideMissing();
-      boolean asPlanned = result.missing() == 0 ? !builder.isTooWide(term) : width <= planned;
-      term.statistics().onWidth(queries.instantUs(), asPlanned, width / planned);
+      double share =
+          term.statistics().allowance().shareUsedBy(result.overReported())
+              / term.shareBesideMissing();
+      boolean asPlanned = result.missing() == 0 ? !builder.isTooWide(term) : !(share > 1);
+      term.statistics().onWidth(queries.instantUs(), asPlanned, share);
     }
   }
 
   private void maybeRetry(LiveTerm term, TermResult result, List<LiveQuery> tooWide) {
-    Interval value = result.summary().value();
-    if (!tooWide.isEmpty()
-        && probePlanner.isBeyondProbes(term, value, allowedTicks(term, result))) {
+    if (tooWide.isEmpty()) {
+      return;
+    }
+    Allowance allowance = term.statistics().allowance();
+    KeyedValue widest =
+        requireNonNullElse(allowance.widestOf(result.overReported()), KeyedValue.absent(Key.NONE));
+    if (probePlanner.isBeyondProbes(
+        term, new ProbeTarget(widest.key(), widest.range(), allowance.widthOf(widest)))) {
       context.retries().propose(tooWide, queries.instantUs(), roster);
     }
   }
 
   private @Nullable LiveTerm termWithKey(long key) {
     LiveTerm term = registry.withKey(key);
-    return term != null && term.metricIn(roster) >= 0 ? term : null;
-  }
-
-  private static void refocus(LiveTerm term, TermResult result) {
-    if (result.summary().partial() instanceof PartialAggregate.Spread) {
-      term.statistics().expectNear(result.summary().value(), allowedTicks(term, result));
-    }
-  }
-
-  private static double allowedTicks(LiveTerm term, TermResult result) {
-    return term.allowance(result.summary().value(), result.metric(), result.members()).ticks();
+    return term != null && term.existsIn(roster) ? term : null;
   }
 }

@@ -7,7 +7,6 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.query.Expression;
@@ -121,8 +120,7 @@ public final class Certifier {
 
     private Batch(Roster answeredBy, AbsentZones absentZones) {
       this.answeredBy = answeredBy;
-      this.results =
-          new TermResults(instantUs, expiresUs(), answeredBy, merger, outliers, absentZones);
+      this.results = new TermResults(instantUs, answeredBy, merger, outliers, absentZones);
     }
 
     public boolean isConfirmed() {
@@ -154,10 +152,6 @@ public final class Certifier {
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
       return evaluations.computeIfAbsent(group, absent -> evaluate(query, group, meter));
-    }
-
-    public SeriesResult seriesResultOf(ResolvedTerm term) {
-      return results.seriesOf(term);
     }
 
     public TermResult resultOf(ResolvedTerm term) {
@@ -199,15 +193,12 @@ public final class Certifier {
         }
         members.add(term.resolveMembers(answeredBy));
       }
-      if (!expression.isOfGauges()) {
-        List<SeriesResult> terms = group.terms().stream().map(this::seriesResultOf).toList();
-        return Evaluation.ofSeries(query, terms, MemberSet.countInAny(members), instantUs, meter);
-      }
+
       if (group.terms().stream().anyMatch(term -> term.isOfUnknownGauge(answeredBy))) {
         return Evaluation.unavailable(Reason.NO_MEMBERS);
       }
       List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
-      return Evaluation.ofGauges(query, terms, MemberSet.countInAny(members), meter);
+      return Evaluation.of(query, terms, MemberSet.countInAny(members), meter);
     }
   }
 }

@@ -1,22 +1,24 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.link.evidence.Outliers;
-import io.leeway.model.metric.Interval;
+import io.leeway.link.evidence.RangeCheck;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.reduction.AssumedValues;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,12 +74,16 @@ public final class OutlierRegistry {
   List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
     Zone inSession = evidence.relaySession().zone();
     List<Metric> metrics = evidence.relaySession().metrics();
+    RangeCheck[] checks = new RangeCheck[metrics.size()];
+    Arrays.setAll(checks, metric -> new RangeCheck(new BitSet(), Outliers.none(metric)));
+    evidence.ranges().forEach(check -> checks[check.outliers().metric()] = check);
     List<Outliers> described = new ArrayList<>();
     for (int metric = 0; metric < metrics.size(); metric++) {
-      Outliers earlier = remembered(inSession, metrics.get(metric));
-      Outliers found = find(evidence, metric, earlier).and(ofSeries(evidence, metric));
+      Outliers earlier =
+          requireNonNullElse(remembered(inSession, metrics.get(metric)), Outliers.none(metric));
+      Outliers found = find(checks[metric], inSession, metrics.get(metric), earlier);
       if (inSession.version() != zone.version()) {
-        found.above().or(aboveLimitsOf(zone, evidence, metric, earlier));
+        found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
       }
       Outliers outliers = moved(found, inSession, zone);
       if (!outliers.isEmpty()) {
@@ -97,80 +103,57 @@ public final class OutlierRegistry {
     }
   }
 
-  /** Where some sources are taken to be if missing: in their ranges, but for what is known here. */
-  AssumedValues assume(Zone zone, Positions sources, Metric metric) {
-    List<Interval> ranges = zone.assumedRanges(metric);
+  /**
+   * Returns where each of a zone's sources is taken to be if it is missing: in its range, but for
+   * what is known here.
+   */
+  IntFunction<Range> assume(Zone zone, Metric metric) {
+    List<Range> ranges = zone.assumedRanges(metric);
     Outliers outliers = remembered(zone, metric);
-    return new AssumedValues(
-        sources.size(),
-        member -> {
-          int source = sources.get(member);
-          return outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
-        });
+    return source ->
+        outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
   }
 
   /** The range in which every source of a zone is taken to be; null if they differ. */
-  @Nullable Interval assumeOfAll(Zone zone, Metric metric) {
+  @Nullable Range assumeOfAll(Zone zone, Metric metric) {
     return remembered(zone, metric) == null ? zone.commonAssumedRange(metric) : null;
   }
 
-  /** Who is outside its assumed range. A source with no value stays as it was known earlier. */
-  private static Outliers find(ZoneEvidence evidence, int metric, @Nullable Outliers earlier) {
-    RelaySession session = evidence.relaySession();
-    List<Interval> ranges = session.zone().assumedRanges(session.metrics().get(metric));
-    Outliers found = new Outliers(metric, new BitSet(), new BitSet());
-    for (int source = 0; source < ranges.size(); source++) {
-      Interval value = evidence.value(source, metric);
-      if (value != null && !ranges.get(source).contains(value)) {
-        found.above().set(source, value.hi() > ranges.get(source).hi());
-        found.below().set(source, value.lo() < ranges.get(source).lo());
-      } else if (value == null && earlier != null) {
-        found.above().set(source, earlier.above().get(source));
-        found.below().set(source, earlier.below().get(source));
-      }
-    }
-    return found;
+  /**
+   * Returns who is outside its assumed range. A source whose gauge was not measured stays as it was
+   * known earlier, and one that has no such gauge is judged by its series.
+   */
+  private static Outliers find(RangeCheck check, Zone zone, Metric metric, Outliers earlier) {
+    BitSet withGauge = new BitSet();
+    check.outliers().all().stream()
+        .filter(
+            source ->
+                !check.measured().get(source)
+                    && zone.members().get(source).metrics().includes(metric.name()))
+        .forEach(withGauge::set);
+    return check.outliers().besides(withGauge).and(earlier.besides(check.measured()));
   }
 
   /**
    * A session can be a version ahead of the instant, and a source that has raised its limit is then
-   * still assumed to be below the old one. Relays watch only the new limit, so a value may be known
-   * too roughly to tell. The source then stays as it was known earlier.
+   * still assumed to be below the old one. The relay has compared it only with the new one, so it
+   * stays as it was known earlier.
    */
-  private static BitSet aboveLimitsOf(
-      Zone atInstant, ZoneEvidence evidence, int metric, @Nullable Outliers earlier) {
-    RelaySession session = evidence.relaySession();
-    List<Interval> ranges = atInstant.assumedRanges(session.metrics().get(metric));
+  private static BitSet aboveOldLimits(
+      Zone atInstant, Zone inSession, Metric metric, Outliers earlier) {
     BitSet above = new BitSet();
-    for (int source = 0; source < session.zone().size(); source++) {
-      Interval value = evidence.value(source, metric);
-      int position = atInstant.positionOf(session.zone().members().get(source).id());
-      if (value != null && position >= 0) {
-        boolean wasAbove = earlier != null && earlier.above().get(source);
-        above.set(source, (wasAbove ? value.hi() : value.lo()) > ranges.get(position).hi());
-      }
-    }
+    earlier.above().stream()
+        .forEach(
+            source -> {
+              Member member = inSession.members().get(source);
+              int position = atInstant.positionOf(member.id());
+              above.set(
+                  source,
+                  position >= 0
+                      && atInstant.assumedRanges(metric).get(position).hi()
+                          < member.assumedRange(metric).hi());
+            });
     return above;
-  }
-
-  /**
-   * Those whose series were outside the range. They stay so, since an expression seldom shows that
-   * all of a metric's series are back inside. A gauge is judged by its own value.
-   */
-  private static Outliers ofSeries(ZoneEvidence evidence, int metric) {
-    RelaySession session = evidence.relaySession();
-    Outliers found = new Outliers(metric, new BitSet(), new BitSet());
-    Outliers told = session.seriesOutliers(metric);
-    if (told != null) {
-      String name = session.metrics().get(metric).name();
-      for (int source : told.all().stream().toArray()) {
-        if (!session.zone().members().get(source).metrics().includes(name)) {
-          found.above().set(source, told.above().get(source));
-          found.below().set(source, told.below().get(source));
-        }
-      }
-    }
-    return found;
   }
 
   /** A partial that may have been made before some of the known outliers were heard only adds. */
@@ -200,7 +183,7 @@ public final class OutlierRegistry {
       if (logged.add(metric)) {
         logged.retainAll(metrics);
         Member member = zone.members().get(outliers.all().nextSetBit(0));
-        Range range = metric.range(member.assumedRange(metric));
+        Range range = member.assumedRange(metric);
         LOG.warn(
             "{} of source {} is outside its declared range, {} to {}. It counts as it is, but"
                 + " silent sources are assumed to be inside: widen the metric's range, or the source's own limit",

@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
@@ -128,17 +129,13 @@ public final class PartialMerger {
   }
 
   public TermSummary merge(ResolvedTerm term) {
-    if (!term.term().isOfGauge()) {
-      return TermSummary.ofSeries(summariesOf(term), term.series().question().combination());
+    List<TermSummary> parts = summariesOf(term);
+    if (parts.size() == 1) {
+      return parts.get(0);
     }
-    TermSummary merged = TermSummary.NOTHING;
-    for (PeerPartial peerPartial : countedPartials) {
-      Entry entry = peerPartial.entries.get(term.key());
-      if (entry != null) {
-        merged = merged.with(entry.summary(), term.reduction());
-      }
-    }
-    return merged;
+    TermSummary.Builder merged = new TermSummary.Builder(term.question().combination());
+    parts.forEach(merged::add);
+    return merged.build(Listing.ALL);
   }
 
   private List<TermSummary> summariesOf(ResolvedTerm term) {

@@ -1,28 +1,24 @@
 package io.leeway.coordinator.evidence;
 
+import static io.leeway.protocol.wire.WireReader.require;
+
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Digest.Update;
-import io.leeway.link.evidence.ExpressionDigest;
-import io.leeway.link.evidence.GroupExtreme;
+import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Outliers;
-import io.leeway.link.evidence.PoolPlan;
-import io.leeway.link.evidence.Sample;
-import io.leeway.link.evidence.SessionState;
-import io.leeway.link.evidence.SourceSet;
-import io.leeway.link.evidence.TallyDecoder;
-import io.leeway.model.metric.Interval;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Subject;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
-import io.leeway.protocol.wire.WireReader;
-import java.util.HashMap;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,30 +26,27 @@ import org.jspecify.annotations.Nullable;
  * coordinator or relay can vouch for nothing until the sources have been heard again.
  */
 public final class RelaySession {
-  /** A relay follows the last plan that it was sent, so only plans in flight need be kept. */
-  private static final int PLANS_KEPT = 8;
+
+  /** A relay that has not followed so many plans is taken to have followed the oldest. */
+  private static final int MAX_PLANS_IN_FLIGHT = 512;
 
   private final long session;
   private final Zone zone;
   private final List<Metric> metrics;
 
-  private final NavigableMap<Long, PoolPlan> plans = new TreeMap<>(Map.of(0L, PoolPlan.NONE));
+  private final Layout layout;
+  private final Deque<Plan> inFlight = new ArrayDeque<>();
+  private Layout.Listener listener = Layout.Listener.NONE;
+  private long instantUs;
 
-  private final SessionState state;
-  private final TallyDecoder tallies = new TallyDecoder();
-  private final Map<Integer, Outliers> seriesOutliers = new HashMap<>();
-  private final int[] escapes;
   private @Nullable PositionMap translation;
-  private @Nullable Digest lastApplied;
 
-  public RelaySession(long session, Zone zone, List<Metric> metrics) {
+  public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys) {
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
 
-    this.state = new SessionState(zone.size(), metrics.size());
-
-    this.escapes = new int[zone.size() * metrics.size()];
+    this.layout = new Layout(zone.size(), keys);
   }
 
   public long id() {
@@ -68,14 +61,14 @@ public final class RelaySession {
     return metrics;
   }
 
-  /** Whether positions and ticks mean the same in this session as in a roster. */
+  /** Whether positions and metrics mean the same in this session as in a roster. */
   public boolean matches(Roster roster) {
     Zone there = roster.zone(zone.number());
     return there != null && there.version() == zone.version() && roster.metrics().equals(metrics);
   }
 
   /**
-   * Whether the session can speak of a roster's sources at all. Its ticks must mean the same, but
+   * Whether the session can speak of a roster's sources at all. Its metrics must be the same, but
    * its zone may be another version: see {@link #positionsOf}.
    */
   public boolean canSpeakOf(Roster roster) {
@@ -93,102 +86,63 @@ public final class RelaySession {
     return translation.apply(slice.positions());
   }
 
-  /** The last sample passed on, which is evidence only for instants at which it was vouched for. */
-  public @Nullable Sample last(int source, int metric) {
-    return state.last(source, metric);
-  }
-
-  /** What stands in for a value in pools, and so the best guess at it. */
-  public long centre(int source, int metric) {
-    return state.centre(source, metric);
-  }
-
-  /** Of a value's move from one beat to the next, in ticks. */
-  public double variance(int source, int metric) {
-    return state.variance(source, metric);
-  }
-
-  /** The last one passed on, which is evidence only for instants at which it was kept. */
-  public Interval filter(GroupExtreme group) {
-    return state.filter(group);
-  }
-
-  /** How often a source's filter has been seen to move in this session. */
-  public int escapes(int source, int metric) {
-    return escapes[source * metrics.size() + metric];
-  }
-
-  /**
-   * Numbers a plan that is about to be sent, and keeps it to make sense of digests that name it.
-   */
-  public PoolPlan record(
-      List<PoolPlan.Pool> pools,
-      List<PoolPlan.Band> bands,
-      List<PoolPlan.Window> windows,
-      List<SourceSet> filtered) {
-    PoolPlan plan = new PoolPlan(plans.lastKey() + 1, pools, bands, windows, filtered);
-    plans.put(plan.id(), plan);
-    if (plans.size() > PLANS_KEPT) {
-      plans.pollFirstEntry();
+  /** Keeps a plan that is about to be sent, until a digest shows that the relay has applied it. */
+  public void record(Plan plan) {
+    inFlight.add(plan);
+    if (inFlight.size() > MAX_PLANS_IN_FLIGHT) {
+      layout.apply(inFlight.remove());
     }
-    return plan;
   }
 
-  /** The plan that the relay follows, or is about to. */
-  public PoolPlan latestPlan() {
-    return plan(plans.lastKey());
+  /** Returns the values last reported of a subject. They are evidence for no answer. */
+  public List<KeyedValue> centresOf(Subject subject) {
+    int number = layout.numberOf(subject);
+    return number < 0 ? List.of() : layout.centres(number);
+  }
+
+  /** Has a listener told of every value that is reported at a beat. */
+  public void listen(Layout.Listener next) {
+    listener = next;
+  }
+
+  /** Returns the instant of the digest that is being applied, or else of the last one. */
+  public long instantUs() {
+    return instantUs;
   }
 
   /**
    * Every digest of the session must be applied, in order, whether or not its instant matters. If
    * this throws, the session must end.
    */
-  public void apply(Digest digest) {
-    DigestValidator.check(digest, zone.size(), metrics.size());
-    plans.headMap(Math.min(digest.plan(), plans.lastKey())).clear();
-
-    digest.updates().forEach(this::countEscapes);
-    state.apply(digest.present(), digest.scaleFactors(), digest.updates(), digest.groups());
-    WireReader.require(
-        digest.present().stream().allMatch(state::hasUpdateOf),
-        "a source is vouched for that was never passed on");
-    lastApplied = digest;
-  }
-
-  /** Likewise, every one of these must be decoded, in order. */
-  public Tallies decode(ExpressionDigest digest, KeyPool keys) {
-    for (Outliers found : digest.outliers()) {
-      WireReader.require(found.areAmong(metrics.size(), zone.size()), "an unknown outlier");
-      seriesOutliers.merge(found.metric(), found, Outliers::and);
+  public Claims apply(Digest digest) {
+    check(digest);
+    while (layout.plans() < digest.changes().plans() && !inFlight.isEmpty()) {
+      layout.apply(inFlight.remove());
     }
-    return new Tallies(this, digest.instantUs(), tallies.decode(digest, keys));
+    require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
+    instantUs = digest.instantUs();
+    layout.scale(digest.changes().factors());
+    return new Claims(this, digest, layout.apply(digest.changes(), digest.covered(), listener));
   }
 
-  /** Those that the relay has ever found in server expressions; null if there are none. */
-  @Nullable Outliers seriesOutliers(int metric) {
-    return seriesOutliers.get(metric);
+  /** Returns a negative number if the relay's latest digest knew no such subject. */
+  int numberOf(Subject subject) {
+    return layout.numberOf(subject);
   }
 
-  /** The state as a digest left it. That digest must be the last one applied. */
-  SessionState stateAfter(Digest digest) {
-    if (digest != lastApplied) {
-      throw new IllegalStateException("a digest was read against another state than its own");
-    }
-    return state;
-  }
-
-  /** No pools, for a plan that has been forgotten. */
-  PoolPlan plan(long id) {
-    return plans.getOrDefault(id, PoolPlan.NONE);
-  }
-
-  private void countEscapes(Update update) {
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      Sample was = last(update.position(), metric);
-      Sample now = update.samples().get(metric);
-      if (was != null && now != null && !was.filter().equals(now.filter())) {
-        escapes[update.position() * metrics.size() + metric]++;
-      }
+  private void check(Digest digest) {
+    Presence presence = digest.presence();
+    require(
+        Math.max(presence.present().length(), presence.twins().length()) <= zone.size(),
+        "an unknown source");
+    int lastMetric = -1;
+    for (RangeCheck check : digest.ranges()) {
+      Outliers outliers = check.outliers();
+      require(
+          lastMetric < outliers.metric() && outliers.metric() < metrics.size(),
+          "an unknown metric");
+      require(outliers.all().length() <= zone.size(), "an unknown outlier");
+      lastMetric = outliers.metric();
     }
   }
 }

@@ -1,27 +1,40 @@
 package io.leeway.coordinator.evidence;
 
-import static java.util.Objects.requireNonNull;
-
-import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.ExpressionRange;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Reduction;
-import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.number.Range;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A term, with its members and its metric in whichever roster is asked about. */
+/** A term, with its members and its declared metrics in whichever roster is asked about. */
 public class ResolvedTerm {
   private final Term term;
   private final long key;
   private final Reduction reduction;
   private final MemberSetCache membership;
-  private final @Nullable SeriesTerm series;
+
+  private final String name;
+  private final Question question;
+  private final KeyValidator keys;
+  private final List<String> metricNames;
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
   private @Nullable Roster roster;
   private MemberSet members = MemberSet.NONE;
-  private int metric;
+  private List<Metric> declared = List.of();
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -31,7 +44,11 @@ public class ResolvedTerm {
     this.key = term.key();
     this.reduction = term.reduction();
     this.membership = membership;
-    this.series = term.isOfGauge() ? null : new SeriesTerm(term);
+    ServerExpression contribution = reduction.contributionOf(term.expression());
+    this.question = new Question(EncodedExpression.of(contribution), reduction.combination());
+    this.keys = new KeyValidator(contribution);
+    this.name = term.metric();
+    this.metricNames = contribution.metrics();
   }
 
   public final Term term() {
@@ -50,19 +67,14 @@ public class ResolvedTerm {
     return membership;
   }
 
-  /** The term must be over a server expression. */
-  public final SeriesTerm series() {
-    return requireNonNull(series);
-  }
-
-  /** Which keys its summaries are to list, if it is over a server expression. Any is sound. */
-  public Listing listing() {
-    return reduction instanceof TopK top ? Listing.of(top.k()) : Listing.ALL;
+  /** Returns what relays are asked of its members. */
+  public final Question question() {
+    return question;
   }
 
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */
   public final boolean existsIn(Roster in) {
-    return series != null || metricIn(in) >= 0;
+    return !term.isOfGauge() || !declaredIn(in).isEmpty();
   }
 
   /** Searches for its members, unless they are already known for this roster. */
@@ -70,7 +82,7 @@ public class ResolvedTerm {
     if (in != roster) {
       roster = in;
       members = membership.resolve(in).countingFor(term);
-      metric = findMetric(in);
+      declared = findDeclared(in);
     }
     return members;
   }
@@ -85,7 +97,7 @@ public class ResolvedTerm {
    * The metric may then come from exporters, so its sum is not known to be zero.
    */
   final boolean isOfUnknownGauge(Roster in) {
-    if (resolveMembers(in).members() > 0) {
+    if (!term.isOfGauge() || resolveMembers(in).members() > 0) {
       return false;
     }
     return membership.resolve(in).members() > 0
@@ -93,12 +105,46 @@ public class ResolvedTerm {
         : term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label()));
   }
 
-  /** The index of its gauge; negative if the roster has none of that name, or it is of series. */
-  public final int metricIn(Roster in) {
-    return in == roster ? metric : findMetric(in);
+  /**
+   * Returns the range of each member's value, as far as the declared ranges and the expression's
+   * form tell.
+   */
+  public final Range usualRange(Roster in) {
+    return assumedRange(declaredIn(in), declaredIn(in).stream().map(Metric::range).toList());
   }
 
-  private int findMetric(Roster in) {
-    return series == null ? in.metricIndex(term.metric()) : -1;
+  /** Returns the name of its gauge, or else the text of its expression. */
+  final String name() {
+    return name;
+  }
+
+  /** Returns those of the metrics in its expression that are declared. */
+  final List<Metric> declaredIn(Roster in) {
+    return in == roster ? declared : findDeclared(in);
+  }
+
+  /**
+   * Returns where each value of a missing member is taken to be, if these metrics are in these
+   * ranges.
+   */
+  final Range assumedRange(List<Metric> metrics, List<Range> ranges) {
+    Map<String, Range> byMetric = new HashMap<>();
+    for (int index = 0; index < metrics.size(); index++) {
+      byMetric.put(metrics.get(index).name(), ranges.get(index));
+    }
+    return ExpressionRange.of(term.expression(), byMetric);
+  }
+
+  /** Returns whether these sources of a zone could have made the summary's keys. */
+  final boolean accepts(KeyedSummary summary, Zone zone, Positions sources) {
+    return keys.accepts(summary, question.combination(), zone, sources);
+  }
+
+  private List<Metric> findDeclared(Roster in) {
+    return metricNames.stream()
+        .map(in::metricIndex)
+        .filter(index -> index >= 0)
+        .map(in.metrics()::get)
+        .toList();
   }
 }

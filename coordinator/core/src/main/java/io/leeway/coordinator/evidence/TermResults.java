@@ -1,24 +1,17 @@
 package io.leeway.coordinator.evidence;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.coordinator.answer.Absence;
-import io.leeway.coordinator.answer.Assumption.OfGauge;
+import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.answer.SeriesResult;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.reduction.AssumedValues;
-import io.leeway.model.reduction.Readings;
-import io.leeway.model.reduction.UniformValues;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
-import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
@@ -28,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,26 +29,16 @@ import org.jspecify.annotations.Nullable;
  * while partials arrive.
  */
 final class TermResults {
-  /** Many terms lack the same members of a zone. */
-  private record Key(int zone, Positions sources, int metric) {}
-
   private final long instantUs;
-  private final long expiresUs;
   private final Roster roster;
   private final PartialMerger merger;
   private final OutlierRegistry outliers;
   private final AbsentZones absentZones;
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
-  private final Map<ResolvedTerm, SeriesResult> seriesResults = new HashMap<>();
-  private final Map<Key, AssumedValues> assumptions = new HashMap<>();
-  private final Map<Integer, SilentZones> silentByMetric = new HashMap<>();
-
-  /** By metric and zone: the range in which all its sources are taken to be, if there is one. */
-  private final Map<Integer, @Nullable Interval[]> commonRanges = new HashMap<>();
+  private final Map<List<Metric>, AssumedRanges> assumedByMetrics = new HashMap<>();
 
   TermResults(
       long instantUs,
-      long expiresUs,
       Roster roster,
       PartialMerger merger,
       OutlierRegistry outliers,
@@ -63,7 +47,6 @@ final class TermResults {
       throw new IllegalStateException("the partials are those of another roster");
     }
     this.instantUs = instantUs;
-    this.expiresUs = expiresUs;
     this.roster = roster;
     this.merger = merger;
     this.outliers = outliers;
@@ -74,12 +57,10 @@ final class TermResults {
     return results.computeIfAbsent(term, absent -> complete(term, merger.merge(term)));
   }
 
-  /** Of a term over a server expression. */
-  SeriesResult seriesOf(ResolvedTerm term) {
-    return seriesResults.computeIfAbsent(term, this::completeSeries);
-  }
-
-  /** From a summary that another coordinator has merged; null if it had other zones' partials. */
+  /**
+   * Completes a summary that another coordinator has merged. It returns null if that one had other
+   * zones' partials.
+   */
   @Nullable TermResult of(ResolvedTerm term, TermSummary merged) {
     MemberSet scope = term.resolveMembers(roster);
     int listed = merged.reporting() + merged.givenUp();
@@ -88,70 +69,87 @@ final class TermResults {
     return fits ? complete(term, merged) : null;
   }
 
-  private SeriesResult completeSeries(ResolvedTerm term) {
-    TermSummary summary = merger.merge(term);
-    MemberSet scope = term.resolveMembers(roster);
-    boolean complete = summary.reporting() == scope.members();
-    List<Absence> absences = complete ? List.of() : absences(summary, scope, new BitSet());
-    int listed = absences.stream().mapToInt(absence -> absence.sources().size()).sum();
-    boolean listsAll = summary.reporting() + listed == scope.members();
-    IntFunction<Range> ofMissing =
-        metric -> {
-          Interval widest = listsAll ? widestRange(absences, metric) : widestRange(scope, metric);
-          return roster.metrics().get(metric).rangeOfOne(widest);
-        };
-    return SeriesResults.of(term, roster, summary, absences, ofMissing);
-  }
-
+  /**
+   * Every member that the summary does not count is taken to be missing, whether it is listed or
+   * not.
+   */
   private TermResult complete(ResolvedTerm term, TermSummary summary) {
     MemberSet scope = term.resolveMembers(roster);
-    int index = term.metricIn(roster);
-    Metric metric = roster.metrics().get(index);
     int missing = scope.members() - summary.reporting();
+    MissingValues values = new MissingValues(term);
+    KeyedSummary overReported = values.with(summary.values());
     if (missing == 0) {
-      return TermResult.complete(instantUs, expiresUs, metric, summary);
+      return new TermResult(
+          instantUs,
+          scope.members(),
+          summary,
+          MissingMembers.NONE,
+          true,
+          overReported,
+          overReported);
     }
-    List<Part> parts = new ArrayList<>();
-    List<Readings> assumed = new ArrayList<>();
-    SilentZones silent =
-        silentByMetric.computeIfAbsent(
-            index, first -> new SilentZones(roster, metric, merger, outliers));
-    UniformValues inSilentZones = silent.assume(scope);
-    if (inSilentZones.size() > 0) {
-      assumed.add(inSilentZones);
-    }
-    int elsewhere = missing - inSilentZones.size();
+    AssumedRanges assumed =
+        assumedByMetrics.computeIfAbsent(
+            term.declaredIn(roster),
+            metrics -> new AssumedRanges(roster, metrics, merger, outliers));
+    MissingMembers inSilentZones = addSilentZones(term, assumed, values);
+    int elsewhere = missing - inSilentZones.count();
     int unlisted = elsewhere;
-    int givenUp = absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.size();
-    for (Absence absence : absences(summary, scope, silent.zones())) {
+    int givenUp = absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count();
+    List<Part> parts = new ArrayList<>();
+    for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
-      AssumedValues values = assume(zone, absence.sources(), index);
-      parts.add(new Part(zone, absence.sources(), absence.reason(), new OfGauge(metric, values)));
-      assumed.add(values);
-      unlisted -= values.size();
-      givenUp += absence.awaited() ? 0 : values.size();
+      IntFunction<Range> ranges = assumed.of(term, zone, absence.sources());
+      IntStream.range(0, absence.sources().size())
+          .forEach(member -> values.add(ranges.apply(member), 1));
+      parts.add(
+          new Part(zone, absence.sources(), absence.reason(), new Assumption(term.name(), ranges)));
+      unlisted -= absence.sources().size();
+      givenUp += absence.awaited() ? 0 : absence.sources().size();
     }
     if (unlisted < 0) {
       throw new IllegalStateException("more members were counted than " + term.term() + " has");
     } else if (unlisted > 0) {
-      Interval anyMember = widestRange(scope, index);
-      assumed.add(new AssumedValues(unlisted, member -> anyMember));
+      // A partial may cover a zone and have no summary yet. Then it is not known who is missing.
+      values.add(assumed.widest(term), unlisted);
     }
+    MissingMembers all =
+        MissingMembers.ofDisjoint(List.of(new MissingMembers(elsewhere, parts), inSilentZones));
     return new TermResult(
         instantUs,
-        expiresUs,
-        metric,
         scope.members(),
         summary,
-        MissingMembers.ofDisjoint(
-            List.of(
-                new MissingMembers(elsewhere, parts), silent.list(scope, inSilentZones.size()))),
-        assumed,
-        givenUp == missing);
+        all,
+        givenUp == missing,
+        values.with(summary.values()),
+        overReported);
+  }
+
+  /** Adds the term's members in the silent zones to the missing values, and returns them. */
+  private MissingMembers addSilentZones(
+      ResolvedTerm term, AssumedRanges assumed, MissingValues values) {
+    MemberSet scope = term.resolveMembers(roster);
+    BitSet zones = assumed.silentZones();
+    int members = scope.membersIn(zones);
+    if (members == 0) {
+      return MissingMembers.NONE;
+    }
+    Range range = assumed.inSilentZones(term);
+    values.add(range, members);
+    Assumption assumption = new Assumption(term.name(), member -> range);
+    return MissingMembers.listedLater(
+        members,
+        Reason.ZONE_SILENT,
+        () ->
+            scope.slicesIn(zones).stream()
+                .map(
+                    slice ->
+                        new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, assumption)));
   }
 
   /**
-   * Those that the partials list, and those in zones that no partial covers, but for some zones.
+   * Returns those that the partials list, and those in zones that no partial covers, but for some
+   * zones.
    */
   private List<Absence> absences(TermSummary summary, MemberSet scope, BitSet except) {
     BitSet accounted = merger.coveredZones();
@@ -166,45 +164,5 @@ final class TermResults {
               : new Absence(zone, slice.positions(), Reason.ZONE_SILENT, awaited));
     }
     return absences;
-  }
-
-  /** A partial may cover a zone and have no summary yet. Then it is not known who is missing. */
-  private Interval widestRange(MemberSet scope, int metric) {
-    return scope
-        .zoneNumbers()
-        .intStream()
-        .mapToObj(zone -> widestRangeIn(zone, scope, metric))
-        .reduce(Interval::hull)
-        .orElseThrow();
-  }
-
-  private Interval widestRange(List<Absence> absences, int metric) {
-    return absences.stream()
-        .filter(absence -> absence.sources().size() > 0)
-        .map(absence -> assume(roster.zones().get(absence.zone()), absence.sources(), metric))
-        .map(AssumedValues::hull)
-        .reduce(Interval::hull)
-        .orElseThrow();
-  }
-
-  private Interval widestRangeIn(int zone, MemberSet scope, int metric) {
-    Interval common = commonRanges.computeIfAbsent(metric, this::findCommonRanges)[zone];
-    if (common != null) {
-      return common;
-    }
-    Slice slice = requireNonNull(scope.slice(zone));
-    return assume(slice.zone(), slice.positions(), metric).hull();
-  }
-
-  private @Nullable Interval[] findCommonRanges(int metric) {
-    return roster.zones().stream()
-        .map(zone -> outliers.assumeOfAll(zone, roster.metrics().get(metric)))
-        .toArray(Interval[]::new);
-  }
-
-  private AssumedValues assume(Zone zone, Positions sources, int metric) {
-    return assumptions.computeIfAbsent(
-        new Key(zone.number(), sources, metric),
-        key -> outliers.assume(zone, sources, roster.metrics().get(metric)));
   }
 }

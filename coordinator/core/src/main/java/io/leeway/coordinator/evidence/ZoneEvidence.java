@@ -1,58 +1,44 @@
 package io.leeway.coordinator.evidence;
 
+import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.link.evidence.Claims;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Digest.Update;
-import io.leeway.link.evidence.GroupExtreme;
-import io.leeway.link.evidence.GroupReport.Extremum;
-import io.leeway.link.evidence.PoolPlan;
-import io.leeway.link.evidence.PoolPlan.Band;
-import io.leeway.link.evidence.PoolPlan.Pool;
-import io.leeway.link.evidence.Sample;
-import io.leeway.link.evidence.SourceSet;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Sides;
-import io.leeway.model.reduction.Extreme;
-import io.leeway.model.reduction.PartialAggregate.Peaked;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.EnumMap;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All that one session's digests have said of one instant. */
 public final class ZoneEvidence {
+  /** This is more than an honest relay claims. The members of further tallies are missing. */
+  private static final int MAX_CELLS = 2 * Layout.MAX_CELLS;
+
   private final RelaySession relaySession;
-  private final Claims claims;
 
-  /** The updates for this instant, by source. */
-  private final @Nullable Update[] updates;
-
-  /**
-   * The groups that the latest digest says are kept, and any others that have been asked for. The
-   * former are worked out as the digest arrives, so that less is left to do after the last zone's.
-   */
-  private final Map<SourceSet, GroupEvidence> groups;
+  /* By subject: its latest tally, and the sources that were present when that was claimed. */
+  private @Nullable Tally[] tallies = {};
+  private @Nullable BitSet[] presentAtClaim = {};
 
   private Digest latest;
+  private int cells;
+  private boolean isOverLimit;
 
-  /** Starts with an instant's first digest, which the session has just applied. */
-  ZoneEvidence(RelaySession relaySession, Digest first) {
-    this.relaySession = relaySession;
-    this.claims = new Claims(relaySession.stateAfter(first));
-    this.updates = new Update[relaySession.zone().size()];
-    this.groups = new HashMap<>(2 * first.kept().cardinality());
-    this.latest = first;
+  /** Starts with an instant's first digest. */
+  ZoneEvidence(Claims first) {
+    this.relaySession = first.session();
+    this.latest = first.digest();
     add(first);
   }
 
@@ -60,168 +46,144 @@ public final class ZoneEvidence {
     return relaySession;
   }
 
-  /** Whether a digest would change who counts as present or missing, and not only sharpen them. */
-  public boolean changesSilentSources(Digest digest) {
-    return !latest.present().equals(digest.present())
-        || !latest.twins().equals(digest.twins())
-        || !latest.unasked().equals(digest.unasked())
-        || latest.complete() != digest.complete();
-  }
-
-  /** Takes in a digest that the session has just applied. */
-  void add(Digest digest) {
-    relaySession.stateAfter(digest);
-    Predicate<SourceSet> affected =
-        digest.first() || changesSilentSources(digest) ? group -> true : affectedBy(digest);
-    latest = digest;
-    claims.add(digest.present(), digest.updates(), digest.groups());
-    digest.updates().forEach(update -> updates[update.position()] = update);
-    groups.keySet().removeIf(affected);
-    PoolPlan plan = relaySession.plan(digest.plan());
-    int index = 0;
-    for (Pool pool : plan.pools()) {
-      if (digest.kept().get(index++) && affected.test(pool.group())) {
-        of(pool.group())
-            .keepSum(Claims.intersect(claims.sum(pool.group()), claims.sumIfKept(pool)));
-      }
-    }
-    for (Band band : plan.bands()) {
-      if (digest.kept().get(index++) && affected.test(band.of().group())) {
-        Interval value =
-            Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of()));
-        of(band.of().group()).keepFurthest(band.of().extreme(), withPeak(band.of(), value));
-      }
-    }
-  }
-
   /**
-   * The groups of which a later digest has news. What was worked out for the others stays true, and
-   * the answer to a probe concerns few of a zone's thousands.
+   * Returns whether a digest would change who counts as present or missing, and not only sharpen
+   * the tallies.
    */
-  private static Predicate<SourceSet> affectedBy(Digest digest) {
-    BitSet updated = new BitSet();
-    digest.updates().forEach(update -> updated.set(update.position()));
-    Set<Positions> reported = new HashSet<>();
-    digest.groups().forEach(report -> reported.add(report.sources()));
-    return group -> reported.contains(group.sources()) || group.sources().anyIn(updated);
+  public boolean changesMembers(Claims claims) {
+    if (!latest.presence().equals(claims.digest().presence())) {
+      return true;
+    }
+    return claims.digest().covered().stream()
+        .anyMatch(number -> tallyOf(requireNonNull(claims.bySubject()[number]).subject()) == null);
+  }
+
+  /** Returns null unless a digest has covered exactly this question of exactly these sources. */
+  public @Nullable Tally tallyOf(Subject subject) {
+    return tallyOf(subject, relaySession.numberOf(subject));
   }
 
   /**
-   * The sources that are known to have said nothing in time. Meaningful at a beat, when all are
-   * expected. Twins are missing but not silent, and must not be retired as dead.
+   * Returns the sources that are known to have said nothing in time. It is meaningful at a beat,
+   * when all are expected. Twins are missing but not silent, and must not be retired as dead.
    */
   public BitSet silent() {
+    Presence presence = latest.presence();
     BitSet silent = new BitSet();
-    if (latest.complete()) {
-      silent.set(0, updates.length);
-      silent.andNot(latest.present());
-      silent.andNot(latest.twins());
+    if (presence.complete()) {
+      silent.set(0, relaySession.zone().size());
+      silent.andNot(presence.present());
+      silent.andNot(presence.twins());
     }
     return silent;
   }
 
-  /** Where a source's value was, or null if there is no evidence. */
-  public @Nullable Interval value(int source, int metric) {
-    return claims.value(source, metric);
-  }
-
-  /** Whether a probe could add nothing. */
-  public boolean isSharp(int source) {
-    return claims.isUpdated(source);
-  }
-
-  public boolean isSharp(SourceSet group) {
-    return claims.subtotal(group) != null || claims.areAllUpdated(group);
-  }
-
-  public boolean isSharp(GroupExtreme of) {
-    return claims.extremum(of) != null || claims.areAllUpdated(of.group());
-  }
-
-  /** Valid until a digest has news of the group. Terms that have the same members here share it. */
-  public GroupEvidence of(SourceSet group) {
-    return groups.computeIfAbsent(group, absent -> new GroupEvidence(this, group));
-  }
-
-  /** The sum of a group's members that have values, if the group is not kept. */
-  Interval sum(SourceSet group) {
-    return claims.sum(group);
-  }
-
-  /** The members of a group that have values. */
-  Positions known(SourceSet group) {
-    return claims.known(group);
-  }
-
-  Sides openSides(SourceSet group) {
-    return claims.openSides(group);
-  }
-
-  /** A group's max or min, if it is not kept. Some member must have a value. */
-  Peaked furthest(GroupExtreme of) {
-    return withPeak(of, requireNonNull(claims.extreme(of)));
-  }
-
-  /** Adds to a group's max or min the furthest that any member has been since the last beat. */
-  private Peaked withPeak(GroupExtreme of, Interval value) {
-    Extreme extreme = of.extreme();
-    long peak = extreme.reached(value, value);
-    int metric = of.group().metric();
-    Positions members = known(of.group());
-    for (int i = 0; i < members.size(); i++) {
-      int source = members.get(i);
-      // Only an update tells of a member's spikes.
-      if (updates[source] != null) {
-        Interval reading = requireNonNull(value(source, metric));
-        peak = extreme.further(peak, extreme.reached(reading, extremes(source, metric)));
+  void add(Claims claims) {
+    latest = claims.digest();
+    int subjects = Math.max(tallies.length, claims.bySubject().length);
+    tallies = Arrays.copyOf(tallies, subjects);
+    presentAtClaim = Arrays.copyOf(presentAtClaim, subjects);
+    for (int number = 0; number < claims.bySubject().length; number++) {
+      Tally tally = claims.bySubject()[number];
+      if (tally != null) {
+        add(number, tally, latest.presence().present());
       }
     }
-    Extremum reported = claims.extremum(of);
-    return new Peaked(value, reported == null ? peak : extreme.further(peak, reported.peak()));
   }
 
-  /** Null if no ranks were reported. Only a later digest can have readings that sharpen them. */
-  @Nullable List<Interval> ranked(SourceSet group) {
-    return latest.first() ? claims.ranked(group) : claims.rankedWithReadings(group);
+  /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */
+  List<RangeCheck> ranges() {
+    return latest.ranges();
   }
 
-  /** A known value, stretched to take in any spikes since the last beat. */
-  Interval extremes(int source, int metric) {
-    Sample sample = updates[source] == null ? null : updates[source].samples().get(metric);
-    return sample == null ? requireNonNull(value(source, metric)) : sample.extremes();
+  /**
+   * Returns a term's summary over some sources. Its absences have their positions in the session.
+   */
+  TermSummary summarise(ResolvedTerm term, Positions sources) {
+    Subject subject = new Subject(term.question(), sources);
+    int number = relaySession.numberOf(subject);
+    Tally tally = tallyOf(subject, number);
+    if (tally == null) {
+      // Unless it is over the limit, the relay awaits a member, or a plan or a poll is on its way.
+      return isOverLimit ? allMissing(sources, Reason.OVER_LIMIT, false) : awaited(sources);
+    } else if (!term.accepts(tally.summary(), relaySession.zone(), sources)) {
+      return allMissing(sources, Reason.of(Unknown.INVALID_KEY), false);
+    }
+    List<Absence> absences = absencesOf(tally, requireNonNull(presentAtClaim[number]));
+    int reporting = sources.size();
+    for (int index = 0; index < absences.size(); index++) {
+      reporting -= absences.get(index).sources().size();
+    }
+    return new TermSummary(reporting, tally.summary(), tally.peak(), tally.isSharp(), absences);
   }
 
-  /** Sorts the members of a group that have no value by the reason. */
-  List<Absence> explainAbsent(SourceSet group) {
-    return explain(group.sources().where(source -> value(source, group.metric()) == null));
+  private void add(int number, Tally tally, BitSet present) {
+    for (int index = 0; index < tally.unknown().size(); index++) {
+      require(
+          tally.unknown().get(index).sources().allIn(present),
+          "an absent source is listed as having no value");
+    }
+    Tally earlier = tallies[number];
+    int added =
+        Tally.sizeOf(tally.summary().listed())
+            - (earlier == null ? 0 : Tally.sizeOf(earlier.summary().listed()));
+    if (cells + added <= MAX_CELLS) {
+      cells += added;
+      tallies[number] = tally;
+      presentAtClaim[number] = present;
+    } else {
+      isOverLimit = true;
+    }
   }
 
-  /** Sorts some sources that have no value by the reason. */
-  List<Absence> explain(Positions sources) {
-    Map<Reason, BitSet> byReason = new EnumMap<>(Reason.class);
-    sources.stream()
-        .forEach(
-            source ->
-                byReason.computeIfAbsent(whyAbsent(source), reason -> new BitSet()).set(source));
-    List<Absence> absences = new ArrayList<>();
-    byReason.forEach(
-        (reason, some) -> {
-          boolean awaited = reason == Reason.SOURCE_SILENT && mayYetReport(some);
-          absences.add(
-              new Absence(relaySession.zone().number(), Positions.of(some), reason, awaited));
-        });
+  /** A number may have gone to another subject since the instant. */
+  private @Nullable Tally tallyOf(Subject subject, int number) {
+    Tally tally = number >= 0 && number < tallies.length ? tallies[number] : null;
+    return tally != null && tally.subject().equals(subject) ? tally : null;
+  }
+
+  private List<Absence> absencesOf(Tally tally, BitSet present) {
+    Positions sources = tally.subject().sources();
+    if (tally.unknown().isEmpty() && sources.allIn(present)) {
+      return List.of();
+    }
+    List<Absence> absences = explain(sources.where(source -> !present.get(source)));
+    for (Tally.UnknownSources some : tally.unknown()) {
+      absences.add(
+          new Absence(
+              relaySession.zone().number(), some.sources(), Reason.of(some.reason()), false));
+    }
     return absences;
   }
 
-  /** Between beats, the poll for a source may still have been on its way to the relay. */
-  private boolean mayYetReport(BitSet sources) {
-    return !latest.complete() || latest.unasked().intersects(sources);
+  /** The members that have reported are missing too, for as long as their group has no tally. */
+  private TermSummary awaited(Positions sources) {
+    Presence presence = latest.presence();
+    return allMissing(
+        sources, presence.hasSettled(sources) ? Reason.WARMING_UP : Reason.SOURCE_SILENT, true);
   }
 
-  private Reason whyAbsent(int source) {
-    if (claims.isPresent(source)) {
-      return Reason.VALUE_UNKNOWN;
-    }
-    return latest.twins().get(source) ? Reason.DUPLICATE_SOURCE : Reason.SOURCE_SILENT;
+  /**
+   * Sorts some absent sources by the reason. Between beats, a poll may still be on its way to the
+   * relay.
+   */
+  private List<Absence> explain(Positions absent) {
+    Presence presence = latest.presence();
+    int zone = relaySession.zone().number();
+    Positions silent = absent.where(source -> !presence.twins().get(source));
+    boolean awaited = !presence.complete() || silent.anyIn(presence.unasked());
+    List<Absence> absences =
+        new ArrayList<>(
+            List.of(
+                new Absence(zone, silent, Reason.SOURCE_SILENT, awaited),
+                new Absence(
+                    zone, absent.within(presence.twins()), Reason.DUPLICATE_SOURCE, false)));
+    absences.removeIf(absence -> absence.sources().size() == 0);
+    return absences;
+  }
+
+  private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {
+    return TermSummary.ofAbsent(
+        List.of(new Absence(relaySession.zone().number(), sources, reason, awaited)));
   }
 }

@@ -1,12 +1,8 @@
 package io.leeway.coordinator.explain;
 
 import io.leeway.coordinator.explain.Explanation.Cost;
-import io.leeway.coordinator.explain.Explanation.Costly;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsReply.Row;
-import io.leeway.model.metric.Metric;
-import io.leeway.model.query.Aggregate;
-import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
@@ -18,10 +14,8 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,19 +33,18 @@ public final class QueryStatistics {
   private final RosterScanner scanner;
   private final int answersPerBeat;
   private final double beatsPerS;
-  private final CostModel model;
+
   private final Map<Integer, BitSet> membersByZone;
   private final int members;
   private final List<Row> rows = new ArrayList<>();
 
-  QueryStatistics(
-      Query query, Roster roster, RosterScanner scanner, Timetable timetable, boolean pooled) {
+  QueryStatistics(Query query, Roster roster, RosterScanner scanner, Timetable timetable) {
     this.query = query;
     this.roster = roster;
     this.scanner = scanner;
     this.answersPerBeat = timetable.partsNoLongerThan(query.everyUs());
     this.beatsPerS = 1e6 / timetable.beatUs();
-    this.model = new CostModel(pooled, answersPerBeat);
+
     this.membersByZone = findMembers();
     this.members = membersByZone.values().stream().mapToInt(BitSet::cardinality).sum();
   }
@@ -77,7 +70,7 @@ public final class QueryStatistics {
 
   /** Slow for a large fleet, so not for the coordinator's thread. */
   public Explanation explain() {
-    return query.expression().isOfGauges() ? explainGauges() : explainSeries();
+    return explainSeries();
   }
 
   /** Relays pass on each group's part in each zone for every answer, whatever the bound. */
@@ -113,66 +106,6 @@ public final class QueryStatistics {
     return query.expression().by().stream().map(member::label).toList();
   }
 
-  private Explanation explainGauges() {
-    Collection<MeasuredGroup> measuredGroups = measuredGroups();
-    Map<MeasuredMember, Double> rates = model.reportsPerBeat(measuredGroups, query.bound());
-    int measured = (int) rows.stream().map(this::memberOf).map(Member::id).distinct().count();
-    double scale = beatsPerS * members / Math.max(1, measured);
-    List<Cost> costs = new ArrayList<>();
-    costs.add(new Cost(query.bound().toString(), scale * model.total(rates)));
-    // A count's filters end at its threshold, whatever its bound.
-    for (int factor : query.aggregate() == Aggregate.COUNT ? List.<Integer>of() : LOOSER_BY) {
-      Bound looser = query.bound().times(factor);
-      costs.add(
-          new Cost(
-              looser.toString(),
-              scale * model.total(model.reportsPerBeat(measuredGroups, looser))));
-    }
-    return new Explanation(
-        query.toString(),
-        List.of(),
-        members,
-        measured,
-        query.expression().isGrouped() ? measuredGroups.size() : null,
-        members * answersPerBeat * beatsPerS,
-        members * (answersPerBeat - 1) * beatsPerS,
-        costs,
-        costliest(rates),
-        measuredGroups.stream().mapToDouble(MeasuredGroup::clockShare).max().orElse(0));
-  }
-
-  private List<Costly> costliest(Map<MeasuredMember, Double> rates) {
-    Set<String> seen = new HashSet<>();
-    return rates.entrySet().stream()
-        .filter(entry -> entry.getValue() > 0)
-        .sorted(Map.Entry.<MeasuredMember, Double>comparingByValue().reversed())
-        .filter(entry -> seen.add(entry.getKey().id()))
-        .limit(COSTLIEST)
-        .map(
-            entry -> {
-              MeasuredMember member = entry.getKey();
-              return new Costly(
-                  member.id(), entry.getValue() * beatsPerS, member.value(), member.noise());
-            })
-        .toList();
-  }
-
-  /** One for each group. */
-  private Collection<MeasuredGroup> measuredGroups() {
-    Map<List<String>, MeasuredGroup> byLabels = new LinkedHashMap<>();
-    for (Row row : rows) {
-      Member member = memberOf(row);
-      Metric metric = roster.metrics().get(roster.metricIndex(terms().get(row.term()).metric()));
-      byLabels
-          .computeIfAbsent(groupOf(member), absent -> new MeasuredGroup(query))
-          .add(
-              row.term(),
-              new MeasuredMember(
-                  member.id(), row.zone(), metric, row.reading(), row.noise() * metric.tick()));
-    }
-    return byLabels.values();
-  }
-
   /** One that is in both sums of a ratio counts once. */
   private Map<Integer, BitSet> findMembers() {
     Map<Integer, BitSet> byZone = new HashMap<>();
@@ -184,10 +117,6 @@ public final class QueryStatistics {
       }
     }
     return byZone;
-  }
-
-  private Member memberOf(Row row) {
-    return roster.zones().get(row.zone()).members().get(row.position());
   }
 
   private List<Term> terms() {

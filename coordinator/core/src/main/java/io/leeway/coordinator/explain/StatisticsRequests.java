@@ -7,19 +7,15 @@ import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsReply.Row;
 import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.round.RoundContext;
-import io.leeway.link.Probe;
-import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -79,8 +75,7 @@ public final class StatisticsRequests {
       done.accept(Optional.empty());
       return;
     }
-    QueryStatistics statistics =
-        new QueryStatistics(query, roster, context.scanner(), timetable(), context.poolsSums());
+    QueryStatistics statistics = new QueryStatistics(query, roster, context.scanner(), timetable());
     StatisticsRequest request =
         new StatisticsRequest(random.nextLong(), query, mayProbe.test(statistics.members()));
     Set<String> awaited = new HashSet<>();
@@ -103,15 +98,6 @@ public final class StatisticsRequests {
     owed.add(
         new Owed(
             now.monotonicUs() + context.answerTimes().explainProbeUs(), asker, request, roster));
-    if (request.probe()) {
-      long beatUs =
-          timetable().beatAtOrBefore(now.time().earliestUs() - AnswerTimes.EXPLAIN_REPORTS_US);
-      for (ZoneMembers members : ownedMembers(request.query(), roster)) {
-        BitSet sources = new BitSet();
-        members.group().sources().addTo(sources);
-        context.sendToRelay(members.relaySession(), new Probe(beatUs, sources, List.of()));
-      }
-    }
   }
 
   public void onReply(String sender, StatisticsReply reply) {
@@ -141,16 +127,7 @@ public final class StatisticsRequests {
 
   private void reply(Owed debt) {
     List<Row> rows = new ArrayList<>();
-    for (ZoneMembers members : ownedMembers(debt.request().query(), debt.roster())) {
-      int zone = members.relaySession().zone().number();
-      for (int i = 0; i < members.group().sources().size(); i++) {
-        int source = members.group().sources().get(i);
-        Sample sample = members.relaySession().last(source, members.group().metric());
-        if (sample != null && Float.isFinite(sample.noise())) {
-          rows.add(new Row(members.term(), zone, source, sample.reading(), sample.noise()));
-        }
-      }
-    }
+
     StatisticsReply reply = new StatisticsReply(debt.request().id(), debt.roster().version(), rows);
     if (debt.to().equals(context.self())) {
       onReply(debt.to(), reply);

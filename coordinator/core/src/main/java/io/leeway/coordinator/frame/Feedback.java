@@ -2,8 +2,6 @@ package io.leeway.coordinator.frame;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
-import io.leeway.model.keyed.Listing;
-import io.leeway.model.metric.Interval;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -13,18 +11,14 @@ import java.util.List;
  * What a query's home tells a coordinator that has some of its members. It guides that one's probes
  * and plans, and is not evidence.
  */
-public record Feedback(
-    long instantUs,
-    long rosterVersion,
-    List<Merged> terms,
-    List<Pass> passes,
-    List<Leaders> leaders)
+public record Feedback(long instantUs, long rosterVersion, List<Merged> terms, List<Pass> passes)
     implements Frame {
 
   /**
    * A term's result at a beat.
    *
-   * @param summary merged from all the partials that the home counted
+   * @param summary merged from all the partials that the home counted, with only the keys that a
+   *     plan needs
    * @param othersDemand the claims on its width of all coordinators but the receiver
    * @param fitted whether it was as narrow as was planned, before any probe
    * @param shareOfAllowed its width then, as a share of what was planned
@@ -52,45 +46,26 @@ public record Feedback(
    * A pass of probes for one term, in which each coordinator narrows its own part.
    *
    * @param number from 1; each aims lower than the last
-   * @param merged the interval that is too wide
-   * @param allowed the width that it may have, in ticks
    */
-  public record Pass(long term, int number, Interval merged, double allowed) {
+  public record Pass(long term, int number, ProbeTarget target) {
     void write(WireWriter out) {
-      merged.write(out.fixed64(term).unsigned(number));
-      out.float64(allowed);
+      target.write(out.fixed64(term).unsigned(number));
     }
 
     static Pass read(WireReader in) {
-      Pass pass = new Pass(in.fixed64(), in.index(), Interval.read(in), in.float64());
+      Pass pass = new Pass(in.fixed64(), in.index(), ProbeTarget.read(in));
       WireReader.require(pass.number <= AnswerTimes.PROBE_PASSES, "too many passes of probes");
       return pass;
-    }
-  }
-
-  /** What relays are to list of a term of series that is only ranked, or is a quantile. */
-  public record Leaders(long term, Listing listing) {
-    void write(WireWriter out) {
-      listing.write(out.fixed64(term));
-    }
-
-    static Leaders read(WireReader in) {
-      return new Leaders(in.fixed64(), Listing.read(in));
     }
   }
 
   @Override
   public void write(WireWriter out) {
     out.signed(instantUs).unsigned(rosterVersion);
-    out.list(terms, Merged::write).list(passes, Pass::write).list(leaders, Leaders::write);
+    out.list(terms, Merged::write).list(passes, Pass::write);
   }
 
   static Feedback read(WireReader in) {
-    return new Feedback(
-        in.signed(),
-        in.unsigned(),
-        in.list(Merged::read),
-        in.list(Pass::read),
-        in.list(Leaders::read));
+    return new Feedback(in.signed(), in.unsigned(), in.list(Merged::read), in.list(Pass::read));
   }
 }

@@ -1,7 +1,7 @@
 package io.leeway.coordinator.frame;
 
 import io.leeway.link.Frame;
-import io.leeway.model.metric.Interval;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -14,14 +14,14 @@ public record StatisticsReply(long requestId, long rosterVersion, List<Row> rows
    * @param term its index in the query's expression
    * @param noise its typical move from beat to beat
    */
-  public record Row(int term, int zone, int position, Interval reading, float noise) {
+  public record Row(int term, int zone, int position, Range reading, float noise) {
     void write(WireWriter out) {
-      reading.write(out.unsigned(term).unsigned(zone).unsigned(position));
+      out.unsigned(term).unsigned(zone).unsigned(position).range(reading);
       out.float32(noise);
     }
 
     static Row read(WireReader in) {
-      return new Row(in.index(), in.index(), in.index(), Interval.read(in), in.float32());
+      return new Row(in.index(), in.index(), in.index(), in.range(), in.float32());
     }
   }
 

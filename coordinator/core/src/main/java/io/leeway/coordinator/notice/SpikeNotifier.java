@@ -108,10 +108,10 @@ public final class SpikeNotifier {
 
   private boolean isNews(LiveTerm term, Spike spike, long nowUs) {
     TermResult latest = term.statistics().latest();
-    if (latest == null) {
+    Range known = latest == null ? null : latest.reportedValue();
+    if (known == null) {
       return false;
     }
-    Range known = latest.metric().rangeOfOne(latest.summary().value());
     Told last = told.get(term);
     boolean recent = last != null && nowUs - last.atUs() < NoticeTimes.REPEAT_US;
     double toldValue = last != null && recent ? last.value() : Double.NaN;

@@ -1,22 +1,30 @@
 package io.leeway.coordinator.probe;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.Feedback.Pass;
+import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Frame;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.reduction.BandedReduction;
-import io.leeway.model.reduction.Extreme;
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Distribution;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.reduction.Quantile;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
  * Chooses what to probe when a term comes out too wide. Each coordinator narrows its own part, when
- * it sees the result or when the term's home tells it to. A probe costs at most one report for each
- * source and instant, and one for each of a limited number of sums: at worst, this is sampling.
+ * it sees the result or when the term's home tells it to. A pass costs at most one report for each
+ * of the term's groups.
  */
 public final class ProbePlanner {
   /**
@@ -38,20 +46,16 @@ public final class ProbePlanner {
   private record Attempt(int passes, long nextAtUs) {}
 
   private final LocalAggregator own;
-  private final boolean bySums;
+  private final ZonePlans plans;
   private final PassListener listener;
   private final Map<LiveTerm, Attempt> attempts = new LinkedHashMap<>();
-  private final ProbeRequests requests = new ProbeRequests();
+  private final Map<RelaySession, Map<Subject, Listing>> asked = new HashMap<>();
+  private final Map<RelaySession, List<Probe.Request>> unsent = new LinkedHashMap<>();
 
-  /**
-   * Starts with no probes made.
-   *
-   * @param bySums whether a relay may be asked for the sum of a group, or only for single sources
-   */
-  public ProbePlanner(LocalAggregator own, boolean bySums, PassListener listener) {
+  public ProbePlanner(LocalAggregator own, ZonePlans plans, PassListener listener) {
     this.listener = listener;
     this.own = own;
-    this.bySums = bySums;
+    this.plans = plans;
   }
 
   /** Whether the term can be probed again, or the effect of its last probe is still to come. */
@@ -61,7 +65,7 @@ public final class ProbePlanner {
   }
 
   /** Returns when it is worth looking at the term again, if it is still too wide by then. */
-  public long narrow(LiveTerm term, Interval merged, double allowed, Pacing pacing) {
+  public long narrow(LiveTerm term, ProbeTarget target, Pacing pacing) {
     long nowUs = pacing.nowUs();
     Attempt last = attempts.getOrDefault(term, new Attempt(0, nowUs));
     if (nowUs < last.nextAtUs()) {
@@ -74,7 +78,7 @@ public final class ProbePlanner {
     // succeeds, so it is never skipped.
     boolean skipToLast = last.passes() > 0 && !pacing.hasTimeForTwoPasses();
     int number = skipToLast ? AnswerTimes.PROBE_PASSES : last.passes() + 1;
-    Pass pass = new Pass(term.key(), number, merged, allowed);
+    Pass pass = new Pass(term.key(), number, target);
     probe(term, pass, pacing);
     listener.onPass(term, pass, nowUs);
     return nowUs + pacing.passUs();
@@ -89,30 +93,52 @@ public final class ProbePlanner {
   }
 
   /** Whether readings that this coordinator already has keep the term too wide. */
-  public boolean isBeyondProbes(LiveTerm term, Interval merged, double allowed) {
-    return proberOf(term).leastWidth(merged) > allowed;
+  public boolean isBeyondProbes(LiveTerm term, ProbeTarget target) {
+    if (term.isCoarse()) {
+      return attempts.containsKey(term) && attempts.get(term).passes() > 1;
+    }
+    return new Prober(term, own, target).leastWidth() > target.width();
   }
 
   /** Sends what has been chosen since the last call, as one probe for each zone. */
   public void flush(long instantUs, BiConsumer<RelaySession, Frame> relays) {
-    requests.flush(instantUs, relays);
+    unsent.forEach((session, requests) -> relays.accept(session, new Probe(instantUs, requests)));
+    unsent.clear();
   }
 
   private void probe(LiveTerm term, Pass pass, Pacing pacing) {
     long nowUs = pacing.nowUs();
     int passesLeft = AnswerTimes.PROBE_PASSES - pass.number();
-    double width = pass.allowed() * passesLeft / (AnswerTimes.PROBE_PASSES - 1);
-    own.onProbed(term, nowUs);
-    proberOf(term).probe(pass.merged(), width, nowUs);
+    double width = pass.target().width() * passesLeft / (AnswerTimes.PROBE_PASSES - 1);
+    Listing listing = listingFor(term, pass, width);
+    own.onProbed(term, listing, nowUs);
+    for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
+      ask(part.session(), part.tally().subject(), listing);
+    }
     attempts.put(term, new Attempt(pass.number(), nowUs + pacing.passUs()));
   }
 
-  private Prober proberOf(LiveTerm term) {
-    LocalGroups groups = new LocalGroups(term, own);
-    return switch (term.reduction().kind()) {
-      case SUM -> new SumProber(groups, bySums, requests);
-      case EXTREME -> new ExtremeProber(groups, (Extreme) term.reduction(), requests);
-      case BANDED -> new BandedProber(groups, (BandedReduction) term.reduction(), requests);
-    };
+  /**
+   * A quantile is counted finely where it has turned out to be. A ranked sum lists all its keys
+   * once the first few have failed.
+   */
+  private Listing listingFor(LiveTerm term, Pass pass, double width) {
+    if (term.reduction() instanceof Quantile) {
+      Range window = pass.target().interval();
+      int members = term.resolveMembers(own.roster()).members();
+      return Listing.ofBins(window, Range.ALL, Distribution.bitsFor(window, width, members));
+    }
+    return term.isCoarse() && pass.number() > 1 ? Listing.ALL : term.firstListing();
+  }
+
+  private void ask(RelaySession session, Subject subject, Listing listing) {
+    int number = plans.numberOf(session, subject);
+    if (number >= 0
+        && !listing.equals(
+            asked.computeIfAbsent(session, first -> new HashMap<>()).put(subject, listing))) {
+      unsent
+          .computeIfAbsent(session, first -> new ArrayList<>())
+          .add(new Probe.Request(number, listing));
+    }
   }
 }

@@ -1,15 +1,114 @@
 package io.leeway.coordinator.probe;
 
-import io.leeway.model.metric.Interval;
+import static java.util.Objects.requireNonNull;
 
-/** How one term is probed at one instant, which depends on its kind of reduction. */
-sealed interface Prober permits SumProber, ExtremeProber, BandedProber {
-  /** Asks for what should bring the merged result down to a width, in ticks. */
-  void probe(Interval merged, double width, long nowUs);
+import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.evidence.ZoneEvidence;
+import io.leeway.coordinator.frame.ProbeTarget;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tally;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses which of a term's tallies at one instant to probe, among those of this coordinator's
+ * zones.
+ */
+final class Prober {
+  /** It aims a little below the width, since a probed value still has some width. */
+  private static final double AIM = 0.95;
 
   /**
-   * The width that readings already at hand give the result, whatever is probed. It leaves out the
-   * one tick that rounding gives each reading, which is no more likely to go at another instant.
+   * A tally, and what it says of the key that is too wide. The value is null if none of its sources
+   * has the key.
    */
-  long leastWidth(Interval merged);
+  record Part(RelaySession session, Tally tally, @Nullable KeyedValue value) {
+    double width() {
+      return value == null ? 0 : value.hi() - value.lo();
+    }
+  }
+
+  private final LiveTerm term;
+  private final Range merged;
+  private final List<Part> parts = new ArrayList<>();
+
+  Prober(LiveTerm term, LocalAggregator own, ProbeTarget target) {
+    this.term = term;
+    this.merged = target.interval();
+    for (Slice slice : term.resolveMembers(own.roster()).slicesIn(own.heardZones())) {
+      ZoneEvidence zone = requireNonNull(own.evidence(slice.zone().number()));
+      Tally tally =
+          zone.tallyOf(new Subject(term.question(), zone.relaySession().positionsOf(slice)));
+      if (tally != null) {
+        parts.add(new Part(zone.relaySession(), tally, tally.summary().get(target.key())));
+      }
+    }
+  }
+
+  /** Returns the tallies whose values should bring the merged result down to a width. */
+  List<Part> choose(double width) {
+    if (term.isCoarse()) {
+      return parts;
+    }
+    List<Part> blunt = parts.stream().filter(part -> !part.tally().isSharp()).toList();
+    Combination combination = term.question().combination();
+    if (width == 0 && (combination.adds() || term.term().hasKeys())) {
+      return blunt;
+    }
+    return combination.adds()
+        ? widestFirst(blunt, width)
+        : blunt.stream().filter(part -> mayLead(part, width)).toList();
+  }
+
+  /**
+   * Returns the width that the tallies which are already sharp give the result, whatever is probed.
+   */
+  double leastWidth() {
+    Stream<Part> sharp = parts.stream().filter(part -> part.tally().isSharp());
+    return term.question().combination().adds()
+        ? sharp.mapToDouble(Part::width).sum()
+        : sharp.filter(this::isAtAnEnd).mapToDouble(Part::width).max().orElse(0);
+  }
+
+  /**
+   * Each coordinator sheds the same share of its own part of a sum. With equal costs, the widest go
+   * first.
+   */
+  private List<Part> widestFirst(List<Part> blunt, double width) {
+    double toShed =
+        parts.stream().mapToDouble(Part::width).sum() * (1 - AIM * width / merged.width());
+    List<Part> chosen = new ArrayList<>();
+    for (Part part :
+        blunt.stream().sorted(Comparator.comparingDouble(Part::width).reversed()).toList()) {
+      if (toShed > 0) {
+        chosen.add(part);
+        toShed -= part.width();
+      }
+    }
+    return chosen;
+  }
+
+  /**
+   * Only a cell that might lie further out than the width allows can make a max or a min too wide.
+   */
+  private boolean mayLead(Part part, double width) {
+    KeyedValue value = part.value();
+    boolean isUpward = term.question().combination().direction() > 0;
+    return value != null
+        && (isUpward ? value.hi() - merged.lo() : merged.hi() - value.lo()) > width;
+  }
+
+  private boolean isAtAnEnd(Part part) {
+    KeyedValue value = part.value();
+    return value != null && (value.lo() == merged.lo() || value.hi() == merged.hi());
+  }
 }

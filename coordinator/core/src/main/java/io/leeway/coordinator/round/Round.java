@@ -7,18 +7,17 @@ import io.leeway.coordinator.delivery.LatestAnswers;
 import io.leeway.coordinator.evaluation.AnswerDeadline;
 import io.leeway.coordinator.evaluation.QueryEvaluator;
 import io.leeway.coordinator.evaluation.RoundQueries;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.Tallies;
-import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
-import io.leeway.link.evidence.Digest;
+import io.leeway.link.Probe;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -56,7 +55,6 @@ final class Round {
   Round(
       long instantUs,
       Roster roster,
-      TermsByZone index,
       RoundContext context,
       TermRegistry registry,
       LatestAnswers latestAnswers) {
@@ -67,8 +65,7 @@ final class Round {
     this.deadline = new AnswerDeadline(instantUs);
     this.times = context.answerTimes();
     this.own =
-        new LocalAggregator(
-            instantUs, roster, index, context.outliers(), context, context.progress());
+        new LocalAggregator(instantUs, roster, context.outliers(), context, context.progress());
     this.evaluator =
         new QueryEvaluator(queries, own, merger, deadline, context, registry, latestAnswers);
     registry.admit(roster);
@@ -129,28 +126,23 @@ final class Round {
     if (isBeat()) {
       BitSet all = new BitSet();
       all.set(0, relaySession.zone().size());
-      context.sendToRelay(relaySession, new Poll(instantUs, all));
+      context.sendToRelay(relaySession, new Poll(all, new Probe(instantUs, List.of())));
       await(relaySession, nowUs, nowUs);
     } else {
       poll(queries.terms(), Map.of(zone, relaySession), nowUs);
     }
   }
 
-  void onDigest(RelaySession relaySession, Digest digest, long nowUs) {
+  void onDigest(Claims claims, long nowUs) {
+    RelaySession relaySession = claims.session();
     int zone = relaySession.zone().number();
     // If another coordinator's partial covers the zone, covering it too would get one of the two
     // partials ignored.
     if (accepts(relaySession) && (own.evidence(zone) != null || !merger.covers(zone))) {
-      own.add(relaySession, digest, nowUs);
+      own.add(claims, nowUs);
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {
       zoneTimeouts.cancel(zone);
-    }
-  }
-
-  void onExpressions(Tallies tallies, long nowUs) {
-    if (accepts(tallies.session())) {
-      own.add(tallies, nowUs);
     }
   }
 
@@ -218,7 +210,7 @@ final class Round {
   }
 
   private void publishChanges(long nowUs) {
-    Partial partial = own.amend(queries.terms(), context.workers(), nowUs);
+    Partial partial = own.amend(queries.terms(), nowUs);
     if (partial == null) {
       return;
     }
@@ -325,16 +317,19 @@ final class Round {
           Positions members = relaySession.positionsOf(slice);
           Poll poll =
               polls.computeIfAbsent(
-                  relaySession, absent -> new Poll(instantUs, new BitSet(), new ArrayList<>()));
+                  relaySession,
+                  absent -> new Poll(new BitSet(), new Probe(instantUs, new ArrayList<>())));
           members.addTo(poll.sources());
-          if (!term.term().isOfGauge()) {
-            poll.groups().add(members);
+          int number = context.plans().require(relaySession, term, members);
+          if (number >= 0) {
+            poll.wanted().requests().add(new Probe.Request(number, term.firstListing()));
           }
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
       }
     }
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));
+    context.plans().send();
     polls.forEach(context::sendToRelay);
   }
 

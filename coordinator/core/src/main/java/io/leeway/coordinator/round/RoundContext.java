@@ -2,7 +2,6 @@ package io.leeway.coordinator.round;
 
 import io.leeway.coordinator.evaluation.EvaluationContext;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.Workers;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.AnswerTimes;
@@ -21,8 +20,6 @@ public interface RoundContext extends EvaluationContext {
   Map<Integer, RelaySession> relaySessions();
 
   RosterScanner scanner();
-
-  Workers workers();
 
   void sendToPeers(Frame frame);
 

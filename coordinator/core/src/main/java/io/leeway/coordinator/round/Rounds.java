@@ -3,17 +3,15 @@ package io.leeway.coordinator.round;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.Tallies;
-import io.leeway.coordinator.evidence.TermsByZone;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -36,8 +34,6 @@ public final class Rounds {
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private long scheduledUntilUs = Long.MIN_VALUE;
-  private TermsByZone index = TermsByZone.NONE;
-  private long indexedVersion;
 
   public Rounds(RoundContext context, TermRegistry registry, LatestAnswers latestAnswers) {
     this.context = context;
@@ -67,17 +63,10 @@ public final class Rounds {
         .forEach(round -> round.onSession(relaySession, now.monotonicUs()));
   }
 
-  public void onDigest(RelaySession relaySession, Digest digest, TimeFix now) {
-    Round round = roundOfDigest(digest.instantUs(), now);
+  public void onDigest(Claims claims, TimeFix now) {
+    Round round = roundOfDigest(claims.digest().instantUs(), now);
     if (round != null) {
-      round.onDigest(relaySession, digest, now.monotonicUs());
-    }
-  }
-
-  public void onExpressions(Tallies tallies, TimeFix now) {
-    Round round = roundOfDigest(tallies.instantUs(), now);
-    if (round != null) {
-      round.onExpressions(tallies, now.monotonicUs());
+      round.onDigest(claims, now.monotonicUs());
     }
   }
 
@@ -114,17 +103,6 @@ public final class Rounds {
     long beatUs = timetable().beatAtOrBefore(earliestUs);
     Round round = rounds.get(beatUs);
     return round == null ? earliestUs - beatUs >= AnswerTimes.LATEST_DEADLINE_US : round.isClosed();
-  }
-
-  /** Brings the index of terms up to date for the next beat, while no answer waits for it. */
-  public void onBeatClosed(TimeFix now) {
-    Roster roster = rosterInFocus(now);
-    BitSet zones = new BitSet();
-    context.relaySessions().keySet().forEach(zones::set);
-    if (!index.isOf(roster, zones) || indexedVersion != registry.version()) {
-      index = new TermsByZone(registry.terms(), roster, zones, context.progress());
-      indexedVersion = registry.version();
-    }
   }
 
   public void onQueryChanged(LiveQuery query, long nowUs) {
@@ -234,9 +212,8 @@ public final class Rounds {
     if ((round == null || misjudged) && isAlive(instantUs, now)) {
       Roster roster = context.catalog().rosters().at(instantUs);
       if (roster != null && (rounds.size() < LIMIT || timetable().isBeat(instantUs))) {
-        // Between beats only a few terms are summarised.
-        TermsByZone terms = timetable().isBeat(instantUs) ? index : TermsByZone.NONE;
-        round = new Round(instantUs, roster, terms, context, registry, latestAnswers);
+
+        round = new Round(instantUs, roster, context, registry, latestAnswers);
         rounds.put(instantUs, round);
         if (round.isBeat()) {
           registry.keepOnly(rounds.values().stream().map(Round::roster).toList());

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.work.WorkMeter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -87,9 +88,14 @@ public final class LiveQuery {
     return Math.min(members, roster.sources());
   }
 
+  WorkMeter newMeter() {
+    return registry.time().meterFor(standing);
+  }
+
   /** The new revision must have the same expression. */
   void revise(StandingQuery revision) {
     standing = revision;
+    terms.forEach(term -> term.statistics().onQueriesChanged());
   }
 
   /** Keeps the groups that have members in any of these rosters, and no others. */

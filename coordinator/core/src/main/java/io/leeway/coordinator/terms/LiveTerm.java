@@ -1,25 +1,30 @@
 package io.leeway.coordinator.terms;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.metric.Interval;
-import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
-import io.leeway.model.reduction.AllowedWidth;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
@@ -30,15 +35,15 @@ public final class LiveTerm extends ResolvedTerm {
    */
   private static final double LEAST_SHARE_BESIDE_MISSING = 0.4;
 
-  /** Rounding at a relay and at a coordinator then takes at most half of the allowed width. */
-  private static final int SPARE_BITS = 2;
+  /** In multiples of k, how many keys of a ranked sum relays list while no leader is known. */
+  private static final int FIRST_DEPTH = 64;
+
+  /** So many keys of a result are kept for planning. Any others are given a slack in common. */
+  private static final int KEYS_PLANNED = 100;
 
   private final long serial;
   private final List<LiveGroup> groups = new ArrayList<>(1);
   private final TermStatistics statistics = new TermStatistics();
-
-  private final QuantilePrecision precision = new QuantilePrecision();
-  private @Nullable LeaderTracker leaders;
 
   LiveTerm(Term term, long serial, MemberSetCache membership) {
     super(term, membership);
@@ -55,6 +60,14 @@ public final class LiveTerm extends ResolvedTerm {
     return groups;
   }
 
+  /** Returns the first instant that any of its queries is answered for. */
+  public long sinceUs() {
+    return groups.stream()
+        .mapToLong(group -> group.query().standing().sinceUs())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Whether any of its queries is of a kind that has estimates, and has not opted out. */
   public boolean hasEstimates() {
     return groups.stream().anyMatch(group -> group.query().standing().query().hasEstimates());
@@ -64,71 +77,74 @@ public final class LiveTerm extends ResolvedTerm {
     return statistics;
   }
 
-  /** Of a term that only rankings use, relays list only the keys that may lead. */
-  @Override
+  /** Returns the keys that this coordinator's summary is to list, unless the term is probed. */
   public Listing listing() {
-    if (reduction() instanceof Quantile) {
-      return precision.listing();
-    }
-    LeaderTracker tracker = leaders();
-    if (tracker != null) {
-      return tracker.listing().withBits(bitsNeeded());
-    }
+    Listing planned = statistics.listing();
+    return planned != null && isCoarse() ? planned : firstListing();
+  }
+
+  /** Returns a listing that is likely to do while nothing is known of the result. */
+  public Listing firstListing() {
+    int k = reduction() instanceof TopK top ? top.k() : leadersNeeded();
     // A key that leads by its max or min leads where it has that value too.
-    int k = leadersNeeded();
-    return k > 0 ? Listing.of(k) : super.listing();
+    return k == 0 ? Listing.ALL : Listing.of(isCoarse() ? FIRST_DEPTH * k : k);
+  }
+
+  /** Returns whether its tallies leave out detail that its result may turn out to need. */
+  public boolean isCoarse() {
+    return reduction() instanceof Quantile || (reduction() == Reduction.SUM && leadersNeeded() > 0);
+  }
+
+  /** Keeps a result for planning. */
+  public void remember(TermResult result) {
+    TermSummary kept = trim(result.summary());
+    statistics.remember(
+        kept.values() == result.summary().values() ? result : result.withOnly(kept),
+        pivotOf(result.overReported()));
   }
 
   /**
-   * Adapts the listing of a term of series to a beat's result over the members that reported.
-   *
-   * @return whether to tell the listing to coordinators that do not see the results
+   * Returns a summary with only the keys that a plan needs. Whole ones would be costly to keep and
+   * to send.
    */
-  public boolean adaptListing(long beatUs, KeyedSummary result) {
-    if (reduction() instanceof Quantile) {
-      return precision.observe(beatUs, result, this::allowedWidthAlone);
+  public TermSummary trim(TermSummary summary) {
+    int k = leadersNeeded();
+    int leaders = k == 0 ? KEYS_PLANNED : 2 * k + 2;
+    if (summary.values().listed().size() <= leaders || reduction() instanceof Quantile) {
+      return summary;
     }
-    LeaderTracker tracker = leaders();
-    return tracker != null && tracker.observe(beatUs, result, relativeBound());
+    Listing listing = Listing.of(leaders, listing().wanted(), Range.ALL);
+    return summary.withValues(summary.values().cut(listing, reduction().combination()));
   }
 
-  /** Takes the choice of a coordinator that sees the results. */
-  public void adoptListing(Listing chosen) {
-    LeaderTracker tracker = leaders();
-    if (tracker != null) {
-      tracker.adopt(chosen);
-    } else if (reduction() instanceof Quantile) {
-      precision.adopt(chosen);
-    }
+  /**
+   * Returns the one value near which its members matter: the result itself, or the last leader of a
+   * ranking. It is null if there is no such value.
+   */
+  public @Nullable Range pivotOf(KeyedSummary values) {
+    int k = term().hasKeys() ? leadersNeeded() : 1;
+    List<KeyedValue> leaders = k == 0 ? List.of() : foremostFirst(values);
+    return k == 0 || leaders.size() < k ? null : leaders.get(k - 1).range();
   }
 
-  /** The least that is allowed by the queries that ask for this term and nothing else. */
-  private double allowedWidthAlone(Range value) {
-    return groups.stream()
-        .map(group -> group.query().standing().query())
-        .filter(query -> query.expression().formula() instanceof Formula.Leaf)
-        .mapToDouble(query -> query.bound().allowedWidth(value))
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
-  }
-
-  /** Null unless it is a sum of series that only rankings of the highest use. */
-  private @Nullable LeaderTracker leaders() {
-    int k = reduction() == Reduction.SUM ? leadersNeeded() : 0;
-    if (k == 0) {
-      leaders = null;
-    } else if (leaders == null || leaders.k() != k) {
-      leaders = new LeaderTracker(k);
-    }
-    return leaders;
+  /** Returns the listed values that certainly exist, in the order of a ranking. */
+  public List<KeyedValue> foremostFirst(KeyedSummary values) {
+    Comparator<KeyedValue> order =
+        reduction().combination().direction() > 0
+            ? Comparator.comparingDouble(value -> -value.lo())
+            : Comparator.comparingDouble(KeyedValue::hi);
+    List<KeyedValue> listed = values.listed();
+    return listed.size() == 1 && listed.get(0).surely() > 0
+        ? listed
+        : listed.stream().filter(value -> value.surely() > 0).sorted(order).toList();
   }
 
   /** The greatest k among its queries, or 0 if any of them needs more than its leading keys. */
-  private int leadersNeeded() {
-    if (term().isOfGauge() || reduction() instanceof TopK || reduction() instanceof Quantile) {
+  public int leadersNeeded() {
+    if (!term().hasKeys()) {
       return 0;
     }
-    int direction = reduction().equals(Reduction.MIN) ? -1 : 1;
+    int direction = reduction().combination().direction();
     int most = 0;
     for (LiveGroup group : groups) {
       if (!(group.query().standing().query().expression().formula() instanceof Ranking ranking)
@@ -139,18 +155,6 @@ public final class LiveTerm extends ResolvedTerm {
       most = Math.max(most, ranking.k());
     }
     return most;
-  }
-
-  /** The strictest among its queries. They are its own bounds only if it is only ranked. */
-  private double relativeBound() {
-    return groups.stream()
-        .mapToDouble(group -> group.query().standing().query().bound().relative())
-        .min()
-        .orElse(0);
-  }
-
-  private int bitsNeeded() {
-    return Math.max(0, Math.min(Listing.EXACT, SPARE_BITS - Math.getExponent(relativeBound())));
   }
 
   /** Whether it is one term, perhaps in another unit. */
@@ -164,43 +168,54 @@ public final class LiveTerm extends ResolvedTerm {
     return formula instanceof Formula.Leaf;
   }
 
-  /** What the strictest query allows if the term's value is in this interval. */
-  public AllowedWidth allowance(Interval value, Metric metric, int members) {
-    AllowedWidth strictest = new AllowedWidth(Double.POSITIVE_INFINITY, false);
-    for (LiveGroup group : groups) {
-      AllowedWidth allowance = group.allowance(this, value, metric, members);
-      strictest = allowance.ticks() < strictest.ticks() ? allowance : strictest;
+  /** Returns what the strictest of its queries allows each of its latest values. */
+  public Allowance findAllowance() {
+    TermResult latest = statistics.latest();
+    if (latest == null || groups.isEmpty()) {
+      return Allowance.NONE;
     }
-    return strictest;
+    Map<Key, HalfWidth> strictest = new HashMap<>();
+    for (LiveGroup group : groups) {
+      Map<Key, HalfWidth> allowed = group.allowancesOf(this);
+      for (KeyedValue value : latest.overReported().listed()) {
+        double size = value.range().middle();
+        strictest.merge(
+            value.key(),
+            allowed.getOrDefault(value.key(), HalfWidth.NONE),
+            (one, other) -> one.at(size) <= other.at(size) ? one : other);
+      }
+    }
+    return new Allowance(strictest);
   }
 
   /**
-   * The share of its {@link #allowance} to give out, so as to leave room for the members that were
-   * missing at the last beat. None is left for them where they could not fit anyway.
+   * Returns the share of a sum's allowance to give out, so as to leave room for the members that
+   * were missing at the last beat. None is left for them where they could not fit anyway.
    */
   public double shareBesideMissing() {
     TermResult latest = statistics.latest();
-    if (latest == null || latest.missing() == 0) {
+    Range whole = latest == null || latest.missing() == 0 ? null : latest.wholeValue();
+    Range reported = latest == null ? null : latest.reportedValue();
+    if (whole == null || reported == null || reduction().combination() != Combination.SUM) {
       return 1;
     }
-    double whole = allowance(latest.summary().value(), latest.metric(), latest.members()).ticks();
-    double least = whole;
-    for (LiveGroup group : groups) {
-      double room = group.roomBesideMissing(this, latest);
-      least = Math.min(least, room >= 0 ? room : group.roomOverReported(this, latest));
-    }
-    return least < whole ? Math.max(LEAST_SHARE_BESIDE_MISSING, least / whole) : 1;
+    double allowed =
+        statistics.allowance().widthOf(KeyedValue.of(Key.NONE, reported.lo(), reported.hi()));
+    double left = 1 - (whole.width() - reported.width()) / allowed;
+    return left >= 0 ? Math.max(LEAST_SHARE_BESIDE_MISSING, Math.min(1, left)) : 1;
   }
 
   /** A ratio may have the same term as numerator and denominator. */
   void join(LiveGroup group) {
     if (groups.isEmpty() || groups.get(groups.size() - 1) != group) {
       groups.add(group);
+      statistics.onQueriesChanged();
     }
   }
 
   void leave(LiveGroup group) {
     groups.remove(group);
+    statistics.onQueriesChanged();
   }
 
   @Override

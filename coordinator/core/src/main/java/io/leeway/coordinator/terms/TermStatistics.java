@@ -1,7 +1,10 @@
 package io.leeway.coordinator.terms;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.TermResult;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.number.Range;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,51 +16,53 @@ public final class TermStatistics {
 
   private static final int BEATS_KEPT = 6;
 
+  /** A new term is planned at so many beats in a row, while its noise is learned. */
+  private static final int FIRST_PLANS = 3;
+
   private static final double LEAST_TRUST = 0.3;
   private static final double MOST_TRUST = 0.99;
   private static final double TRUST_LOST = 0.96;
   private static final double TRUST_REGAINED = 1.003;
 
-  /** More ticks than any metric has, and too few to overflow. */
-  private static final double FURTHEST_FOCUS = 0x1p42;
-
   /**
    * A ring of the recent results' ends. Whole results would live long enough to be costly to
    * collect.
    */
-  private final long[] ends = new long[2 * BEATS_KEPT];
+  private final double[] ends = new double[2 * BEATS_KEPT];
 
   private long beats;
+  private int plans;
   private @Nullable TermResult latest;
-  private Interval ownPart = Interval.ZERO;
+  private Range ownPart = Range.ALL;
   private long ownPartUs = Long.MIN_VALUE;
   private long measuredUs = Long.MIN_VALUE;
   private Width latestWidth = new Width(true, Double.NaN);
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
-  private Interval focus = Interval.ZERO;
-  private boolean usesWindows;
+  private Allowance allowance = Allowance.NONE;
+  private @Nullable Listing listing;
+
   private double ownDemand;
   private double othersDemand = Double.NaN;
 
-  /** The results of the last few beats at which some member reported, in no order. */
-  public Stream<Interval> recent() {
+  /** The pivots of the last few beats at which some member reported, in no order. */
+  public Stream<Range> recent() {
     return IntStream.range(0, (int) Math.min(beats, BEATS_KEPT))
-        .mapToObj(slot -> new Interval(ends[2 * slot], ends[2 * slot + 1]));
+        .mapToObj(slot -> new Range(ends[2 * slot], ends[2 * slot + 1]));
   }
 
   /**
    * The results that filters must keep sharp: the recent ones, and this coordinator's own part if
    * that was given at the latest beat.
    */
-  public Stream<Interval> toKeepSharp() {
+  public Stream<Range> toKeepSharp() {
     boolean hasOwnPart = latest != null && ownPartUs >= latest.instantUs();
     return hasOwnPart ? Stream.concat(recent(), Stream.of(ownPart)) : recent();
   }
 
   /** Has the next plan keep this coordinator's own leaders sharp, whoever is ahead of them. */
-  public void keepOwnPartSharp(long beatUs, Interval part) {
+  public void keepOwnPartSharp(long beatUs, Range part) {
     ownPartUs = beatUs;
     ownPart = part;
   }
@@ -66,32 +71,59 @@ public final class TermStatistics {
     return latest;
   }
 
-  /** A later result for the same instant replaces the earlier. */
-  public void remember(TermResult termResult) {
-    if (termResult.summary().reporting() == 0
-        || (latest != null && latest.instantUs() > termResult.instantUs())) {
+  /**
+   * Keeps a result. A later result for the same instant replaces the earlier.
+   *
+   * @param pivot the value near which the term's members matter, if there is one
+   */
+  public void remember(TermResult result, @Nullable Range pivot) {
+    if (result.summary().reporting() == 0
+        || (latest != null && latest.instantUs() > result.instantUs())) {
       return;
     }
-    if (latest == null || !latest.metric().equals(termResult.metric())) {
-      beats = 1;
-    } else if (latest.instantUs() != termResult.instantUs()) {
-      beats++;
+    if (pivot == null || pivot.isOpen()) {
+      beats = 0;
+    } else {
+      beats += beats == 0 || requireNonNull(latest).instantUs() != result.instantUs() ? 1 : 0;
+      int slot = (int) ((beats - 1) % BEATS_KEPT);
+      ends[2 * slot] = pivot.lo();
+      ends[2 * slot + 1] = pivot.hi();
     }
-    latest = termResult;
-    int slot = (int) ((beats - 1) % BEATS_KEPT);
-    ends[2 * slot] = termResult.summary().value().lo();
-    ends[2 * slot + 1] = termResult.summary().value().hi();
+    latest = result;
   }
 
-  /** Where the next result is expected. */
-  public Interval focus() {
-    return focus;
+  /** Returns what the last plan was made to meet. */
+  public Allowance allowance() {
+    return allowance;
   }
 
-  /** Expects it within the allowed width of this one. */
-  public void expectNear(Interval value, double allowedTicks) {
-    long reach = (long) Math.min(allowedTicks, FURTHEST_FOCUS);
-    focus = new Interval(value.middle() - reach, value.middle() + reach);
+  public void onPlanned(Allowance planned) {
+    allowance = planned;
+    plans = Math.min(plans + 1, FIRST_PLANS);
+  }
+
+  /**
+   * Returns whether it cannot wait for the next full plan, because it is new, revised or was too
+   * wide.
+   */
+  public boolean needsPlan() {
+    return plans < FIRST_PLANS || !latestWidth.fitted();
+  }
+
+  /** One of its queries has come, gone or changed its bound. */
+  void onQueriesChanged() {
+    plans = Math.min(plans, FIRST_PLANS - 1);
+  }
+
+  /**
+   * Returns what the last plan has this coordinator list of a quantile or a ranked sum, or null.
+   */
+  public @Nullable Listing listing() {
+    return listing;
+  }
+
+  public void onListingChosen(@Nullable Listing chosen) {
+    listing = chosen;
   }
 
   /**
@@ -125,15 +157,6 @@ public final class TermStatistics {
 
   public Width latestWidth() {
     return latestWidth;
-  }
-
-  /** Whether the last plan had relays report this quantile's ranks, in place of filters. */
-  public boolean usesWindows() {
-    return usesWindows;
-  }
-
-  public void onMethodChosen(boolean windows) {
-    usesWindows = windows;
   }
 
   /** This coordinator's claim on the width; zero until it has made a plan. */

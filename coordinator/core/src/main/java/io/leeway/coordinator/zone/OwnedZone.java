@@ -10,25 +10,21 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.link.FilterRules;
-import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
@@ -45,13 +41,11 @@ public final class OwnedZone {
   private final TokenBucket spikeBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
+  private final KeyPool keys;
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final Set<RelayConnection> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
-
-  /** By source id, so that they outlast sessions and changes of the roster. */
-  private final Map<String, List<FilterRule>> rules = new HashMap<>();
 
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
@@ -63,11 +57,17 @@ public final class OwnedZone {
    * A link can outlive this object, so session numbers come from outside and are never used twice.
    */
   OwnedZone(
-      int number, long spreadUs, LongSupplier sessionNumbers, Decisions decisions, long nowUs) {
+      int number,
+      long spreadUs,
+      LongSupplier sessionNumbers,
+      KeyPool keys,
+      Decisions decisions,
+      long nowUs) {
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
+    this.keys = keys;
     this.choice = new RelayChoice(decisions);
     this.ownedSinceUs = nowUs;
   }
@@ -75,18 +75,6 @@ public final class OwnedZone {
   /** Null while no relay is active. */
   public @Nullable RelaySession relaySession() {
     return relaySession;
-  }
-
-  /** The rules last ordered for a source of the session, by metric; empty if none were. */
-  public List<FilterRule> rulesOf(int source) {
-    return rules.getOrDefault(idOf(source), List.of());
-  }
-
-  public void order(List<ForSource> orders) {
-    if (relaySession != null && !orders.isEmpty()) {
-      orders.forEach(order -> rules.put(idOf(order.position()), order.rules()));
-      send(new FilterRules(relaySession.id(), orders));
-    }
   }
 
   public void send(Frame frame) {
@@ -144,7 +132,7 @@ public final class OwnedZone {
   }
 
   void onDigest(Digest digest, long nowUs) {
-    if (!digest.present().isEmpty()) {
+    if (!digest.presence().present().isEmpty()) {
       choice.onSourcesHeard(nowUs);
     }
   }
@@ -190,11 +178,10 @@ public final class OwnedZone {
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
-      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics);
+      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys);
       timetable = newTimetable;
       sessionBeganAtUs = nowUs;
-      // A session outlasts the retirement of its sources, and may have brought their rules back.
-      rules.keySet().removeIf(id -> zone.positionOf(id) < 0);
+
       assigned.clear();
     }
     for (RelayConnection relay : relays()) {
@@ -203,15 +190,12 @@ public final class OwnedZone {
         relay.link().send(ShortAssignment.orWhole(assignment, relay.status().rosterHash()));
       }
     }
-    if (begins) {
-      restateRules(zone);
-    }
+
     return begins;
   }
 
   void forget(List<String> sources) {
     sources.forEach(directory::remove);
-    sources.forEach(rules::remove);
   }
 
   private Duty dutyOf(RelayConnection relay, long nowUs) {
@@ -231,22 +215,9 @@ public final class OwnedZone {
   private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
     List<Enrolled> sources =
         zone.members().stream()
-            .map(member -> new Enrolled(member.id(), member.fingerprint()))
+            .map(member -> new Enrolled(member.id(), member.fingerprint(), member.limits()))
             .toList();
     return new Assignment(
         requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);
-  }
-
-  /** The relay may be new to them. It passes on only those that an agent does not have. */
-  private void restateRules(Zone zone) {
-    order(
-        IntStream.range(0, zone.size())
-            .mapToObj(source -> new ForSource(source, rulesOf(source)))
-            .filter(one -> !one.rules().isEmpty())
-            .toList());
-  }
-
-  private String idOf(int source) {
-    return requireNonNull(relaySession).zone().members().get(source).id();
   }
 }

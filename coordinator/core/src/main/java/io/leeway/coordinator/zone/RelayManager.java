@@ -10,8 +10,8 @@ import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.coordinator.evidence.Tallies;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
@@ -26,7 +26,6 @@ import io.leeway.link.Route;
 import io.leeway.link.Spike;
 import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -52,10 +51,7 @@ public final class RelayManager {
   public interface Listener extends FailureListener {
     void onSession(RelaySession relaySession);
 
-    /** The session has already applied it. */
-    void onDigest(RelaySession relaySession, Digest digest);
-
-    void onExpressions(Tallies tallies);
+    void onDigest(Claims claims);
 
     void onSpikes(List<Spike> spikes);
 
@@ -270,15 +266,11 @@ public final class RelayManager {
       connection.onStamp(digest.sentAtUs(), nowUs);
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
-        relaySession.apply(digest);
+        Claims claims = relaySession.apply(digest);
         ownedZone.onDigest(digest, nowUs);
-        listener.onDigest(relaySession, digest);
+        listener.onDigest(claims);
       }
-    } else if (frame instanceof ExpressionDigest digest) {
-      RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
-      if (relaySession != null) {
-        listener.onExpressions(relaySession.decode(digest, keys));
-      }
+
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory);
     } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
@@ -343,7 +335,8 @@ public final class RelayManager {
     OwnedZone ownedZone =
         ownedZones.computeIfAbsent(
             zone.name(),
-            absent -> new OwnedZone(zone.number(), spreadUs, () -> ++sessions, decisions, nowUs));
+            absent ->
+                new OwnedZone(zone.number(), spreadUs, () -> ++sessions, keys, decisions, nowUs));
     if (relay.hasSentStatus() && !ownedZone.relays().contains(relay)) {
       ownedZone.add(relay);
     }

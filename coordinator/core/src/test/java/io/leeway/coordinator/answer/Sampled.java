@@ -2,11 +2,7 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.model.metric.Interval;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.reduction.AssumedValues;
-import io.leeway.model.reduction.PartialAggregate;
-import io.leeway.model.reduction.Readings;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Sampled.Member;
-import io.leeway.model.metric.Interval;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Reduction;
-import io.leeway.model.reduction.SelectiveReduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;

@@ -3,12 +3,8 @@ package io.leeway.coordinator.evidence;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.GroupReport;
-import io.leeway.link.evidence.Ranks;
-import io.leeway.link.evidence.Sample;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.formula.Sample;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Ticks;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.PoolPlan;
-import io.leeway.link.evidence.Sample;
 import io.leeway.link.evidence.SourceSet;
-import io.leeway.model.metric.Interval;
+import io.leeway.model.formula.Sample;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;

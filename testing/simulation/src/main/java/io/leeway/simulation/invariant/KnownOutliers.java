@@ -1,11 +1,11 @@
 package io.leeway.simulation.invariant;
 
+import static io.leeway.protocol.wire.WireReader.require;
+
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Ticks;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.Truth;
@@ -66,13 +66,19 @@ final class KnownOutliers implements Invariant {
 
   private void checkAssumptions(Claim claim) {
     for (Part part : claim.answer().result().coverage().missing().parts()) {
-      OfGauge assumed = (OfGauge) part.assumed();
+      Metric metric =
+          claim
+              .matching()
+              .flatMap(MemberValues::sums)
+              .map(MemberValues::metric)
+              .filter(one -> one.name().equals(part.assumed().name()))
+              .findAny()
+              .orElseThrow();
       for (int member = 0; member < part.sources().size(); member++) {
-        boolean open = assumed.values().value(member).hi() >= Ticks.LIMIT;
+        boolean open = part.assumed().rangeOf(member).hi() == Double.POSITIVE_INFINITY;
         require(
             open
-                || !isKnownAbove(
-                    new Series(part.id(member), assumed.metric()), claim.answer().timestampUs()),
+                || !isKnownAbove(new Series(part.id(member), metric), claim.answer().timestampUs()),
             part.id(member) + " was last heard above its limit",
             claim);
       }
@@ -84,7 +90,7 @@ final class KnownOutliers implements Invariant {
         .values()
         .forEach(
             (source, value) -> {
-              double limit = reported.maxOf(source) + reported.metric().tick();
+              double limit = reported.maxOf(source);
               if (value > limit) {
                 heardAbove.put(
                     new Series(source, reported.metric()), new Observation(instantUs, limit));

@@ -1,6 +1,7 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.coordinator.answer.Assumption.OfGauge;
+import static io.leeway.protocol.wire.WireReader.require;
+
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.number.Range;
@@ -48,14 +49,14 @@ final class OwnRanges implements Invariant {
   }
 
   private boolean assumesNoMore(Part part, MemberValues sum) {
-    return sum.metric().equals(((OfGauge) part.assumed()).metric())
+    return sum.metric().name().equals(part.assumed().name())
         && IntStream.range(0, part.sources().size())
-            .allMatch(member -> assumesNoMore(part, member, sum.maxOf(part.id(member))));
+            .allMatch(
+                member -> assumesNoMore(part, member, sum.metric(), sum.maxOf(part.id(member))));
   }
 
   /** An end may be open only if the member has really been beyond it. */
-  private boolean assumesNoMore(Part part, int member, double limit) {
-    Metric metric = ((OfGauge) part.assumed()).metric();
+  private boolean assumesNoMore(Part part, int member, Metric metric, double limit) {
     Range assumed = part.assumed().rangeOf(member);
     String id = part.id(member);
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
@@ -64,7 +65,7 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      return assumed.hi() <= limit + metric.tick();
+      return assumed.hi() <= limit;
     }
     return truth.catalogHistory().enrolments().stream()
         .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment));

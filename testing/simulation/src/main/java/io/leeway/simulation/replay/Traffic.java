@@ -1,7 +1,6 @@
 package io.leeway.simulation.replay;
 
 import io.leeway.link.Frame;
-import io.leeway.link.evidence.Digest;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -59,10 +58,7 @@ final class Traffic implements Wiretap {
       return;
     }
     addReports(REDUNDANT, -frame.reports());
-    if (frame instanceof Digest digest) {
-      addReports("updates", digest.updates().size());
-      addReports("groups", digest.reports() - digest.updates().size());
-    } else if (frame.reports() > 0) {
+    if (frame.reports() > 0) {
       addReports(frame.getClass().getSimpleName().toLowerCase(Locale.ROOT), frame.reports());
     }
   }

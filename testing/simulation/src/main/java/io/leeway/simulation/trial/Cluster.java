@@ -3,7 +3,6 @@ package io.leeway.simulation.trial;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.protocol.time.ReportTimes;
-import io.leeway.simulation.allocators.PerSourceAllocator;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
@@ -12,12 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A random number of coordinators, each with a new invariant checker every time that it starts. */
 final class Cluster {
-  private static final List<Allocator> ALLOCATORS =
-      Stream.concat(Stream.of(Allocator.POOLED), PerSourceAllocator.ALL.stream()).toList();
 
   private final TrialContext context;
   private final SeededRandom random;
@@ -30,7 +26,7 @@ final class Cluster {
     this.watchers = watchers;
     this.context = context;
     this.random = random;
-    this.allocator = random.of(0.5) ? Allocator.POOLED : random.pick(ALLOCATORS);
+    this.allocator = random.of(0.5) ? Allocator.PRICED : random.pick(List.of(Allocator.values()));
     this.clockErrorUs = Clocks.declaredErrorUs(random);
     IntStream.range(0, context.size().drawFirst(random)).forEach(unused -> grow());
     if (random.of(0.25) && !context.scale().isFar()) {

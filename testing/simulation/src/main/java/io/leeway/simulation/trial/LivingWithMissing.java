@@ -2,10 +2,9 @@ package io.leeway.simulation.trial;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Assumption.OfGauge;
 import io.leeway.coordinator.answer.Result;
-import io.leeway.model.metric.Sides;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
@@ -13,6 +12,7 @@ import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * With a few servers dead and no other fault, every query that tolerates them is usable, and every
@@ -78,7 +78,9 @@ final class LivingWithMissing {
   /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */
   private static boolean isAnyOutlier(Result value) {
     return value.coverage().missing().parts().stream()
-        .anyMatch(part -> ((OfGauge) part.assumed()).values().openSides() != Sides.NONE);
+        .flatMap(
+            part -> IntStream.range(0, part.sources().size()).mapToObj(part.assumed()::rangeOf))
+        .anyMatch(Range::isOpen);
   }
 
   /** Of a ranking nothing is asked here, since a dead member may be anywhere in it. */

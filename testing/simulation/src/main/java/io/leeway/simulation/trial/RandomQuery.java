@@ -81,7 +81,7 @@ final class RandomQuery {
       return new Question(numerator, top);
     }
     double greatest = fleet.servers().size() * top.max() / bottom.min();
-    double step = (top.resolution() + greatest * bottom.tick()) / bottom.min();
+    double step = (top.resolution() + greatest * Magnitudes.finest(bottom)) / bottom.min();
     double typical = Math.max(4 * top.max() / bottom.max(), 20 * step);
     Metric scale =
         new Metric("ratio", "", Math.signum(Math.min(0, top.min())) * typical, typical, step);

@@ -1,7 +1,6 @@
 package io.leeway.simulation.trial;
 
 import io.leeway.model.metric.Metric;
-import io.leeway.model.metric.Ticks;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -181,9 +180,11 @@ final class Server {
 
   private double nonsense(Metric metric) {
     double far = 10 * (Math.abs(metric.min()) + Math.abs(metric.max()));
-    double huge = Ticks.LIMIT * metric.tick();
+    double huge = Magnitudes.huge(metric);
     double size =
-        random.pick(List.of(far, far, huge - metric.tick(), huge, 1e300, Double.POSITIVE_INFINITY));
+        random.pick(
+            List.of(
+                far, far, huge - Magnitudes.finest(metric), huge, 1e300, Double.POSITIVE_INFINITY));
     return random.of(0.4) ? Double.NaN : random.pick(List.of(size, -size));
   }
 }

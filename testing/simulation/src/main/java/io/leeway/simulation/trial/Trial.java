@@ -25,7 +25,6 @@ public final class Trial {
   private static final long LONGEST_STORM_US = 35_000_000;
   private static final int EXTRA_BEATS_OF_A_LONG_LEASE = 4;
   private static final long LAST_LISTING_US = 100_000;
-  private static final int JOBS_IN_A_LARGE_CLUSTER = 2;
 
   private final TrialContext context;
   private final SeededRandom random;
@@ -59,9 +58,7 @@ public final class Trial {
       trace.note("round trips are up to", scale.longestRoundTripUs(), "us");
       Geography.layOut(world, scaleChance, scale.longestRoundTripUs());
     }
-    if (size == ClusterSize.LARGE) {
-      world.divideWorkInto(JOBS_IN_A_LARGE_CLUSTER);
-    }
+
     world.network().tap(trace);
     context.truth().catalogHistory().follow(command -> trace.note("the catalog commits", command));
   }

@@ -4,7 +4,6 @@ import io.leeway.agent.SourceConfig;
 import io.leeway.coordinator.CoordinatorConfig;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.AnswerListener;
-import io.leeway.coordinator.evidence.Workers;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ReportTimes;
@@ -31,8 +30,6 @@ public final class World {
   private final SimulatedLog log = new SimulatedLog(this);
   private final List<CoordinatorHost> coordinators = new ArrayList<>();
   private final List<RelayHost> relays = new ArrayList<>();
-
-  private Workers workers = Workers.NONE;
 
   public World(long seed) {
     this.random = new SplittableRandom(seed);
@@ -85,17 +82,11 @@ public final class World {
             spreadUs,
             allocator,
             Answering.SHARE,
-            workers,
             COORDINATOR_HEAP_BYTES,
             List::of);
     CoordinatorHost host = new CoordinatorHost(this, config, answerListener);
     coordinators.add(host);
     return host;
-  }
-
-  /** For the coordinators that are added from now on. */
-  public void divideWorkInto(int jobs) {
-    workers = Workers.inTurn(jobs);
   }
 
   /** The relay is told of the coordinators that have been added so far. */

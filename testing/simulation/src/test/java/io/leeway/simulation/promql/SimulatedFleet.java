@@ -56,7 +56,7 @@ final class SimulatedFleet {
     world = new World(fleet.seed());
     writes = new Writes(world);
     for (int i = 0; i < 2; i++) {
-      world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, host -> new NoClients()).start();
+      world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> new NoClients()).start();
     }
     runBeats(2);
     GAUGES.forEach(name -> submit(new Command.DeclareMetric(new Metric(name, "", -4, 100, 0.01))));

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplayTest {
   private static final Replay.Setup SETUP =
-      new Replay.Setup(Allocator.POOLED, 100, Settings.DEFAULT, 0, 4);
+      new Replay.Setup(Allocator.PRICED, 100, Settings.DEFAULT, 0, 4);
 
   @TempDir Path folder;
 

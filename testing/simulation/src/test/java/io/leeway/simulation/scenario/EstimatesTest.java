@@ -61,7 +61,7 @@ class EstimatesTest {
   @BeforeEach
   void settle() {
     for (int i = 0; i < 2; i++) {
-      world.addCoordinator(1_000, Allocator.POOLED, this::listenTo).start();
+      world.addCoordinator(1_000, Allocator.PRICED, this::listenTo).start();
     }
     submit(new Command.DeclareMetric(new Metric("load", "", 0, 10_000, 0.1)));
     setBudget(30);
@@ -88,7 +88,7 @@ class EstimatesTest {
   @Test
   void aCoordinatorOfALargeClusterFollowsAMaxThatItHasOnlyJustBeenAskedFor() {
     for (int i = 0; i < 6; i++) {
-      world.addCoordinator(1_000, Allocator.POOLED, this::listenTo).start();
+      world.addCoordinator(1_000, Allocator.PRICED, this::listenTo).start();
     }
     passBeats(4);
     put("new", "max(load{site=~\"a|b\"}) within 5");

@@ -8,7 +8,6 @@ import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
-import io.leeway.link.FilterRules;
 import io.leeway.link.Frame;
 import io.leeway.link.Moves;
 import io.leeway.link.RosterRequests;

@@ -75,7 +75,7 @@ final class ScenarioCluster {
   }
 
   CoordinatorHost addCoordinator() {
-    CoordinatorHost host = world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, this::listenTo);
+    CoordinatorHost host = world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, this::listenTo);
     host.start();
     return host;
   }

@@ -61,7 +61,7 @@ final class Installation {
 
   Installation() {
     for (int i = 0; i < 3; i++) {
-      world.addCoordinator(CLOCK_ERROR_US, Allocator.POOLED, this::listenTo).start();
+      world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, this::listenTo).start();
     }
     runBeats(2);
   }

@@ -1,0 +1,284 @@
+package io.leeway.link.evidence;
+
+import static io.leeway.protocol.wire.WireReader.require;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.KeyedValue;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's numbered subjects, each with its rule and the centres of its cells. The relay and its
+ * coordinator each keep one, and apply the same plans and digests in the same order, so the two are
+ * always equal.
+ *
+ * <p>A coordinator answers from what {@link #apply(Digest.Changes, BitSet, Listener)} returns, and
+ * a relay checks that same result against its sources' readings before it sends a digest.
+ */
+public final class Layout {
+  public static final int MAX_SUBJECTS = 1 << 20;
+
+  /**
+   * The most centres that are kept. A subject whose centres do not fit is reported at every beat.
+   */
+  public static final int MAX_CELLS = 600_000;
+
+  /** Is told how cells have moved, which shows how noisy they are. */
+  public interface Listener {
+    Listener NONE = (number, centres, values) -> {};
+
+    /** Called when some values are about to replace a subject's centres. */
+    void onRecentred(int number, List<KeyedValue> centres, List<KeyedValue> values);
+  }
+
+  private static final class Entry {
+    final Subject subject;
+    final long sinceUs;
+    Rule rule = Rule.exact(Listing.ALL);
+    List<KeyedValue> centres = List.of();
+    List<Tally.UnknownSources> unknown = List.of();
+
+    /** It follows from the fields above, and is worked out when it is next needed. */
+    @Nullable Tally filter;
+
+    Entry(Subject subject, long sinceUs) {
+      this.subject = subject;
+      this.sinceUs = sinceUs;
+    }
+  }
+
+  private final int sources;
+  private final KeyPool keys;
+  private final List<@Nullable Entry> entries = new ArrayList<>();
+  private final Object2IntMap<Subject> numbers = new Object2IntLinkedOpenHashMap<>();
+  private long plans;
+  private int cells;
+
+  public Layout(int sources, KeyPool keys) {
+    this.sources = sources;
+    this.keys = keys;
+  }
+
+  /** Returns how many plans it has applied. */
+  public long plans() {
+    return plans;
+  }
+
+  /** Returns a number that is above every subject's. */
+  public int size() {
+    return entries.size();
+  }
+
+  /** Returns the numbers of the subjects, the oldest first. */
+  public int[] numbers() {
+    return numbers.values().toIntArray();
+  }
+
+  /** Returns a negative number if it has no such subject. */
+  public int numberOf(Subject subject) {
+    return numbers.getOrDefault(subject, -1);
+  }
+
+  /** Returns null if no subject has this number. */
+  public @Nullable Subject subject(int number) {
+    Entry entry = number < entries.size() ? entries.get(number) : null;
+    return entry == null ? null : entry.subject;
+  }
+
+  /** Returns the first instant for which a subject is wanted. */
+  public long sinceUs(int number) {
+    return entry(number).sinceUs;
+  }
+
+  public Rule rule(int number) {
+    return entry(number).rule;
+  }
+
+  /** Returns the values last reported of a subject. By themselves they prove nothing. */
+  public List<KeyedValue> centres(int number) {
+    return entry(number).centres;
+  }
+
+  /** Returns what a digest claims of a subject if it covers it and has no update of it. */
+  public Tally filter(int number) {
+    Entry entry = entry(number);
+    if (entry.filter == null) {
+      KeyedSummary filters = entry.rule.filterAround(entry.centres, entry.subject.sources().size());
+      entry.filter =
+          new Tally(entry.subject, filters, entry.unknown, Double.NaN, entry.rule.isExact());
+    }
+    return entry.filter;
+  }
+
+  public void apply(Plan plan) {
+    plans++;
+    plan.removed().stream().forEach(this::remove);
+    plan.added().forEach(added -> add(added.number(), new Entry(added.subject(), plan.sinceUs())));
+    for (Plan.NewRule changed : plan.rules()) {
+      Entry entry = entry(changed.number());
+      entry.rule = changed.rule();
+      entry.filter = null;
+    }
+  }
+
+  /**
+   * Applies a digest's scale factors, which come before its updates. Exact cells are not scaled.
+   */
+  public void scale(List<Digest.ScaleFactor> factors) {
+    Map<Question, Float> byQuestion = new HashMap<>();
+    for (Digest.ScaleFactor scale : factors) {
+      require(scale.factor() > 0 && Float.isFinite(scale.factor()), "an impossible scale factor");
+      byQuestion.put(entry(scale.subject()).subject.question(), scale.factor());
+    }
+    for (int number = 0; number < entries.size() && !factors.isEmpty(); number++) {
+      Entry entry = entries.get(number);
+      Float factor = entry == null ? null : byQuestion.get(entry.subject.question());
+      if (entry != null && factor != null && !entry.rule.isExact()) {
+        entry.centres = scaled(entry.centres, factor);
+        entry.filter = null;
+      }
+    }
+  }
+
+  /**
+   * Applies a digest's updates, and returns what it claims of each subject that it covers, by
+   * number.
+   */
+  public @Nullable Tally[] apply(Digest.Changes changes, BitSet covered, Listener listener) {
+    require(covered.length() <= size(), "an unknown subject");
+    @Nullable Tally[] claims = new Tally[size()];
+    List<Update> updates = Update.decode(changes.updates(), keys);
+    require(
+        countGroups(changes.factors(), updates) == changes.groups(),
+        "a digest miscounts its groups");
+    for (Update update : updates) {
+      Tally claim = claimOf(update);
+      claims[update.number()] = covered.get(update.number()) ? claim : null;
+      if (changes.recentres()) {
+        listener.onRecentred(update.number(), centres(update.number()), update.values().listed());
+        recentre(entry(update.number()), update);
+      }
+    }
+    for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
+      if (claims[number] == null) {
+        claims[number] = filter(number);
+      }
+    }
+    return claims;
+  }
+
+  /**
+   * Returns how many groups a digest tells of. Its scale factors are a statistic of the whole zone.
+   */
+  public int countGroups(List<Digest.ScaleFactor> factors, List<Update> updates) {
+    Set<Positions> groups = new HashSet<>();
+    updates.forEach(update -> groups.add(entry(update.number()).subject.sources()));
+    boolean addsZone =
+        !factors.isEmpty() && groups.stream().noneMatch(group -> group.size() == sources);
+    return groups.size() + (addsZone ? 1 : 0);
+  }
+
+  private Tally claimOf(Update update) {
+    Entry entry = entry(update.number());
+    checkUnknown(update.unknown(), entry.subject.sources());
+    KeyedSummary values = update.values();
+    if (update.kind() == Update.Kind.CHANGES) {
+      KeyedSummary filters = filter(update.number()).summary();
+      values = new KeyedSummary(replaced(filters.listed(), values.listed()), filters.unlisted());
+    }
+    boolean isSharp =
+        switch (update.kind()) {
+          case CHANGES -> entry.rule.isExact();
+          case WHOLE ->
+              entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded);
+          case PROBED -> true;
+        };
+    return new Tally(entry.subject, values, update.unknown(), update.peak(), isSharp);
+  }
+
+  private void recentre(Entry entry, Update update) {
+    List<KeyedValue> values = update.values().listed();
+    List<KeyedValue> centres =
+        new ArrayList<>(
+            update.kind() == Update.Kind.CHANGES ? replaced(entry.centres, values) : values);
+    centres.removeIf(value -> !entry.rule.keeps(value, entry.subject.combination()));
+    cells -= Tally.sizeOf(entry.centres);
+    entry.centres = cells + Tally.sizeOf(centres) <= MAX_CELLS ? List.copyOf(centres) : List.of();
+    cells += Tally.sizeOf(entry.centres);
+    entry.unknown = update.unknown();
+    entry.filter = null;
+  }
+
+  private void add(int number, Entry entry) {
+    require(number < MAX_SUBJECTS && subject(number) == null, "a subject's number is taken");
+    require(entry.subject.sources().allBelow(sources), "a group of unknown sources");
+    require(numberOf(entry.subject) < 0, "a subject has two numbers");
+    while (entries.size() <= number) {
+      entries.add(null);
+    }
+    entries.set(number, entry);
+    numbers.put(entry.subject, number);
+  }
+
+  private void remove(int number) {
+    cells -= Tally.sizeOf(entry(number).centres);
+    numbers.removeInt(entry(number).subject);
+    entries.set(number, null);
+  }
+
+  private Entry entry(int number) {
+    Entry entry = number < entries.size() ? entries.get(number) : null;
+    require(entry != null, "an unknown subject");
+    return requireNonNull(entry);
+  }
+
+  /** Refuses a list that names a source twice, or one that is not in the group. */
+  private static void checkUnknown(List<Tally.UnknownSources> unknown, Positions group) {
+    if (unknown.isEmpty()) {
+      return;
+    }
+    BitSet left = new BitSet();
+    group.addTo(left);
+    for (Tally.UnknownSources some : unknown) {
+      require(
+          some.sources().size() > 0 && some.sources().allIn(left),
+          "a source is left out of a group that does not have it");
+      some.sources().stream().forEach(left::clear);
+    }
+  }
+
+  private static List<KeyedValue> replaced(List<KeyedValue> values, List<KeyedValue> changes) {
+    Map<Key, KeyedValue> byKey = new KeyedSummary(values, null).byKey();
+    changes.forEach(value -> byKey.put(value.key(), value));
+    return List.copyOf(byKey.values());
+  }
+
+  private static List<KeyedValue> scaled(List<KeyedValue> values, double factor) {
+    KeyedValue[] scaled = new KeyedValue[values.size()];
+    for (int cell = 0; cell < scaled.length; cell++) {
+      KeyedValue value = values.get(cell);
+      scaled[cell] =
+          new KeyedValue(
+              value.key(),
+              factor * value.lo(),
+              factor * value.hi(),
+              value.surely(),
+              value.possibly());
+    }
+    return List.of(scaled);
+  }
+}

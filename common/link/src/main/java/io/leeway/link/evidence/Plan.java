@@ -1,0 +1,52 @@
+package io.leeway.link.evidence;
+
+import io.leeway.link.Frame;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * A change to a session's {@link Layout}, which starts empty. Its parts are applied in this order.
+ *
+ * @param removed the numbers of the subjects that are no longer wanted
+ * @param added the oldest first. A source that is asked too many questions is given the oldest
+ * @param sinceUs the first instant for which the added subjects are wanted
+ */
+public record Plan(BitSet removed, List<Addition> added, long sinceUs, List<NewRule> rules)
+    implements Frame {
+  /** A subject, and a number that no other subject has. */
+  public record Addition(int number, Subject subject) {
+    private void write(WireWriter out) {
+      subject.write(out.unsigned(number));
+    }
+
+    private static Addition read(WireReader in) {
+      return new Addition(in.index(), Subject.read(in));
+    }
+  }
+
+  /** The rule that the subject with this number has from now on. */
+  public record NewRule(int number, Rule rule) {
+    private void write(WireWriter out) {
+      rule.write(out.unsigned(number));
+    }
+
+    private static NewRule read(WireReader in) {
+      return new NewRule(in.index(), Rule.read(in));
+    }
+  }
+
+  public boolean changesSubjects() {
+    return !removed.isEmpty() || !added.isEmpty();
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.bits(removed).list(added, Addition::write).signed(sinceUs).list(rules, NewRule::write);
+  }
+
+  public static Plan read(WireReader in) {
+    return new Plan(in.bits(), in.list(Addition::read), in.signed(), in.list(NewRule::read));
+  }
+}

@@ -1,0 +1,94 @@
+package io.leeway.link.evidence;
+
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How closely a relay is to follow a subject's cells. Any rule gives true answers.
+ *
+ * @param named the slacks of the keys that always have cells of their own
+ * @param others the slack of any other key. If it has a band, one filter bounds all the keys that
+ *     are in it
+ * @param listing the keys to list when the subject is reported whole
+ */
+public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
+  /** Returns a rule that hides no change. */
+  public static Rule exact(Listing listing) {
+    return new Rule(Map.of(), Slack.NONE, listing);
+  }
+
+  public Slack slackOf(Key key) {
+    return named.getOrDefault(key, others);
+  }
+
+  /** Returns a rule that serves both, for cells of about this value. */
+  public Rule and(Rule other, double value) {
+    if (equals(other)) {
+      return this;
+    }
+    Map<Key, Slack> both = new TreeMap<>(named);
+    both.putAll(other.named);
+    both.replaceAll((key, either) -> slackOf(key).and(other.slackOf(key), value));
+    return new Rule(both, others.and(other.others, value), listing.and(other.listing));
+  }
+
+  /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
+  KeyedSummary filterAround(List<KeyedValue> centres, int members) {
+    KeyedValue[] filters = new KeyedValue[centres.size()];
+    for (int cell = 0; cell < filters.length; cell++) {
+      KeyedValue centre = centres.get(cell);
+      filters[cell] = slackOf(centre.key()).filterAround(centre, members);
+    }
+    Slack.Band band = others.band();
+    KeyedValue rest =
+        band == null
+            ? null
+            : new KeyedValue(Key.NONE, band.filter().lo(), band.filter().hi(), 0, members);
+    return new KeyedSummary(List.of(filters), rest);
+  }
+
+  /**
+   * Returns whether a reported value is kept as the centre of a cell of its own. A ranking of a max
+   * keeps even those that roam, so that it can always name enough leaders.
+   */
+  boolean keeps(KeyedValue value, Combination combination) {
+    boolean isCoveredByRest = combination.adds() && others.roams(value.range());
+    return named.containsKey(value.key()) || (value.possibly() > 0 && !isCoveredByRest);
+  }
+
+  /** Returns whether no cell has any slack. */
+  public boolean isExact() {
+    return named.isEmpty() && others.equals(Slack.NONE);
+  }
+
+  void write(WireWriter out) {
+    out.unsigned(named.size());
+    named.forEach(
+        (key, slack) -> {
+          key.writeShared(out);
+          slack.write(out);
+        });
+    others.write(out);
+    out.shared(listing, Listing::write);
+  }
+
+  static Rule read(WireReader in) {
+    Map<Key, Slack> named = new HashMap<>();
+    for (int left = in.length(); left > 0; left--) {
+      named.put(Key.readShared(in), Slack.read(in));
+    }
+    return new Rule(
+        named.size() > 1 ? named : Map.copyOf(named),
+        Slack.read(in),
+        in.shared(Listing.class, Listing::read));
+  }
+}

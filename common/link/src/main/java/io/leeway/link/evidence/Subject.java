@@ -1,0 +1,39 @@
+package io.leeway.link.evidence;
+
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One question, asked of one group of a zone's sources. Each key of its answer is a <i>cell</i>.
+ */
+public record Subject(Question question, Positions sources) {
+  // A record's own methods go through method handles, which the compiler leaves as calls.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Subject that
+        && question.equals(that.question)
+        && sources.equals(that.sources);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * question.hashCode() + sources.hashCode();
+  }
+
+  public Combination combination() {
+    return question.combination();
+  }
+
+  void write(WireWriter out) {
+    question.write(out);
+    out.shared(sources, Positions::write);
+  }
+
+  static Subject read(WireReader in) {
+    return new Subject(Question.read(in), in.shared(Positions.class, Positions::read));
+  }
+}

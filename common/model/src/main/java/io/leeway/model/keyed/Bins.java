@@ -1,0 +1,65 @@
+package io.leeway.model.keyed;
+
+import io.leeway.protocol.keyed.FloatGrid;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sorts values into the bins of a {@link Distribution}. Inside a listing's window the bins are the
+ * steps of a {@link FloatGrid}, as in DDSketch (Masson, Rim and Lee, 2019). There is one more on
+ * either side of the window, so a value that stays on its side changes no count.
+ *
+ * <p>A bin's key names its edges, so summaries that have different bins can be merged.
+ */
+final class Bins {
+  private final Listing listing;
+  private final Map<Range, Key> keys = new HashMap<>();
+
+  Bins(Listing listing) {
+    this.listing = listing;
+  }
+
+  /** Returns a count of one, under the key of a bin that holds the value. */
+  KeyedValue countOf(KeyedValue value) {
+    Key bin = keys.computeIfAbsent(binOf(value), Bins::keyOf);
+    return new KeyedValue(bin, 1, 1, value.surely(), value.possibly());
+  }
+
+  /** Returns the edges that a key names. A relay made the key, so it may be anything. */
+  static Range rangeOf(Key bin) {
+    try {
+      Range range = new Range(edgeOf(bin.values().get(0)), edgeOf(bin.values().get(1)));
+      return range.lo() <= range.hi() ? range : Range.ALL;
+    } catch (NumberFormatException | IndexOutOfBoundsException e) {
+      return Range.ALL;
+    }
+  }
+
+  private Range binOf(KeyedValue value) {
+    Range window = listing.window();
+    Range limits = listing.limits().contains(value.range()) ? listing.limits() : Range.ALL;
+    if (value.hi() < window.lo()) {
+      return new Range(limits.lo(), window.lo());
+    } else if (value.lo() > window.hi()) {
+      return new Range(window.hi(), limits.hi());
+    }
+    FloatGrid grid = new FloatGrid(listing.bits());
+    return new Range(grid.valueAt(grid.floor(value.lo())), grid.valueAt(grid.ceiling(value.hi())));
+  }
+
+  private static Key keyOf(Range bin) {
+    return Key.of(spell(bin.lo()), spell(bin.hi()));
+  }
+
+  /** The bits are reversed, so that the zeros at the end of a coarse edge take no room. */
+  private static String spell(double edge) {
+    return Long.toUnsignedString(Long.reverse(Double.doubleToLongBits(edge)), Character.MAX_RADIX);
+  }
+
+  private static double edgeOf(String text) {
+    return Double.longBitsToDouble(Long.reverse(Long.parseUnsignedLong(text, Character.MAX_RADIX)));
+  }
+}

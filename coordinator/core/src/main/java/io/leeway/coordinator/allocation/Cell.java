@@ -1,0 +1,132 @@
+package io.leeway.coordinator.allocation;
+
+import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One key of one subject of a sum, as the planner sees it: how noisy it is, and how much slack it
+ * has.
+ *
+ * <p>The noise is measured from the reports alone. By Wald's identity, the squared moves between a
+ * random walk's reports add up to its variance times the time, whatever made it report.
+ */
+final class Cell {
+  /** A cell's noise is taken to be this share of its value until it has been seen to move. */
+  private static final double ASSUMED_NOISE_SHARE = 0.02;
+
+  /** The weight of a move falls by a factor of e in this time. */
+  private static final double MEMORY_US = 30e6;
+
+  /**
+   * A jump counts as no more than this many times the usual move, or as that fraction of itself.
+   */
+  private static final double OUTLIER = 4;
+
+  /** A slack within this factor of the one that is wanted is left as it is. */
+  private static final double TOLERANCE = 1.05;
+
+  /**
+   * A whole number gets no more than this multiple of its noise, so that a count which stays put is
+   * exact.
+   */
+  private static final double MOST_NOISES_IF_WHOLE = 20;
+
+  /** The slack of a whole number is rounded down to a whole number while it is under this. */
+  private static final double ROUNDED_BELOW = 16;
+
+  /* These are set anew for each plan. */
+  final List<WidthBudget> budgets = new ArrayList<>(1);
+  double noise;
+  double slack;
+  private double magnitude;
+  private boolean relative;
+
+  private double squaredMoves;
+  private double observedUs;
+  private long reportedAtUs;
+  private boolean isWhole;
+  private HalfWidth granted = HalfWidth.NONE;
+
+  Cell(KeyedValue centre, long nowUs) {
+    this.reportedAtUs = nowUs;
+    this.isWhole = isWhole(centre);
+  }
+
+  void onReported(KeyedValue centre, KeyedValue value, long instantUs) {
+    double move = Math.abs(value.range().middle() - centre.range().middle());
+    double sinceUs = (double) (instantUs - reportedAtUs);
+    if (sinceUs > 0 && Double.isFinite(move * move)) {
+      double usual =
+          Math.max(
+              granted.at(magnitude),
+              observedUs == 0 ? move : Math.sqrt(squaredMoves / observedUs * sinceUs));
+      double counted = Math.min(move, Math.max(OUTLIER * usual, move / OUTLIER));
+      double decay = Math.exp(-sinceUs / MEMORY_US);
+      squaredMoves = decay * squaredMoves + counted * counted;
+      observedUs = decay * observedUs + sinceUs;
+    }
+    reportedAtUs = instantUs;
+    isWhole = isWhole(value);
+  }
+
+  /** Enters a plan that has no budget of it yet. */
+  void begin(KeyedValue centre, long nowUs, long beatUs) {
+    magnitude = Math.abs(centre.range().middle());
+    relative = true;
+    double silentUs = (double) Math.max(0, nowUs - reportedAtUs);
+    double assumed = ASSUMED_NOISE_SHARE * magnitude;
+    double perUs = observedUs == 0 ? assumed * assumed / beatUs : squaredMoves / observedUs;
+    // A silent cell has moved by less than its slack.
+    double unseen = Math.min(perUs * silentUs, Math.pow(granted.at(magnitude) / 2, 2));
+    double decay = Math.exp(-silentUs / MEMORY_US);
+    double spanUs = decay * observedUs + silentUs;
+    noise = Math.sqrt(beatUs * (spanUs == 0 ? perUs : (decay * squaredMoves + unseen) / spanUs));
+  }
+
+  void join(WidthBudget budget, boolean isRelative) {
+    budgets.add(budget);
+    relative &= isRelative;
+  }
+
+  /** Puts the slack that it has been given into effect, and ends its part in the plan. */
+  void grant() {
+    double wanted = isWhole ? Math.min(slack, MOST_NOISES_IF_WHOLE * noise) : slack;
+    double held = granted.at(magnitude);
+    if (isWhole && wanted < ROUNDED_BELOW) {
+      granted = new HalfWidth((float) Math.floor(wanted), false);
+    } else if (held > TOLERANCE * wanted || wanted > TOLERANCE * held) {
+      // A slack that is large beside the value is fixed, since as a share one jump could multiply
+      // it.
+      granted = HalfWidth.of(wanted, magnitude, relative && wanted < magnitude / 2);
+    }
+    budgets.clear();
+  }
+
+  HalfWidth granted() {
+    return granted;
+  }
+
+  /** Returns the most slack that any one of its budgets could give it. */
+  double leastLimit() {
+    double least = Double.POSITIVE_INFINITY;
+    for (WidthBudget budget : budgets) {
+      least = Math.min(least, budget.limit);
+    }
+    return least;
+  }
+
+  /** Returns its slack if the strictest of its budgets were shared equally. */
+  double equalPart() {
+    double part = Double.POSITIVE_INFINITY;
+    for (WidthBudget budget : budgets) {
+      part = Math.min(part, budget.limit / budget.cells.size());
+    }
+    return part;
+  }
+
+  private static boolean isWhole(KeyedValue value) {
+    return value.lo() == value.hi() && value.lo() == Math.rint(value.lo());
+  }
+}

@@ -1,0 +1,87 @@
+package io.leeway.coordinator.allocation;
+
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.keyed.FloatGrid;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.number.Range;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out the rule of a max or of a ranking's highest, and with signs turned of a min or its
+ * lowest. Widths do not add up here, so every cell may have nearly all that is allowed. A cell that
+ * is far behind needs only a ceiling.
+ *
+ * <p>The ceiling is set by the lowest that the result has lately been, and not by where it is. So
+ * when a leader spikes and falls back, the ceiling is still in place.
+ */
+final class ExtremeRules {
+  /** A close filter has this share of the allowance. */
+  private static final double CLOSE = 0.9;
+
+  /** A cell roams if it is this many allowed widths below the level. */
+  private static final double BEHIND = 0.35;
+
+  /** Its ceiling is this many allowed widths above the level. */
+  private static final double CEILING = 0.3;
+
+  /** Widths are rounded down to this grid, so that a rule seldom changes. */
+  private static final FloatGrid WIDTHS = new FloatGrid(4);
+
+  /**
+   * The level is rounded down to a step of about this share of the allowed width, for the same
+   * reason.
+   */
+  private static final double LEVEL_STEP = 0.125;
+
+  private ExtremeRules() {}
+
+  static Rule of(LiveTerm term, Roster roster) {
+    HalfWidth allowed = term.statistics().allowance().strictest();
+    HalfWidth close =
+        new HalfWidth(
+            (float) WIDTHS.valueAt(WIDTHS.floor(CLOSE * allowed.amount())), allowed.relative());
+    boolean isAlone = !term.term().hasKeys() && term.resolveMembers(roster).slices().size() == 1;
+    Slack.Band band = isAlone ? null : bandOf(term, close, term.usualRange(roster));
+    Slack slack = new Slack(close, band);
+    return band == null || term.term().hasKeys()
+        ? new Rule(Map.of(), slack, term.firstListing())
+        : new Rule(Map.of(Key.NONE, slack), Slack.NONE, Listing.ALL);
+  }
+
+  /** Returns null if the term has no recent result to go by. */
+  private static Slack.@Nullable Band bandOf(LiveTerm term, HalfWidth close, Range usual) {
+    int direction = direction(term);
+    double least =
+        term.statistics()
+            .toKeepSharp()
+            .mapToDouble(pivot -> direction * pivot.middle())
+            .min()
+            .orElse(Double.NaN);
+    if (!Double.isFinite(least)) {
+      return null;
+    }
+    double step = Math.scalb(LEVEL_STEP, Math.getExponent(2 * close.at(least)));
+    double level = close.at(least) == 0 ? least : Math.floor(least / step) * step;
+    double width = 2 * close.at(level) / CLOSE;
+    double behind = Math.nextDown(level - BEHIND * width);
+    double floor = direction > 0 ? usual.lo() : -usual.hi();
+    if (!(floor <= behind) || !Double.isFinite(level + width)) {
+      return null;
+    }
+    Range centres = new Range(floor, behind);
+    Range filter = new Range(floor, level + CEILING * width);
+    return direction > 0
+        ? new Slack.Band(centres, filter)
+        : new Slack.Band(centres.negated(), filter.negated());
+  }
+
+  private static int direction(LiveTerm term) {
+    return term.question().combination().direction();
+  }
+}

@@ -1,0 +1,113 @@
+package io.leeway.coordinator.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subject of a zone's layout, with the rule that each of its terms needs. The relay is given one
+ * that serves them all.
+ */
+final class PlannedSubject {
+  private final ZonePlan zone;
+  private final int number;
+  private final Subject subject;
+  private final Map<LiveTerm, Rule> rules = new LinkedHashMap<>(2);
+  private Map<Key, Cell> cells = Map.of();
+  private Rule sent = Rule.exact(Listing.ALL);
+
+  PlannedSubject(ZonePlan zone, int number, Subject subject) {
+    this.zone = zone;
+    this.number = number;
+    this.subject = subject;
+  }
+
+  int number() {
+    return number;
+  }
+
+  Subject subject() {
+    return subject;
+  }
+
+  /** Returns the values last reported of it. */
+  List<KeyedValue> centres() {
+    return zone.session().centresOf(subject);
+  }
+
+  /** Returns null if the key has never been given any slack. */
+  @Nullable Cell cell(Key key) {
+    return cells.get(key);
+  }
+
+  Cell findOrCreateCell(KeyedValue centre) {
+    if (cells.isEmpty()) {
+      cells = new HashMap<>(2);
+    }
+    return cells.computeIfAbsent(centre.key(), key -> new Cell(centre, zone.session().instantUs()));
+  }
+
+  /** Sets the rule that one term needs. */
+  void require(LiveTerm term, Rule rule) {
+    if (!rule.equals(rules.put(term, rule))) {
+      zone.onRuleChanged(this);
+    }
+  }
+
+  /** Takes over a term's rule, and the noise of its cells, from the zone's last session. */
+  void inherit(LiveTerm term, PlannedSubject earlier) {
+    require(term, requireNonNull(earlier.rules.get(term)));
+    if (cells.isEmpty()) {
+      cells = new HashMap<>(earlier.cells);
+    }
+  }
+
+  /** Forgets the terms that no query needs any more, and returns whether any is left. */
+  boolean dropUnusedTerms() {
+    if (rules.keySet().removeIf(term -> term.groups().isEmpty())) {
+      zone.onRuleChanged(this);
+    }
+    return !rules.isEmpty();
+  }
+
+  void onRecentred(List<KeyedValue> centres, List<KeyedValue> values, long instantUs) {
+    if (cells.isEmpty()) {
+      return;
+    }
+    KeyedSummary before = new KeyedSummary(centres, null);
+    for (KeyedValue value : values) {
+      Cell cell = cells.get(value.key());
+      KeyedValue centre = cell == null ? null : before.get(value.key());
+      if (cell != null && centre != null && value.possibly() > 0) {
+        cell.onReported(centre, value, instantUs);
+      }
+    }
+  }
+
+  /** Returns the rule that serves all its terms, or null if the relay already has it. */
+  @Nullable Rule takeNewRule() {
+    List<KeyedValue> centres = rules.size() > 1 ? centres() : List.of();
+    double value = centres.isEmpty() ? 1 : centres.get(0).range().middle();
+    Rule wanted =
+        rules.values().stream().reduce((one, other) -> one.and(other, value)).orElse(sent);
+    if (wanted.equals(sent)) {
+      return null;
+    }
+    sent = wanted;
+    if (cells.size() > 2 * wanted.named().size() + 1) {
+      cells.keySet().retainAll(wanted.named().keySet());
+    }
+    return wanted;
+  }
+}

@@ -1,0 +1,173 @@
+package io.leeway.coordinator.allocation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Frame;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.PlanningTimes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the layout of each of this coordinator's sessions in step with the terms. A new session is
+ * sent its whole layout at once, since its relay can say nothing without it. After that it is sent
+ * only changes.
+ */
+public final class ZonePlans {
+  /** The rest of the coordinator. */
+  public interface Context {
+    /** Returns the roster that relays should have now. */
+    Roster rosterInFocus();
+
+    /** Returns the sessions with the active relays, by zone number. */
+    Map<Integer, RelaySession> relaySessions();
+
+    void sendToRelay(RelaySession relaySession, Frame frame);
+
+    Progress progress();
+  }
+
+  private final TermRegistry registry;
+  private final Context context;
+  private final Map<Integer, ZonePlan> byZone = new TreeMap<>();
+  private final BitSet zones = new BitSet();
+  private boolean hasNewSessions;
+  private long zonesGained;
+  private long addedVersion;
+  private long addAtUs = Long.MIN_VALUE;
+
+  public ZonePlans(TermRegistry registry, Context context) {
+    this.registry = registry;
+    this.context = context;
+  }
+
+  public void onSession() {
+    hasNewSessions = true;
+  }
+
+  /**
+   * Sends the layouts of new sessions and the subjects of new terms, and returns when to be called
+   * again.
+   */
+  public long poll(long nowUs) {
+    boolean hasNewTerms = registry.version() != addedVersion;
+    if (hasNewSessions || (hasNewTerms && nowUs >= addAtUs)) {
+      addAtUs = nowUs + PlanningTimes.LAYOUT_CHANGE_US;
+      catchUp();
+      send();
+    }
+    return registry.version() == addedVersion ? Long.MAX_VALUE : addAtUs;
+  }
+
+  /**
+   * Returns the number under which a session's relay is to know a term's question of some sources,
+   * or a negative number if it cannot. Call {@link #send} before the relay is told the number.
+   */
+  public int require(RelaySession session, LiveTerm term, Positions sources) {
+    if (hasNewSessions || registry.version() != addedVersion) {
+      catchUp();
+    }
+    ZonePlan zone = planOf(session);
+    PlannedSubject subject = zone == null ? null : zone.findOrAdd(term, sources);
+    return subject == null ? -1 : subject.number();
+  }
+
+  /** Returns a negative number if the session's layout no longer has the subject. */
+  public int numberOf(RelaySession session, Subject subject) {
+    ZonePlan zone = planOf(session);
+    return zone == null ? -1 : zone.numberOf(subject);
+  }
+
+  /** Sends every change that has been made. */
+  public void send() {
+    byZone.values().forEach(this::send);
+  }
+
+  void send(ZonePlan zone) {
+    Plan plan = zone.takeChanges();
+    if (plan != null) {
+      context.sendToRelay(zone.session(), plan);
+      context.progress().onStep();
+    }
+  }
+
+  List<ZonePlan> all() {
+    return List.copyOf(byZone.values());
+  }
+
+  /** Returns how many times a zone has come without any rules, as it does in a failover. */
+  long zonesGained() {
+    return zonesGained;
+  }
+
+  /** Returns a term's subjects in this coordinator's zones. */
+  List<PlannedSubject> subjectsOf(LiveTerm term, Roster roster) {
+    context.progress().onStep();
+    List<PlannedSubject> subjects = new ArrayList<>();
+    for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
+      PlannedSubject subject = requireNonNull(byZone.get(slice.zone().number())).subjectOf(term);
+      if (subject != null) {
+        subjects.add(subject);
+      }
+    }
+    return subjects;
+  }
+
+  private @Nullable ZonePlan planOf(RelaySession session) {
+    ZonePlan zone = byZone.get(session.zone().number());
+    return zone != null && zone.session() == session ? zone : null;
+  }
+
+  /** Adds every term to the new sessions, and the new terms to every session. */
+  private void catchUp() {
+    Map<Integer, ZonePlan> earlier = new HashMap<>(byZone);
+    BitSet newZones = adoptSessions();
+    Roster roster = context.rosterInFocus();
+    for (LiveTerm term : registry.terms()) {
+      BitSet toAdd = term.serial() > addedVersion ? zones : newZones;
+      if (!toAdd.isEmpty() && term.existsIn(roster)) {
+        for (Slice slice : term.resolveMembers(roster).slicesIn(toAdd)) {
+          int number = slice.zone().number();
+          ZonePlan zone = requireNonNull(byZone.get(number));
+          zone.add(
+              term,
+              zone.session().positionsOf(slice),
+              newZones.get(number) ? earlier.get(number) : null);
+        }
+        context.progress().onStep();
+      }
+    }
+    addedVersion = registry.version();
+  }
+
+  /** Returns the zones whose sessions are new. */
+  private BitSet adoptSessions() {
+    Map<Integer, RelaySession> sessions = context.relaySessions();
+    BitSet newZones = new BitSet();
+    byZone.keySet().retainAll(sessions.keySet());
+    zones.clear();
+    sessions.forEach(
+        (number, session) -> {
+          zones.set(number);
+          if (planOf(session) == null) {
+            zonesGained += byZone.put(number, new ZonePlan(session)) == null ? 1 : 0;
+            newZones.set(number);
+          }
+        });
+    hasNewSessions = false;
+    return newZones;
+  }
+}

@@ -1,0 +1,113 @@
+package io.leeway.coordinator.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the missing members of terms are taken to be, for the terms whose expressions name the same
+ * declared metrics.
+ *
+ * <p>Usually every source of a zone has the same ranges. A term's members in such zones that no
+ * partial covers are only counted, and are listed if somebody asks. Otherwise answering would cost
+ * most when a coordinator is already late, and keep it late.
+ */
+final class AssumedRanges {
+  private final Roster roster;
+  private final List<Metric> metrics;
+  private final OutlierRegistry outliers;
+
+  /** By zone, the range of each metric if all its sources have the same, or else null. */
+  private final List<@Nullable List<Range>> commonByZone = new ArrayList<>();
+
+  private final BitSet silentZones = new BitSet();
+  private List<Range> inSilentZones = List.of();
+
+  AssumedRanges(
+      Roster roster, List<Metric> metrics, PartialMerger merger, OutlierRegistry outliers) {
+    this.roster = roster;
+    this.metrics = metrics;
+    this.outliers = outliers;
+    for (Zone zone : roster.zones()) {
+      List<Range> common = findCommon(zone);
+      commonByZone.add(common);
+      boolean isSilent = !merger.covers(zone.number()) && !zone.isOfUnenrolled();
+      if (isSilent && common != null && (silentZones.isEmpty() || common.equals(inSilentZones))) {
+        inSilentZones = common;
+        silentZones.set(zone.number());
+      }
+    }
+  }
+
+  /**
+   * Returns the uncovered zones whose sources all have the same ranges. The caller must not change
+   * the set.
+   */
+  BitSet silentZones() {
+    return silentZones;
+  }
+
+  /** Returns the range of a term's members in the silent zones, of which there must be some. */
+  Range inSilentZones(ResolvedTerm term) {
+    return term.assumedRange(metrics, inSilentZones);
+  }
+
+  /** Returns the range of each of some members, by its place among them. Any thread may ask. */
+  IntFunction<Range> of(ResolvedTerm term, Zone zone, Positions sources) {
+    List<Range> common = commonByZone.get(zone.number());
+    if (common != null) {
+      Range range = term.assumedRange(metrics, common);
+      return member -> range;
+    }
+    List<IntFunction<Range>> byMetric =
+        metrics.stream().map(metric -> outliers.assume(zone, metric)).toList();
+    return member ->
+        term.assumedRange(
+            metrics, byMetric.stream().map(ranges -> ranges.apply(sources.get(member))).toList());
+  }
+
+  /** Returns a range that holds for every member of a term. */
+  Range widest(ResolvedTerm term) {
+    MemberSet members = term.resolveMembers(roster);
+    Set<List<Range>> common = new HashSet<>();
+    List<Range> ranges = new ArrayList<>();
+    for (int zone : members.zoneNumbers()) {
+      if (commonByZone.get(zone) != null) {
+        common.add(commonByZone.get(zone));
+      } else {
+        Slice slice = requireNonNull(members.slice(zone));
+        IntStream.range(0, slice.positions().size())
+            .mapToObj(of(term, slice.zone(), slice.positions()))
+            .forEach(ranges::add);
+      }
+    }
+    common.forEach(some -> ranges.add(term.assumedRange(metrics, some)));
+    return ranges.stream().reduce(Range::hull).orElseThrow();
+  }
+
+  private @Nullable List<Range> findCommon(Zone zone) {
+    List<Range> common = new ArrayList<>(metrics.size());
+    for (Metric metric : metrics) {
+      Range range = outliers.assumeOfAll(zone, metric);
+      if (range == null) {
+        return null;
+      }
+      common.add(range);
+    }
+    return common;
+  }
+}

@@ -1,0 +1,97 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.Distribution;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.reduction.Quantile;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Adds a term's missing members to the values of those that reported. A missing member is one whose
+ * value is anywhere in its assumed range. Unless it is sure to have exactly one value, it may have
+ * any keys, or none.
+ */
+final class MissingValues {
+  private final ResolvedTerm term;
+  private final Map<Range, Integer> membersByRange = new LinkedHashMap<>();
+
+  MissingValues(ResolvedTerm term) {
+    this.term = term;
+  }
+
+  /** Adds so many members, each of which has this range. */
+  void add(Range range, int members) {
+    membersByRange.merge(term.reduction().contributionOf(range), members, Integer::sum);
+  }
+
+  /** Returns the term's values over these members and the reported ones together. */
+  KeyedSummary with(KeyedSummary reported) {
+    if (term.reduction() instanceof Quantile quantile) {
+      return quantileWith(reported, quantile);
+    } else if (membersByRange.isEmpty()) {
+      return withPossibleKeys(reported);
+    }
+    Combiner combiner = new Combiner(term.question().combination());
+    combiner.add(reported);
+    membersByRange.forEach((range, members) -> combiner.add(summaryOf(range, members)));
+    return withPossibleKeys(combiner.summary(Listing.ALL));
+  }
+
+  private KeyedSummary quantileWith(KeyedSummary reported, Quantile quantile) {
+    Distribution distribution = new Distribution(reported);
+    membersByRange.forEach(
+        (range, members) -> {
+          if (hasOneKey()) {
+            distribution.add(range, certainOf(members), members);
+          } else {
+            distribution.addUnknown(range);
+          }
+        });
+    KeyedValue value = distribution.quantile(quantile.q());
+    return value == null ? KeyedSummary.EMPTY : KeyedSummary.of(value);
+  }
+
+  private KeyedSummary summaryOf(Range each, int members) {
+    Combination combination = term.question().combination();
+    Range ofAll = combination.adds() ? each.times(Range.exactly(members)) : each;
+    if (hasOneKey() && !combination.keepsServersApart()) {
+      int certain = certainOf(members);
+      Range range = certain > 0 ? ofAll : ofAll.hull(each);
+      return KeyedSummary.of(new KeyedValue(Key.NONE, range.lo(), range.hi(), certain, members));
+    }
+    Range range = ofAll.hull(each);
+    return new KeyedSummary(
+        List.of(), new KeyedValue(Key.NONE, range.lo(), range.hi(), 0, members));
+  }
+
+  private boolean hasOneKey() {
+    return !(term.term().expression() instanceof Aggregation root)
+        || root.by().equals(LabelChoice.NONE);
+  }
+
+  /** Only an aggregation of series can come to nothing. */
+  private int certainOf(int members) {
+    return term.term().expression() instanceof Aggregation ? 0 : members;
+  }
+
+  /** Leaves out the keys that no member has. */
+  private static KeyedSummary withPossibleKeys(KeyedSummary summary) {
+    List<KeyedValue> listed = summary.listed();
+    for (int index = 0; index < listed.size(); index++) {
+      if (listed.get(index).possibly() == 0) {
+        return new KeyedSummary(
+            listed.stream().filter(value -> value.possibly() > 0).toList(), summary.unlisted());
+      }
+    }
+    return summary;
+  }
+}

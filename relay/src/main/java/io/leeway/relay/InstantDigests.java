@@ -1,0 +1,128 @@
+package io.leeway.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.evidence.InstantReports;
+import io.leeway.relay.evidence.TrueTallies;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which subjects each digest of one instant speaks for. A subject is covered once each of
+ * its members has reported or is no longer waited for, and again if another reports late or it is
+ * probed. At a beat every subject is wanted, and between beats only those that a poll names.
+ */
+final class InstantDigests {
+  private record Request(Subject subject, Listing listing) {}
+
+  private final InstantReports reports;
+  private final DigestChecker checker;
+  private final Layout layout;
+  private final boolean isBeat;
+  private final int sources;
+  private final Map<Integer, Request> requests = new HashMap<>();
+
+  /** By number, the subjects that have been covered with all the members that are now present. */
+  private @Nullable Subject[] covered = {};
+
+  private BitSet present = new BitSet();
+  private boolean hasScaled;
+
+  InstantDigests(InstantReports reports, Session session) {
+    this.reports = reports;
+    this.checker = session.checker();
+    this.layout = checker.layout();
+    this.isBeat = session.assignment().timetable().isBeat(reports.instantUs());
+    this.sources = session.roster().size();
+  }
+
+  /** Has the next digest that can give the values of these subjects. */
+  void request(Probe probe) {
+    covered = Arrays.copyOf(covered, layout.size());
+    for (Probe.Request request : probe.requests()) {
+      Subject subject = layout.subject(request.number());
+      WireReader.require(subject != null, "an unknown subject");
+      requests.merge(
+          request.number(),
+          new Request(requireNonNull(subject), request.listing()),
+          (one, other) ->
+              one.subject() == subject && covered[request.number()] == null
+                  ? new Request(subject, one.listing().and(other.listing()))
+                  : other);
+      covered[request.number()] = null;
+    }
+  }
+
+  /**
+   * Returns whether a plan has added subjects of which the instant's digests should have spoken.
+   */
+  boolean lacks(Plan plan) {
+    return isBeat
+        && reports.isDigested()
+        && !plan.added().isEmpty()
+        && plan.sinceUs() <= reports.instantUs();
+  }
+
+  Digest next(BitSet twins, boolean complete, long nowUs) {
+    Presence presence = reports.presence(twins, complete);
+    BitSet arrived = (BitSet) presence.present().clone();
+    arrived.andNot(present);
+    present = presence.present();
+    covered = Arrays.copyOf(covered, layout.size());
+    @Nullable Listing[] listings = new Listing[layout.size()];
+    BitSet probed = new BitSet();
+    for (int number = 0; number < listings.length; number++) {
+      Subject subject = layout.subject(number);
+      if (subject != null) {
+        listings[number] = choose(number, subject, presence, arrived);
+        probed.set(number, requestedListing(number) != null);
+      }
+    }
+    boolean scales = isBeat && !hasScaled && 2 * present.cardinality() >= sources;
+    hasScaled |= scales;
+    TrueTallies truth = checker.tally(reports, listings);
+    return checker.digest(
+        truth, presence, new DigestProposal(truth, layout, probed, scales), nowUs);
+  }
+
+  /**
+   * Returns the listing with which to cover a subject now, or null if this digest is to leave it
+   * out.
+   */
+  private @Nullable Listing choose(int number, Subject subject, Presence presence, BitSet arrived) {
+    if (covered[number] == subject && subject.sources().anyIn(arrived)) {
+      covered[number] = null;
+    }
+    if (covered[number] == subject || !presence.hasSettled(subject.sources())) {
+      return null;
+    }
+    Listing listing = requestedListing(number);
+    if (listing == null && isBeat && layout.sinceUs(number) <= reports.instantUs()) {
+      listing = layout.rule(number).listing();
+    }
+    covered[number] = listing == null ? null : subject;
+    return listing;
+  }
+
+  /**
+   * A request stands, so that a late report does not put a filter in the place of a probed value.
+   */
+  private @Nullable Listing requestedListing(int number) {
+    Request request = requests.isEmpty() ? null : requests.get(number);
+    return request != null && request.subject() == layout.subject(number)
+        ? request.listing()
+        : null;
+  }
+}

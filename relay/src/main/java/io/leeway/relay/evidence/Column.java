@@ -1,0 +1,113 @@
+package io.leeway.relay.evidence;
+
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.model.formula.Truth;
+import io.leeway.model.roster.KeyValidator;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One expression that a zone's sources are asked for. This is where a gauge, which every report
+ * has, and a server expression, which an agent must be ordered to evaluate, become the same thing:
+ * an {@link ExpressionReading}.
+ */
+final class Column {
+  private final EncodedExpression encoded;
+
+  /**
+   * It is null if this build cannot read the expression, which is still passed on to the agents.
+   */
+  private final @Nullable ServerExpression expression;
+
+  private final @Nullable KeyValidator validator;
+  private final @Nullable String gauge;
+
+  Column(EncodedExpression encoded) {
+    this.encoded = encoded;
+    this.expression = decode(encoded);
+    this.validator = expression == null ? null : new KeyValidator(expression);
+    this.gauge =
+        expression == null || expression instanceof Aggregation
+            ? null
+            : expression.metrics().get(0);
+  }
+
+  EncodedExpression encoded() {
+    return encoded;
+  }
+
+  @Nullable ServerExpression expression() {
+    return expression;
+  }
+
+  boolean isEvaluatedByAgents() {
+    return gauge == null;
+  }
+
+  /**
+   * Returns a source's reading, or null if its agent has not evaluated the expression.
+   *
+   * @param evaluated the report's readings of server expressions, by their ids
+   */
+  @Nullable ExpressionReading read(
+      SourceReport said, Map<Long, ExpressionReading> evaluated, Enrolled enrolled) {
+    if (gauge != null) {
+      return ofGauge(said.gauge(gauge));
+    }
+    ExpressionReading reading = evaluated.get(encoded.id());
+    return reading == null || hasValidKeys(reading.values(), said, enrolled)
+        ? reading
+        : ExpressionReading.unknown(Unknown.INVALID_KEY);
+  }
+
+  /** Returns the furthest that a source has gone in one direction since the last beat, or NaN. */
+  double peak(SourceReport said, int direction) {
+    if (gauge == null) {
+      return Double.NaN;
+    }
+    Reading reading = said.gauge(gauge);
+    return direction > 0 ? reading.peak() : reading.trough();
+  }
+
+  /** A gauge may be compared with a constant, so that the sources which pass can be counted. */
+  private ExpressionReading ofGauge(Reading reading) {
+    if (!reading.isKnown()) {
+      return ExpressionReading.unknown(Unknown.INPUT_FAILED);
+    }
+    Range value = new Range(reading.lo(), reading.hi());
+    if (expression instanceof Binary test && test.right() instanceof Constant level) {
+      value = Truth.of(value, test.operator(), Range.exactly(level.value())).asNumber();
+    }
+    return new ExpressionReading(null, List.of(KeyedValue.of(Key.NONE, value.lo(), value.hi())));
+  }
+
+  /** A relay knows the roster's labels of a source only while its agent states the same. */
+  private boolean hasValidKeys(List<KeyedValue> values, SourceReport said, Enrolled enrolled) {
+    if (said.fingerprint() != enrolled.fingerprint()
+        && values.stream().anyMatch(value -> value.key().length() > 0)) {
+      return false;
+    }
+    return validator == null || validator.accepts(values, said.member());
+  }
+
+  private static @Nullable ServerExpression decode(EncodedExpression encoded) {
+    try {
+      return encoded.decode();
+    } catch (MalformedMessageException e) {
+      return null;
+    }
+  }
+}

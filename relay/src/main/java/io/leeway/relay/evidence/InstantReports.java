@@ -1,0 +1,104 @@
+package io.leeway.relay.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.evidence.Outliers;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.RangeCheck;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.number.Range;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The reports that a zone's sources gave for one instant, by their positions in one session. */
+public final class InstantReports {
+  private final long instantUs;
+  private final List<Enrolled> sources;
+  private final List<Metric> metrics;
+  private final @Nullable SourceReport[] reports;
+  private final BitSet expected = new BitSet();
+  private final BitSet present = new BitSet();
+  private boolean isDigested;
+
+  public InstantReports(long instantUs, List<Enrolled> sources, List<Metric> metrics) {
+    this.instantUs = instantUs;
+    this.sources = sources;
+    this.metrics = metrics;
+    this.reports = new SourceReport[sources.size()];
+  }
+
+  /** Takes a source's first report for the instant. */
+  public void add(int source, SourceReport said) {
+    if (said.report().instantUs() != instantUs
+        || !said.report().source().equals(sources.get(source).id())
+        || reports[source] != null) {
+      throw new IllegalArgumentException("a report was filed under the wrong source or instant");
+    }
+    reports[source] = said;
+    present.set(source);
+  }
+
+  public long instantUs() {
+    return instantUs;
+  }
+
+  /** Returns the sources that the coordinator wants to hear of: all of them, at a beat. */
+  public BitSet expected() {
+    return expected;
+  }
+
+  public boolean isPresent(int source) {
+    return present.get(source);
+  }
+
+  public BitSet present() {
+    return (BitSet) present.clone();
+  }
+
+  /** Returns who has reported so far. */
+  public Presence presence(BitSet twins, boolean complete) {
+    BitSet unasked = (BitSet) expected.clone();
+    unasked.flip(0, sources.size());
+    return new Presence(present(), twins, unasked, complete);
+  }
+
+  /** Returns whether a digest has been made of the instant. */
+  public boolean isDigested() {
+    return isDigested;
+  }
+
+  void markDigested() {
+    isDigested = true;
+  }
+
+  Enrolled enrolled(int source) {
+    return sources.get(source);
+  }
+
+  /** The source must be present. */
+  SourceReport report(int source) {
+    return requireNonNull(reports[source]);
+  }
+
+  /**
+   * Compares each present source's gauge of a declared metric with the range that the roster
+   * assumes of it.
+   */
+  RangeCheck checkRange(int index) {
+    Metric metric = metrics.get(index);
+    RangeCheck check = new RangeCheck(new BitSet(), Outliers.none(index));
+    for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
+      Reading reading = report(source).gauge(metric.name());
+      if (reading.isKnown()) {
+        Range assumed = metric.assumedRange(sources.get(source).limits());
+        check.measured().set(source);
+        check.outliers().above().set(source, reading.hi() > assumed.hi());
+        check.outliers().below().set(source, reading.lo() < assumed.lo());
+      }
+    }
+    return check;
+  }
+}

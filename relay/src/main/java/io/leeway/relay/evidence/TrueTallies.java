@@ -1,0 +1,207 @@
+package io.leeway.relay.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.ExpressionReading;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The true tallies of some subjects at one instant. Each present member of a subject is either
+ * listed as having no value, or combined exactly once.
+ */
+public final class TrueTallies {
+  /** Keeps a digest well inside what a coordinator takes from a zone. */
+  private static final int MAX_WEIGHT = 4 << 20;
+
+  /** Limits the work that one source causes: its values count once for each tally that has them. */
+  private static final int MAX_VALUES_PER_SOURCE = 20_000;
+
+  private static final class Running {
+    final Subject subject;
+    final Listing listing;
+    final Combiner combiner;
+    @Nullable Map<Unknown, BitSet> unknown;
+    double peak = Double.NaN;
+    @Nullable Tally whole;
+
+    Running(Subject subject, Listing listing) {
+      this.subject = subject;
+      this.listing = listing;
+      this.combiner = new Combiner(subject.combination(), listing);
+    }
+
+    void leaveOut(int source, Unknown reason) {
+      if (unknown == null) {
+        unknown = new EnumMap<>(Unknown.class);
+      }
+      unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
+    }
+
+    Tally whole() {
+      if (whole == null) {
+        List<UnknownSources> leftOut =
+            unknown == null
+                ? List.of()
+                : unknown.entrySet().stream()
+                    .map(some -> new UnknownSources(some.getKey(), Positions.of(some.getValue())))
+                    .toList();
+        whole = new Tally(subject, combiner.summary(Listing.ALL), leftOut, peak, true);
+      }
+      return whole;
+    }
+  }
+
+  private final InstantReports reports;
+  private final Columns columns;
+  private final OutlierFinder outliers;
+  private final BitSet present;
+  private final @Nullable Running[] bySubject;
+  private final int mostWeight;
+
+  /* These hold one source's readings at a time, by column, so that only one report is ever decoded. */
+  private final @Nullable ExpressionReading[] readings;
+  private final int[] demands;
+
+  /** Combines the subjects that have a listing, which is null for the others. */
+  TrueTallies(
+      InstantReports reports,
+      Layout layout,
+      Columns columns,
+      OutlierFinder outliers,
+      @Nullable Listing[] listings) {
+    this.reports = reports;
+    this.columns = columns;
+    this.outliers = outliers;
+    this.present = reports.present();
+    this.bySubject = new Running[layout.size()];
+    this.readings = new ExpressionReading[columns.all().size()];
+    this.demands = new int[readings.length];
+    for (int number = 0; number < listings.length; number++) {
+      Listing listing = listings[number];
+      if (listing != null) {
+        bySubject[number] = new Running(requireNonNull(layout.subject(number)), listing);
+      }
+    }
+    present.stream().forEach(this::addSource);
+    this.mostWeight =
+        FairShare.of(
+            Arrays.stream(bySubject)
+                .mapToInt(one -> one == null ? 0 : one.combiner.weight(one.listing))
+                .toArray(),
+            MAX_WEIGHT);
+  }
+
+  /** Returns the numbers of the subjects. */
+  public BitSet numbers() {
+    BitSet numbers = new BitSet(bySubject.length);
+    for (int number = 0; number < bySubject.length; number++) {
+      numbers.set(number, bySubject[number] != null);
+    }
+    return numbers;
+  }
+
+  /** Returns a subject's tally, with as many keys as a summary can hold. */
+  public Tally of(int number) {
+    return requireNonNull(bySubject[number]).whole();
+  }
+
+  /**
+   * Returns a subject's values with only the keys of its listing, or fewer if the digest has no
+   * room.
+   */
+  public KeyedSummary listed(int number) {
+    Running running = requireNonNull(bySubject[number]);
+    of(number);
+    return running.combiner.summary(running.listing, mostWeight);
+  }
+
+  /** Returns whether a digest has room for every subject's listing. */
+  public boolean hasRoomForAll() {
+    return mostWeight == FairShare.UNLIMITED;
+  }
+
+  InstantReports reports() {
+    return reports;
+  }
+
+  /** Returns the sources that were present when the tallies were made. */
+  BitSet present() {
+    return present;
+  }
+
+  private void addSource(int source) {
+    SourceReport said = reports.report(source);
+    IntList subjects = columns.subjectsOf(source);
+    read(source, said, subjects);
+    int share = FairShare.of(demands, MAX_VALUES_PER_SOURCE);
+    Arrays.fill(demands, 0);
+    for (int index = 0; index < subjects.size(); index++) {
+      Running running = bySubject[subjects.getInt(index)];
+      if (running != null) {
+        int column = columns.columnOf(subjects.getInt(index));
+        ExpressionReading reading = requireNonNull(readings[column]);
+        Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
+        demands[column] += reading.values().size();
+        if (reason == null) {
+          running.combiner.add(said.report().source(), reading.values());
+          addPeak(running, columns.all().get(column), said);
+        } else {
+          running.leaveOut(source, reason);
+        }
+      }
+    }
+  }
+
+  /** Finds a source's readings, and how many values each column is about to add to tallies. */
+  private void read(int source, SourceReport said, IntList subjects) {
+    Arrays.fill(readings, null);
+    Arrays.fill(demands, 0);
+    Map<Long, ExpressionReading> evaluated = null;
+    for (int index = 0; index < subjects.size(); index++) {
+      if (bySubject[subjects.getInt(index)] != null) {
+        int column = columns.columnOf(subjects.getInt(index));
+        if (readings[column] == null) {
+          evaluated = evaluated == null ? said.expressions().decode() : evaluated;
+          readings[column] = read(source, columns.all().get(column), evaluated);
+        }
+        demands[column] += requireNonNull(readings[column]).values().size();
+      }
+    }
+  }
+
+  private ExpressionReading read(
+      int source, Column column, Map<Long, ExpressionReading> evaluated) {
+    ExpressionReading reading =
+        column.read(reports.report(source), evaluated, reports.enrolled(source));
+    if (reading == null) {
+      boolean isOrdered = columns.isOrderedOf(source, column.encoded().id());
+      return ExpressionReading.unknown(
+          isOrdered ? Unknown.NOT_EVALUATED : Unknown.TOO_MANY_EXPRESSIONS);
+    }
+    outliers.inspect(source, column, reading.values());
+    return reading;
+  }
+
+  private static void addPeak(Running running, Column column, SourceReport said) {
+    Combination combination = running.subject.combination();
+    if (combination == Combination.MAX || combination == Combination.MIN) {
+      running.peak = combination.further(running.peak, column.peak(said, combination.direction()));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.leeway.relay.expression;
+
+import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.relay.evidence.Columns;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a session's agents evaluate the expressions that its layout needs. Until the first plan,
+ * agents keep the expressions that they have, so a failover empties no window.
+ */
+public final class ExpressionOrderer {
+  private final int sources;
+  private final IntFunction<@Nullable RunningAgent> agents;
+  private final DatagramPort port;
+  private @Nullable Columns columns;
+
+  /**
+   * Starts with no plan.
+   *
+   * @param agents by position; null for a source whose agent is not known
+   */
+  public ExpressionOrderer(
+      int sources, IntFunction<@Nullable RunningAgent> agents, DatagramPort port) {
+    this.sources = sources;
+    this.agents = agents;
+    this.port = port;
+  }
+
+  /** Takes the columns as a plan has left them. */
+  public void follow(Columns next, long nowUs) {
+    Columns previous = columns;
+    columns = next;
+    for (int source = 0; source < sources && next != previous; source++) {
+      order(
+          source,
+          previous != null && !next.orderedOf(source).equals(previous.orderedOf(source)),
+          nowUs);
+    }
+  }
+
+  /** Orders the source's agent anew if its last report shows other expressions than are needed. */
+  public void onReport(int source, Report report, long nowUs) {
+    if (report.expressions() != null || (columns != null && columns.countOrderedOf(source) > 0)) {
+      order(source, false, nowUs);
+    }
+  }
+
+  private void order(int source, boolean hasNews, long nowUs) {
+    RunningAgent agent = agents.apply(source);
+    if (columns != null && agent != null && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
+      for (ExpressionOrder order : ExpressionOrders.of(agent, columns)) {
+        port.send(agent.address(), order);
+        agent.expressions().onOrdered(nowUs);
+      }
+    }
+  }
+}
