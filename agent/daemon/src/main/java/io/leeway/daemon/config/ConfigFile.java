@@ -14,6 +14,7 @@ import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.input.StatsdInput;
 import io.leeway.daemon.otlp.OtlpInput;
 import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -156,7 +157,8 @@ public final class ConfigFile {
         section.map("gauges", identity()),
         section.map("rates", identity()),
         staleness(section),
-        sampling);
+        sampling,
+        Clock.SYSTEM);
   }
 
   private Input otlp(Section section, Sampling sampling) {

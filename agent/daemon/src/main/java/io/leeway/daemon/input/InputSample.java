@@ -11,6 +11,7 @@ public final class InputSample {
   private final long atUs;
   private final Map<String, Double> values = new HashMap<>();
   private @Nullable Scrape series;
+  private long seriesAtUs;
 
   public InputSample(long atUs) {
     this.atUs = atUs;
@@ -25,8 +26,10 @@ public final class InputSample {
     values.put(metric, value);
   }
 
-  void putSeries(Scrape scrape) {
+  /** The time is that of the values, which windows are measured by. */
+  void putSeries(Scrape scrape, long sampledAtUs) {
     series = scrape;
+    seriesAtUs = sampledAtUs;
   }
 
   boolean hasSeries() {
@@ -38,7 +41,7 @@ public final class InputSample {
     if (series == null) {
       feed.fail();
     } else {
-      feed.publish(series, atUs);
+      feed.publish(series, seriesAtUs);
     }
   }
 

@@ -91,7 +91,7 @@ public final class PrometheusInput implements Input {
     page.fetch(parser::onLine);
     parsedLabels = parser.parsedLabels();
     Scrape scrape = builder.build();
-    sample.putSeries(scrape);
+    sample.putSeries(scrape, sample.atUs());
 
     List<String> problems = new ArrayList<>();
     if (parser.problem() != null) {

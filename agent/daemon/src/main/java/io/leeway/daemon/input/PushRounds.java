@@ -31,6 +31,11 @@ public final class PushRounds {
     return true;
   }
 
+  /** Makes the next round a first one, since the agent may have missed what was sent. */
+  public void restart() {
+    round = 0;
+  }
+
   public boolean isFirst() {
     return round <= 1;
   }

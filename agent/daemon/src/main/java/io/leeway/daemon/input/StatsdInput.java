@@ -9,28 +9,18 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
-import java.net.SocketException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What programs push over UDP: every name as labelled series, and chosen ones as gauges too. */
 public final class StatsdInput implements Input {
-  private static final Logger LOG = LoggerFactory.getLogger(StatsdInput.class);
-  private static final int MAX_DATAGRAM_BYTES = 65_535;
-  private static final int SOCKET_BUFFER_BYTES = 4 << 20;
-
   private final InetSocketAddress listen;
   private final Map<String, String> gauges;
   private final Map<String, String> counters;
@@ -39,9 +29,9 @@ public final class StatsdInput implements Input {
   private final StatsdTotals totals;
   private final StatsdSeries series;
   private final FeedConfig feedConfig;
-  private @Nullable DatagramSocket socket;
+  private final Clock clock;
+  private @Nullable StatsdSocket socket;
   private @Nullable Feed feed;
-  private volatile boolean deaf;
 
   /**
    * Both maps are from a gauge's name to its name in StatsD.
@@ -54,11 +44,13 @@ public final class StatsdInput implements Input {
       Map<String, String> gauges,
       Map<String, String> counters,
       Staleness staleness,
-      Sampling sampling) {
+      Sampling sampling,
+      Clock clock) {
     this.listen = listen;
     this.gauges = gauges;
     this.counters = counters;
     this.sampling = sampling;
+    this.clock = clock;
     this.totals =
         new StatsdTotals(
             Stream.concat(gauges.values().stream(), counters.values().stream()).toList(),
@@ -79,17 +71,13 @@ public final class StatsdInput implements Input {
 
   @Override
   public void open() throws IOException {
-    DatagramSocket bound;
-    try {
-      bound = new DatagramSocket(listen);
-    } catch (SocketException e) {
-      throw new BindException("cannot listen for StatsD on " + listen + ": " + e.getMessage());
-    }
-    socket = bound;
-    bound.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
-    Thread receiver = new Thread(() -> receive(bound), "receive statsd");
-    receiver.setDaemon(true);
-    receiver.start();
+    bind().startReceiving();
+  }
+
+  /** Takes the port. Until the socket starts receiving, only samples read it. */
+  StatsdSocket bind() throws IOException {
+    socket = new StatsdSocket(listen, clock, this::onLine);
+    return socket;
   }
 
   @Override
@@ -104,13 +92,19 @@ public final class StatsdInput implements Input {
 
   @Override
   public void read(InputSample sample) throws IOException {
-    if (deaf) {
-      throw new IOException("its socket has failed: restart the agent");
+    requireNonNull(socket)
+        .sample(sampling.intervalUs(), (atUs, followsLoss) -> read(sample, atUs, followsLoss));
+  }
+
+  private void read(InputSample sample, long atUs, boolean followsLoss) throws IOException {
+    if (followsLoss) {
+      startAgain();
+      throw new IOException("the kernel dropped datagrams: send fewer, or raise net.core.rmem_max");
     }
     Scrape.Builder scrape = new Scrape.Builder(requireNonNull(feed)::wants);
-    List<String> refused = series.collect(scrape, sample.atUs());
-    sample.putSeries(scrape.build());
-    readGauges(sample);
+    List<String> refused = series.collect(scrape, atUs);
+    sample.putSeries(scrape.build(), atUs);
+    readGauges(sample, atUs);
     if (!refused.isEmpty()) {
       throw new IOException(String.join("; ", refused));
     }
@@ -121,23 +115,31 @@ public final class StatsdInput implements Input {
     sample.publishTo(requireNonNull(feed));
   }
 
-  private void readGauges(InputSample sample) throws IOException {
+  /** A datagram that was lost may have been about any metric. */
+  private void startAgain() {
+    series.onLoss();
+    totals.clear();
+    rates.clear();
+    requireNonNull(feed).forgetHistory();
+  }
+
+  private void readGauges(InputSample sample, long atUs) throws IOException {
     List<String> silent = new ArrayList<>();
     gauges.forEach(
         (metric, name) -> {
-          sample.put(metric, totals.gauge(name, sample.atUs()));
+          sample.put(metric, totals.gauge(name, atUs));
           if (Double.isNaN(sample.get(metric))) {
             silent.add(name);
           }
         });
     counters.forEach(
         (metric, name) -> {
-          double total = totals.counter(name, sample.atUs());
+          double total = totals.counter(name, atUs);
           if (Double.isNaN(total)) {
             silent.add(name);
           } else {
             Rate rate = rates.computeIfAbsent(metric, first -> sampling.newRate());
-            sample.put(metric, rate.update(sample.atUs(), total));
+            sample.put(metric, rate.update(atUs, total));
           }
         });
     if (!silent.isEmpty()) {
@@ -152,31 +154,11 @@ public final class StatsdInput implements Input {
     }
   }
 
-  private void onLine(String text) {
+  private void onLine(String text, TimeInterval arrival) {
     StatsdLine line = StatsdLine.parse(text);
     if (line != null) {
-      long nowUs = Clock.SYSTEM.monotonicUs();
-      totals.onLine(line, nowUs);
-      series.onLine(line, nowUs);
-    }
-  }
-
-  private void receive(DatagramSocket bound) {
-    byte[] bytes = new byte[MAX_DATAGRAM_BYTES];
-    LineSplitter splitter = new LineSplitter();
-    Consumer<String> lines = this::onLine;
-    try {
-      while (true) {
-        DatagramPacket packet = new DatagramPacket(bytes, bytes.length);
-        bound.receive(packet);
-        splitter.feed(bytes, packet.getLength(), lines);
-        splitter.finish(lines);
-      }
-    } catch (IOException e) {
-      deaf = true;
-      if (!bound.isClosed()) {
-        LOG.error("The StatsD socket failed, so its values will be unknown: restart the agent", e);
-      }
+      totals.onLine(line, arrival.earliestUs());
+      series.onLine(line, arrival);
     }
   }
 }

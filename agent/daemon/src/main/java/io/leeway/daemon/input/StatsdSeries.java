@@ -11,6 +11,7 @@ import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.input.StatsdLine.Type;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.TimeInterval;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ final class StatsdSeries {
     this.rounds = new PushRounds(staleness);
   }
 
-  synchronized void onLine(StatsdLine line, long nowUs) {
+  synchronized void onLine(StatsdLine line, TimeInterval arrival) {
     String metric = PrometheusNames.of(line.name());
     Labels labels = line.labels();
     if (labels == null || !makesSense(line)) {
@@ -55,8 +56,16 @@ final class StatsdSeries {
     Id id = new Id(line.type(), labels, spelling);
     Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id));
     if (entry != null) {
-      entry.take(line, nowUs);
+      entry.take(line, arrival);
     }
+  }
+
+  /** Notes that lines were lost, so that every sender must be heard again. */
+  synchronized void onLoss() {
+    rounds.restart();
+    table.entries().stream()
+        .filter(entry -> entry.id.type() == Type.GAUGE)
+        .forEach(gauge -> gauge.value = null);
   }
 
   /** Adds the series to a scrape, and returns a sentence about each metric that was refused. */
@@ -64,7 +73,7 @@ final class StatsdSeries {
     if (rounds.advanceTo(nowUs)) {
       table.readmit();
     }
-    table.removeIf(entry -> nowUs - entry.heardAtUs > staleness.forgetAfterUs());
+    table.removeIf(entry -> nowUs - entry.heard.latestUs() > staleness.forgetAfterUs());
     if (rounds.isFirst()) {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     } else {
@@ -90,7 +99,8 @@ final class StatsdSeries {
     /** A counter's total or a gauge's value, which is null while it is unknown. */
     @Nullable ExactSum value;
 
-    long heardAtUs;
+    /** When its last line arrived. */
+    TimeInterval heard = new TimeInterval(0, 0);
 
     Entry(String metric, Id id) {
       this.metric = metric;
@@ -100,16 +110,16 @@ final class StatsdSeries {
       this.value = id.type() == Type.COUNTER ? new ExactSum() : null;
     }
 
-    void take(StatsdLine line, long nowUs) {
+    void take(StatsdLine line, TimeInterval arrival) {
       if (id.type() == Type.GAUGE) {
-        value = line.appliedTo(isSilent(nowUs) ? null : value);
+        value = line.appliedTo(isSilent(arrival.latestUs()) ? null : value);
       } else if (histogram != null) {
         double unit = id.type() == Type.TIMER ? SECONDS_PER_MILLISECOND : 1;
         line.numbers().forEach(number -> histogram.observe(unit * number, 1 / line.sampleRate()));
       } else {
         requireNonNull(value).add(line.rise());
       }
-      heardAtUs = nowUs;
+      heard = arrival;
     }
 
     /** A value that is not known is never given as NaN, which {@code max} would pass over. */
@@ -126,7 +136,7 @@ final class StatsdSeries {
     }
 
     private boolean isSilent(long nowUs) {
-      return nowUs - heardAtUs > staleness.maxSilenceUs();
+      return nowUs - heard.earliestUs() > staleness.maxSilenceUs();
     }
   }
 }

@@ -33,6 +33,11 @@ final class StatsdTotals {
     }
   }
 
+  synchronized void clear() {
+    gauges.clear();
+    counters.clear();
+  }
+
   /** NaN if it has been silent too long. */
   synchronized double gauge(String name, long nowUs) {
     return valueOf(unlessSilent(gauges, name, nowUs));

@@ -174,6 +174,11 @@ final class MetricStream {
     open(nowUs);
   }
 
+  /** Notes that the rest of a collection may have been waiting for the agent until now. */
+  void onPauseEnded(long nowUs) {
+    lastRequestAtUs = nowUs;
+  }
+
   /** Says that the windows lack something which the sender has sent, so that they must refill. */
   void restartWindows() {
     mustRestartWindows = true;

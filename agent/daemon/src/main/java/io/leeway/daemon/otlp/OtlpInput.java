@@ -5,20 +5,27 @@ import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.Staleness;
+import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Takes pushes as they come, and publishes what they said at the next sample. */
 public final class OtlpInput implements Input {
   private final InetSocketAddress listen;
   private final OtlpStreams streams;
+  private final PauseDetector pauses;
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable OtlpServer server;
 
   public OtlpInput(InetSocketAddress listen, Staleness staleness, Sampling sampling) {
     this.listen = listen;
     this.streams = new OtlpStreams(staleness, sampling.maxAge());
+    this.pauses = new PauseDetector(Clock.SYSTEM, streams::onPause);
   }
 
   @Override
@@ -34,6 +41,8 @@ public final class OtlpInput implements Input {
   @Override
   public void open() throws IOException {
     server = new OtlpServer(listen, streams);
+    var unused =
+        timer.scheduleWithFixedDelay(pauses::tick, 0, PauseDetector.TICK_US, TimeUnit.MICROSECONDS);
   }
 
   @Override
@@ -56,11 +65,13 @@ public final class OtlpInput implements Input {
 
   @Override
   public void publish(InputSample sample) {
+    pauses.tick();
     streams.publish(sample.atUs());
   }
 
   @Override
   public void close() {
+    timer.shutdown();
     if (server != null) {
       server.close();
     }

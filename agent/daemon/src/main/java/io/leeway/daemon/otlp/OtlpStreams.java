@@ -11,6 +11,7 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.input.PushRounds;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.TimeInterval;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
@@ -51,6 +52,8 @@ final class OtlpStreams {
   /** When a request was last too large to read, and so to know which metrics were in it. */
   private long tooLargeAtUs = Long.MIN_VALUE;
 
+  private long longPauseEndedAtUs = Long.MIN_VALUE;
+
   /** {@code maxAge} is the longest time between two calls of {@link #publish}. */
   OtlpStreams(Staleness staleness, Duration maxAge) {
     this.staleness = staleness;
@@ -72,10 +75,26 @@ final class OtlpStreams {
     streams.values().forEach(MetricStream::restartWindows);
   }
 
+  /**
+   * Notes that the agent was not listening, so that what it did not hear may yet have been sent.
+   * After a long pause senders may have given up on their requests, and must all be heard again.
+   */
+  synchronized void onPause(TimeInterval pause) {
+    streams.values().forEach(stream -> stream.onPauseEnded(pause.latestUs()));
+    if (pause.widthUs() > staleness.maxSilenceUs()) {
+      longPauseEndedAtUs = pause.latestUs();
+      rounds.restart();
+    }
+  }
+
   /** Publishes in an order that never shows a part of a metric as the whole. */
   synchronized void publish(long nowUs) {
     if (rounds.advanceTo(nowUs)) {
       points.readmit();
+    }
+    if (longPauseEndedAtUs >= nowUs - staleness.maxSilenceUs()) {
+      // The requests that waited may be followed by a gap, so no window may start with them.
+      streams.values().forEach(MetricStream::restartWindows);
     }
     streams.values().stream()
         .filter(stream -> stream.hasStoppedClock(nowUs))

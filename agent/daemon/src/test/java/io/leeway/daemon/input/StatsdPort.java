@@ -3,6 +3,7 @@ package io.leeway.daemon.input;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.time.TimeInterval;
 
 /** The StatsD input without its socket, so that a test can say when each datagram arrives. */
 public final class StatsdPort {
@@ -28,7 +29,7 @@ public final class StatsdPort {
   private void take(String text, long nowUs) {
     StatsdLine line = StatsdLine.parse(text);
     if (line != null) {
-      series.onLine(line, nowUs);
+      series.onLine(line, new TimeInterval(nowUs, nowUs));
     }
   }
 }

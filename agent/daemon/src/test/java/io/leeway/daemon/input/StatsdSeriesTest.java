@@ -8,6 +8,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.time.TimeInterval;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -80,7 +81,8 @@ class StatsdSeriesTest {
 
   private void send(String... lines) {
     for (String line : lines) {
-      series.onLine(requireNonNull(StatsdLine.parse(line)), probe.nowUs);
+      series.onLine(
+          requireNonNull(StatsdLine.parse(line)), new TimeInterval(probe.nowUs, probe.nowUs));
     }
   }
 

@@ -142,6 +142,64 @@ class OtlpTest {
   }
 
   @Test
+  void aDeltaThatIsTooLateToBeToldFromARepeatLeavesItsMetricUnknown() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate, SeriesSelector.of("hits_total"));
+    pushAfter(10, "a", counter(DELTA, 100, 10));
+    for (int timeS = 101; timeS <= 132; timeS++) {
+      pushAfter(1, "a", counter(DELTA, timeS, 10));
+    }
+    pushAfter(1, "a", counter(DELTA, 101, 10), counter(DELTA, 133, 10));
+    assertThat(probe.read("hits_total")).as("a repeat, 31 late").endsWith("=340.0");
+
+    pushAfter(1, "a", counter(DELTA, 101, 10));
+    assertThat(probe.read("hits_total")).as("a repeat, 32 late").isEqualTo("AMBIGUOUS");
+    for (int timeS = 134; timeS < 170; timeS++) {
+      assertThat(probe.read(rate)).isIn("AMBIGUOUS", "INPUT_FAILED", "WINDOW_FILLING", "10.0");
+      pushAfter(1, "a", counter(DELTA, timeS, 10));
+    }
+    assertThat(probe.read(rate)).isEqualTo("10.0");
+  }
+
+  @Test
+  void aPauseInTheMiddleOfACollectionIsNotTakenForItsEnd() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    begin(10, "a", counter(DELTA, 100, 50), gauge(100, "x", 1));
+    pushAfter(5, "a", counter(DELTA, 105, 50), gauge(105, "x", 1));
+    probe.nowUs += 4_000_000;
+    streams.take(parse("a", gauge(110, "x", 1)), probe.nowUs);
+    publishAfterPause(3);
+    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
+    pushAfter(1, "a", counter(DELTA, 110, 50));
+    assertThat(probe.read(rate)).isEqualTo("10.0");
+  }
+
+  @Test
+  void aLongPauseIsNotTakenForTheEndOfASender() throws IOException {
+    probe.want("depth");
+    begin(10, "a", gauge(100, "x", 1));
+    publishAfterPause(400);
+    assertThat(probe.read("depth")).isEqualTo("NOT_EVALUATED");
+  }
+
+  @Test
+  void aWindowDoesNotBridgeAPauseInWhichASenderMayHaveGivenUp() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 200);
+    probe.want(rate);
+    for (int timeS = 100; timeS <= 320; timeS += 5) {
+      pushAfter(5, "a", counter(DELTA, timeS, 50));
+    }
+    assertThat(probe.read(rate)).isEqualTo("10.0");
+    publishAfterPause(30);
+    pushAfter(1, "a", counter(DELTA, 325, 50));
+    for (int timeS = 355; timeS <= 370; timeS += 5) {
+      pushAfter(5, "a", counter(DELTA, timeS, 50));
+    }
+    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
+  }
+
+  @Test
   void aWindowLosesNoSampleToACollectionThatWasNeverWholeOrCameOutOfOrder() throws IOException {
     ServerExpression peak =
         Aggregation.of(
@@ -289,6 +347,13 @@ class OtlpTest {
   private void pushAfter(int seconds, String sender, String... metrics) throws IOException {
     streams.take(parse(sender, metrics), probe.nowUs + seconds * 1_000_000L - 500_000);
     publishAfter(seconds);
+  }
+
+  private void publishAfterPause(int seconds) {
+    PauseDetector pauses = new PauseDetector(probe, streams::onPause);
+    probe.nowUs += seconds * 1_000_000L;
+    pauses.tick();
+    streams.publish(probe.nowUs);
   }
 
   private void publishAfter(int seconds) {
