@@ -146,7 +146,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));
     }
-    return nextUs;
+    return Math.min(nextUs, time.nextReadAtUs());
   }
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */

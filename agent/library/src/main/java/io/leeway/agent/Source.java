@@ -188,7 +188,8 @@ public final class Source implements StateMachine {
     raiseAlarms(now);
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
-    return Math.min(Math.min(reportAtUs, sampleAtUs), moves.poll(now));
+    long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), moves.poll(now));
+    return Math.min(workAtUs, time.nextReadAtUs());
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {

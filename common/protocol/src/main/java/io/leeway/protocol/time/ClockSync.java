@@ -5,6 +5,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How an agent or a relay knows the time: by round trips to the tier above it, narrowed by its own
  * wall clock while its error has a bound and no round trip has contradicted it.
+ *
+ * <p>The monotonic clock stands still while a host sleeps, which shows as a step of the wall clock.
+ * But drift and real steps can hide that, and the longer the clocks go unread, the more drift there
+ * may be. So a long gap between readings counts as a step too.
  */
 public final class ClockSync {
   /** Echoes of times beyond this are ignored, so that no sum or difference of times overflows. */
@@ -15,6 +19,7 @@ public final class ClockSync {
   private @Nullable TimeFix measured;
   private boolean wallRefuted;
   private int stepsSeen;
+  private long readAtUs;
 
   /** Round trips begun before this may have spanned a halt of the monotonic clock. */
   private long awakeSinceUs;
@@ -23,6 +28,7 @@ public final class ClockSync {
     this.clock = clock;
     this.wall = new WallClock(clock, error);
     this.awakeSinceUs = clock.monotonicUs();
+    this.readAtUs = awakeSinceUs;
   }
 
   /**
@@ -49,6 +55,11 @@ public final class ClockSync {
     return awakeSinceUs;
   }
 
+  /** The reading of the monotonic clock by which {@link #read} is to be called again. */
+  public long nextReadAtUs() {
+    return readAtUs + ClockTimes.READING_INTERVAL_US;
+  }
+
   public void onEcho(Echo echo) {
     readWall();
     long nowUs = clock.monotonicUs();
@@ -66,7 +77,9 @@ public final class ClockSync {
 
   private TimeFix readWall() {
     TimeFix own = wall.read();
-    if (wall.steps() != stepsSeen) {
+    boolean wasPaused = own.monotonicUs() - readAtUs > ClockTimes.LONGEST_UNREAD_US;
+    readAtUs = own.monotonicUs();
+    if (wasPaused || wall.steps() != stepsSeen) {
       stepsSeen = wall.steps();
       awakeSinceUs = own.monotonicUs();
       measured = null;

@@ -30,6 +30,12 @@ public final class ClockTimes {
    */
   public static final long LOOK_AHEAD_US = 120_000;
 
+  /** An agent or a relay reads its clocks at least this often, however long the lease is. */
+  public static final long READING_INTERVAL_US = Timetable.SHORTEST_LEASE_US;
+
+  /** One that has not read them for longer than this was paused, and asks the time again. */
+  public static final long LONGEST_UNREAD_US = READING_INTERVAL_US + Timetable.FLAG_WITHIN_US;
+
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 

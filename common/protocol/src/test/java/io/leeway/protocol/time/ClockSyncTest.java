@@ -122,7 +122,7 @@ class ClockSyncTest {
     ClockSync sync = new ClockSync(clock, new ClockError.Declared(DECLARED_ERROR_US));
     roundTrip(sync, 400);
     sync.read();
-    clock.pass(60 * SECOND);
+    keepReading(sync, 60);
 
     assertThat(requireNonNull(sync.read()).time().earliestUs()).isLessThanOrEqualTo(clock.trueUs());
   }
@@ -135,8 +135,26 @@ class ClockSyncTest {
     assertThat(sync.read()).isNull();
 
     roundTrip(sync, 80_000);
-    clock.pass(WallClock.PROBATION_US - SECOND);
+    keepReading(sync, WallClock.PROBATION_US / SECOND - 1);
     assertThat(requireNonNull(sync.read()).time().earliestUs()).isLessThanOrEqualTo(clock.trueUs());
+  }
+
+  @Example
+  void aSleepThatAStepHidesDuringAPauseDoesNotLeaveTheTimeWrong() {
+    ClockSync sync = new ClockSync(clock, ClockError.UNKNOWN);
+    roundTrip(sync, 1_000);
+    Echo waiting =
+        new Echo(clock.monotonicUs(), 0, new TimeInterval(clock.trueUs(), clock.trueUs()));
+    clock.pass(60 * SECOND);
+    clock.sleep(118_000);
+    clock.wallErrorUs -= 126_000;
+
+    sync.onEcho(waiting);
+    assertThat(sync.read()).isNull();
+    assertThat(sync.awakeSinceUs()).isEqualTo(clock.monotonicUs());
+    roundTrip(sync, 200_000);
+    TimeInterval time = requireNonNull(sync.read()).time();
+    assertThat(clock.trueUs()).isBetween(time.earliestUs(), time.latestUs());
   }
 
   /** Takes a question to the tier above, whose own clock is unsure and drifts too. */
@@ -163,6 +181,13 @@ class ClockSyncTest {
     assertThat(instantUs).isBetween(then.earliestUs(), then.latestUs());
     assertThat(other.monotonicUs())
         .isBetween(known.monotonicBefore(instantUs), known.monotonicAfter(instantUs));
+  }
+
+  private void keepReading(ClockSync sync, long seconds) {
+    for (long second = 0; second < seconds; second++) {
+      clock.pass(SECOND);
+      sync.read();
+    }
   }
 
   private void roundTrip(ClockSync sync, long lengthUs) {

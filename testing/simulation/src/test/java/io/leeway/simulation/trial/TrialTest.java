@@ -74,6 +74,16 @@ class TrialTest {
     assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).isEmpty();
   }
 
+  /** A paused relay sleeps for 118 ms, and its wall clock is set back by 126 ms. */
+  @Test
+  void aSleepThatAStepHidesLeavesNoAnswerWrong() throws InterruptedException {
+    assertThat(
+            Campaign.run(
+                    3_302_001_291L, 1, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, 1, trial -> {})
+                .failures())
+        .isEmpty();
+  }
+
   /** A ratio's sums lack different members, except in the last, where both operands overflow. */
   @ParameterizedTest
   @CsvSource({
