@@ -4,9 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.server.series.Series.Sample;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -15,50 +20,120 @@ import java.util.stream.Stream;
  *
  * <p>The samples carry no timestamps. Prometheus ends an unstamped series at the first scrape that
  * lacks it, but would go on showing a stamped one for five minutes.
+ *
+ * <p>The text has a limit, which is shared out among the tokens that own the queries. Each gets an
+ * equal part, and what one does not need goes to the others. An answer that does not fit is shown
+ * as if it had expired, so that it is never mistaken for a query that was deleted.
  */
 public final class Exposition {
   /** The text is copied several times on its way out, and two scrapes may be made at once. */
   static final long MAX_CHARACTERS = Runtime.getRuntime().maxMemory() / 32;
 
+  private static final String LEFT_OUT =
+      """
+      # HELP leeway_queries_left_out How many answers were too large for this scrape.
+      # TYPE leeway_queries_left_out gauge
+      leeway_queries_left_out %s
+      """;
+
+  private record Line(MetricFamily family, String text) {
+    static Line of(MetricFamily family, String labels, double value) {
+      return new Line(family, family.metricName() + labels + " " + value + "\n");
+    }
+  }
+
   /** The format wants the samples of one family together. */
   private final Map<MetricFamily, StringBuilder> families = new LinkedHashMap<>();
 
+  private final long nowUs;
   private long charactersLeft;
 
-  private Exposition(long maxCharacters) {
-    charactersLeft = maxCharacters;
-    Stream.of(Series.values()).forEach(this::addHeader);
-    Stream.of(RankSeries.values()).forEach(this::addHeader);
+  private Exposition(long nowUs, long maxCharacters) {
+    this.nowUs = nowUs;
+    this.charactersLeft = maxCharacters;
+    MetricFamily.all().forEach(this::addHeader);
   }
 
-  /** Throws {@link IllegalArgumentException} if the text would take too much of the heap. */
-  public static String of(List<Answer> answers, long nowUs) {
-    return of(answers, nowUs, MAX_CHARACTERS);
+  /** Takes one list of answers for each owner. */
+  public static String of(Collection<List<Answer>> answersByOwner, long nowUs) {
+    return of(answersByOwner, nowUs, MAX_CHARACTERS);
   }
 
-  static String of(List<Answer> answers, long nowUs, long maxCharacters) {
-    Exposition exposition = new Exposition(maxCharacters);
-    answers.forEach(answer -> exposition.add(answer, nowUs));
-    return String.join("", exposition.families.values());
+  static String of(Collection<List<Answer>> answersByOwner, long nowUs, long maxCharacters) {
+    Exposition exposition = new Exposition(nowUs, maxCharacters);
+    List<Answer> leftOut = exposition.addFairly(answersByOwner);
+    for (Answer answer : leftOut) {
+      linesOf(Series.wholeOf(answer), answer.expiresUs()).forEach(exposition::add);
+    }
+    List<CharSequence> parts = new ArrayList<>(exposition.families.values());
+    if (!leftOut.isEmpty()) {
+      parts.add(LEFT_OUT.formatted(leftOut.size()));
+    }
+    return String.join("", parts);
   }
 
-  private void add(Answer answer, long nowUs) {
-    for (Sample sample : Series.samplesOf(answer)) {
-      String labels = format(sample.track());
-      for (Series series : Series.values()) {
-        Double value = series.valueAt(nowUs, sample.point());
-        if (value != null) {
-          addSample(series, labels, value);
-        }
+  /** Shares out the room again whenever an owner has had enough. Returns what did not fit. */
+  private List<Answer> addFairly(Collection<List<Answer>> answersByOwner) {
+    List<Deque<Answer>> waiting = new ArrayList<>();
+    answersByOwner.forEach(answers -> waiting.add(new ArrayDeque<>(answers)));
+    do {
+      long share = charactersLeft / Math.max(1, waiting.size());
+      waiting.forEach(answers -> addWithin(share, answers));
+    } while (waiting.removeIf(Deque::isEmpty));
+    return waiting.stream().flatMap(Deque::stream).toList();
+  }
+
+  /** Moves whole answers from the queue to the text, until one does not fit in the share. */
+  private void addWithin(long share, Deque<Answer> answers) {
+    long reservedForOthers = charactersLeft - share;
+    while (!answers.isEmpty() && tryAdd(answers.element(), charactersLeft - reservedForOthers)) {
+      answers.remove();
+    }
+  }
+
+  private boolean tryAdd(Answer answer, long room) {
+    List<Line> lines = new ArrayList<>();
+    long characters = 0;
+    for (Supplier<List<Line>> track : tracksOf(answer)) {
+      for (Line line : track.get()) {
+        lines.add(line);
+        characters += line.text().length();
+      }
+      if (characters > room) {
+        return false;
       }
     }
+    lines.forEach(this::add);
+    return true;
+  }
+
+  /** The lines of each track are made on demand, since all of them might fill the heap. */
+  private List<Supplier<List<Line>>> tracksOf(Answer answer) {
+    List<Supplier<List<Line>>> tracks = new ArrayList<>();
+    Series.samplesOf(answer).forEach(sample -> tracks.add(() -> linesOf(sample, nowUs)));
     if (nowUs < answer.expiresUs()) {
-      for (RankSeries.Entry entry : RankSeries.entriesOf(answer)) {
-        for (RankSeries series : RankSeries.values()) {
-          addSample(series, format(entry.track()), series.read(entry));
-        }
+      RankSeries.entriesOf(answer).forEach(entry -> tracks.add(() -> linesOf(entry)));
+    }
+    return tracks;
+  }
+
+  private static List<Line> linesOf(Sample sample, long atUs) {
+    String labels = format(sample.track());
+    List<Line> lines = new ArrayList<>();
+    for (Series series : Series.values()) {
+      Double value = series.valueAt(atUs, sample.point());
+      if (value != null) {
+        lines.add(Line.of(series, labels, value));
       }
     }
+    return lines;
+  }
+
+  private static List<Line> linesOf(RankSeries.Entry entry) {
+    String labels = format(entry.track());
+    return Stream.of(RankSeries.values())
+        .map(series -> Line.of(series, labels, series.read(entry)))
+        .toList();
   }
 
   private void addHeader(MetricFamily family) {
@@ -67,14 +142,9 @@ public final class Exposition {
     families.put(family, new StringBuilder(header));
   }
 
-  private void addSample(MetricFamily family, String labels, double value) {
-    String line = family.metricName() + labels + " " + value + "\n";
-    charactersLeft -= line.length();
-    if (charactersLeft < 0) {
-      throw new IllegalArgumentException(
-          "these answers are too large for one scrape; name fewer, with the parameter query");
-    }
-    requireNonNull(families.get(family)).append(line);
+  private void add(Line line) {
+    charactersLeft -= line.text().length();
+    requireNonNull(families.get(line.family())).append(line.text());
   }
 
   private static String format(Map<String, String> labels) {

@@ -77,9 +77,14 @@ public enum Series implements MetricFamily {
     return requireNonNull(track.get(QUERY_LABEL));
   }
 
+  /** The sample of a query as a whole. */
+  static Sample wholeOf(Answer answer) {
+    return new Sample(trackOf(answer.query()), pointOf(answer, answer.result()));
+  }
+
   static List<Sample> samplesOf(Answer answer) {
     List<Sample> samples = new ArrayList<>();
-    samples.add(new Sample(trackOf(answer.query()), pointOf(answer, answer.result())));
+    samples.add(wholeOf(answer));
     samples.addAll(leadersOf(answer, Map.of(), answer.result()));
     for (Answer.Group group : answer.groups()) {
       Map<String, String> track = trackOf(answer.query(), group.labels());

@@ -29,7 +29,7 @@ class AlertsAndRankingsTest {
         answer(10, result(List.of()).withAlert(new AlertDecision(AlertState.FIRING, Basis.ALL)));
     history.onAnswers(List.of(firing));
 
-    assertThat(Exposition.of(List.of(firing), 11 * SECOND))
+    assertThat(Exposition.of(List.of(List.of(firing)), 11 * SECOND))
         .contains(
             "leeway_query_alert_state{query=\"q\"} 2.0", "leeway_query_excluded{query=\"q\"} 4.0");
     assertThat(values("leeway_query_alert_state", 12, 13))
@@ -39,7 +39,7 @@ class AlertsAndRankingsTest {
 
   @Test
   void aQueryThatIsNoAlertHasNoState() {
-    assertThat(Exposition.of(List.of(answer(10, result(List.of()))), 11 * SECOND))
+    assertThat(Exposition.of(List.of(List.of(answer(10, result(List.of())))), 11 * SECOND))
         .doesNotContain("leeway_query_alert_state{");
   }
 
@@ -61,13 +61,13 @@ class AlertsAndRankingsTest {
     List<Answer> answers = List.of(ranking(10, "a", "b"));
     List<Answer> unconfirmed = List.of(answer(10, answers.get(0).result().unconfirmed()));
 
-    assertThat(Exposition.of(answers, 11 * SECOND))
+    assertThat(Exposition.of(List.of(answers), 11 * SECOND))
         .contains(
             "leeway_query_rank_lo{query=\"q\",source=\"a\"} 7.0",
             "leeway_query_rank_hi{query=\"q\",source=\"a\"} 8.0",
             "leeway_query_rank_worst{query=\"q\",source=\"a\"} 2.0");
-    assertThat(Exposition.of(answers, 13 * SECOND)).doesNotContain("source=");
-    assertThat(Exposition.of(unconfirmed, 11 * SECOND)).doesNotContain("source=");
+    assertThat(Exposition.of(List.of(answers), 13 * SECOND)).doesNotContain("source=");
+    assertThat(Exposition.of(List.of(unconfirmed), 11 * SECOND)).doesNotContain("source=");
   }
 
   private List<String> values(String selector, long fromS, long untilS) {

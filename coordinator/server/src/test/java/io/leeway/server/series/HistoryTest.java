@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,12 +98,34 @@ class HistoryTest {
   }
 
   @Test
-  void aScrapeThatWouldFillTheHeapIsRefused() {
-    List<Answer> endless = Collections.nCopies(Integer.MAX_VALUE, answer("q", 2, Status.BOUNDED));
+  void oneOwnersAnswersCannotCrowdAnothersOutOfAScrape() {
+    List<Answer> many = answers("many", 100);
+    List<Answer> few = answers("few", 5);
 
-    assertThatIllegalArgumentException()
-        .isThrownBy(() -> Exposition.of(endless, 3 * SECOND, 10_000))
-        .withMessageContaining("too large for one scrape");
+    for (List<List<Answer>> byOwner : List.of(List.of(many, few), List.of(few, many))) {
+      List<String> lines = Exposition.of(byOwner, 3 * SECOND, 10_000).lines().toList();
+      long shown = lines.stream().filter(line -> line.startsWith("leeway_query_hi")).count();
+
+      assertThat(lines).filteredOn(line -> line.contains("_hi{query=\"few")).hasSize(10);
+      assertThat(shown).as("answers of some 400 characters each").isBetween(20L, 25L);
+      assertThat(lines)
+          .contains("leeway_queries_left_out " + (105 - shown))
+          .filteredOn(line -> line.contains("many99"))
+          .containsExactly("leeway_query_status{query=\"many99\"} 0.0");
+    }
+  }
+
+  @Test
+  void aScrapeThatFitsIsWholeHoweverUnequalItsOwnersAre() {
+    List<List<Answer>> byOwner = List.of(answers("a", 60), answers("b", 25), answers("c", 1));
+    String whole = Exposition.of(byOwner, 3 * SECOND);
+    long characters =
+        whole.lines().filter(line -> !line.startsWith("#")).mapToLong(it -> it.length() + 1).sum();
+
+    assertThat(Exposition.of(byOwner, 3 * SECOND, characters).lines())
+        .containsExactlyInAnyOrderElementsOf(whole.lines().toList());
+    assertThat(Exposition.of(byOwner, 3 * SECOND, characters - 1))
+        .contains("leeway_queries_left_out 1");
   }
 
   @Test
@@ -118,8 +141,12 @@ class HistoryTest {
   void aScrapeShowsNoBoundsOnceTheyHaveExpired() {
     List<Answer> answers = List.of(answer("q", 2, Status.BOUNDED));
 
-    assertThat(Exposition.of(answers, 5 * SECOND - 1)).contains("leeway_query_hi{query=\"q\"} 3.0");
-    assertThat(Exposition.of(answers, 5 * SECOND).lines().filter(line -> !line.startsWith("#")))
+    assertThat(Exposition.of(List.of(answers), 5 * SECOND - 1))
+        .contains("leeway_query_hi{query=\"q\"} 3.0");
+    assertThat(
+            Exposition.of(List.of(answers), 5 * SECOND)
+                .lines()
+                .filter(line -> !line.startsWith("#")))
         .containsExactly("leeway_query_status{query=\"q\"} 0.0");
   }
 
@@ -149,7 +176,8 @@ class HistoryTest {
             null);
 
     String text =
-        Exposition.of(List.of(new Answer("q", 1, SECOND, 4 * SECOND, ranking, List.of())), SECOND);
+        Exposition.of(
+            List.of(List.of(new Answer("q", 1, SECOND, 4 * SECOND, ranking, List.of()))), SECOND);
 
     assertThat(text).contains("leeway_query_hi{app=\"a\\nb\",query=\"q\"} 8.0\n");
   }
@@ -273,6 +301,10 @@ class HistoryTest {
         .flatMap(result -> result.values().stream())
         .map(value -> value.instantUs() / SECOND + "=" + (long) value.value())
         .toList();
+  }
+
+  private static List<Answer> answers(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> answer(prefix + i, 2, Status.BOUNDED)).toList();
   }
 
   private static Answer answer(String query, long second, Status status) {

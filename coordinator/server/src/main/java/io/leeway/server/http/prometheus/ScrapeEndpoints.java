@@ -63,7 +63,9 @@ public final class ScrapeEndpoints {
     Set<String> ids = new HashSet<>(request.allowing("query").parameters("query"));
     return gateway
         .snapshot(ids)
-        .compose(now -> render(request, routes, () -> Exposition.of(now.answers(), clock.nowUs())));
+        .compose(
+            now ->
+                render(request, routes, () -> Exposition.of(now.answersByOwner(), clock.nowUs())));
   }
 
   private static Future<Reply> render(ApiRequest request, Routes routes, Supplier<String> text) {
