@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.Scrape;
 import io.leeway.fuzz.Target;
+import io.leeway.protocol.time.TimeInterval;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,7 @@ public final class InputTarget implements Target {
             StatsdLine parsed = StatsdLine.parse(line);
             if (parsed != null) {
               statsd.onLine(parsed, 0);
-              series.onLine(parsed, 0);
+              series.onLine(parsed, new TimeInterval(0, 0));
             }
             log.count(line);
             readAsSeries(line, page);
