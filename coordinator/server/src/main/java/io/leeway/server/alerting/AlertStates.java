@@ -32,6 +32,9 @@ final class AlertStates {
   /** The queries whose pages are neither started nor ended, since their owner has too many. */
   private final Set<QueryAlerts> withheld = new HashSet<>();
 
+  /** The pages of the other queries, made without regard to what Alertmanager has. */
+  private final List<AlertmanagerAlert> pages = new ArrayList<>();
+
   private AlertSnapshot latest =
       new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of(), Roster.EMPTY);
 
@@ -55,10 +58,12 @@ final class AlertStates {
         .forEach(
             (id, entry) ->
                 byQuery.put(id, new QueryAlerts(byQuery.get(id), entry, snapshot, messages)));
-    withholdTheLargest();
+    makePages();
   }
 
-  private void withholdTheLargest() {
+  /** Makes the pages of the smallest queries first, and withholds those that find no room. */
+  private void makePages() {
+    pages.clear();
     withheld.clear();
     Map<String, Long> sizes = new HashMap<>();
     List<QueryAlerts> smallestFirst =
@@ -73,25 +78,39 @@ final class AlertStates {
       if (sizes.getOrDefault(owner, 0L) >= MAX_SIZE_PER_OWNER) {
         withheld.add(alerts);
       } else {
-        alerts
-            .firing(Map.of(), latest.now())
-            .forEach(page -> sizes.merge(owner, page.size(), Long::sum));
+        for (AlertmanagerAlert page :
+            alerts.firing(Map.of(), latest.now().plus(Reconciler.PAGE_VALIDITY))) {
+          pages.add(page);
+          sizes.merge(owner, page.size(), Long::sum);
+        }
       }
     }
   }
 
-  /**
-   * A coordinator that has a problem sends one alert about itself, and not one for each query that
-   * it cannot decide, since the others probably can.
-   */
+  /** What is firing by the latest snapshot, as if no alert were active in Alertmanager. */
+  List<AlertmanagerAlert> firing() {
+    return Stream.concat(pages.stream(), leewaysOwn(latest.now()).stream()).toList();
+  }
+
+  /** Takes the alerts that are active in Alertmanager, by their labels. */
   List<AlertmanagerAlert> firing(Map<Map<String, String>, AlertmanagerAlert> active, Instant now) {
-    Instant until = now.plus(Reconciler.VALIDITY);
     List<AlertmanagerAlert> firing = new ArrayList<>();
     for (QueryAlerts alerts : byQuery.values()) {
       if (!withheld.contains(alerts)) {
         firing.addAll(alerts.firing(active, now.plus(Reconciler.PAGE_VALIDITY)));
       }
     }
+    firing.addAll(leewaysOwn(now));
+    return firing;
+  }
+
+  /**
+   * A coordinator that has a problem sends one alert about itself, and not one for each query that
+   * it cannot decide, since the others probably can.
+   */
+  private List<AlertmanagerAlert> leewaysOwn(Instant now) {
+    Instant until = now.plus(Reconciler.VALIDITY);
+    List<AlertmanagerAlert> firing = new ArrayList<>();
     withheld.stream()
         .collect(Collectors.groupingBy(alerts -> alerts.query().owner(), Collectors.counting()))
         .forEach((owner, count) -> firing.add(messages.withheldAlert(owner, count, now, until)));

@@ -38,9 +38,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   private record Summary(
       Map<Map<String, String>, Set<String>> serversOfFiring,
       Map<String, QueryAlerts.Doubts> doubts) {
-    static Summary of(AlertStates states, Instant now) {
+    static Summary of(AlertStates states) {
       Map<Map<String, String>, Set<String>> servers = LabelOrder.newMap();
-      for (AlertmanagerAlert alert : states.firing(Map.of(), now)) {
+      for (AlertmanagerAlert alert : states.firing()) {
         servers.put(alert.labels(), Set.copyOf(AlertMessages.serversOf(alert)));
       }
       return new Summary(servers, states.doubts());
@@ -138,7 +138,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   /** Returns the alerts that were active, if it has looked. */
   private Optional<List<AlertmanagerAlert>> sendIfDue(AlertStates states, Instant now)
       throws IOException, InterruptedException {
-    Summary summary = Summary.of(states, now);
+    Summary summary = Summary.of(states);
     if (summary.equals(sent) && now.isBefore(resendAt)) {
       return Optional.empty();
     }
