@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,155 +27,151 @@ class AlertmanagerTest {
   private static final String HOT = "Hot";
   private static final String UNKNOWN = "LeewayAlertUnknown";
 
-  @TempDir Path dir;
+  private final Alertmanager alertmanager;
+  private final Cluster cluster;
+
+  AlertmanagerTest(@TempDir Path dir) throws Exception {
+    alertmanager = new Alertmanager(dir.resolve("alertmanager"));
+    cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager));
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    try (alertmanager) {
+      cluster.close();
+    }
+  }
 
   @Test
   void anAlertPagesOnceAndIsResolvedOnceThoughEveryCoordinatorIsReplaced() throws Exception {
-    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
-        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
-      CoordinatorHost first = cluster.coordinator("c1");
-      CoordinatorHost second = cluster.coordinator("c2");
-      RelayHost relay = cluster.relay("ams", first);
-      LeewayClient client = cluster.client(first, second);
-      client.putMetric(Cluster.LOAD);
-      cluster.agent("cool", relay.address(), 100);
-      Agent hot = cluster.agent("hot", relay.address(), 950);
-      client.putQuery(
-          HOT,
-          "max(load) by (site) > 900 for 4s",
-          Map.of("severity", "page"),
-          Map.of("summary", "{{ $servers }} in {{ $labels.site }}"));
+    CoordinatorHost first = cluster.coordinator("c1");
+    CoordinatorHost second = cluster.coordinator("c2");
+    RelayHost relay = cluster.relay("ams", first);
+    LeewayClient client = cluster.client(first, second);
+    client.putMetric(Cluster.LOAD);
+    cluster.agent("cool", relay.address(), 100);
+    Agent hot = cluster.agent("hot", relay.address(), 950);
+    client.putQuery(
+        HOT,
+        "max(load) by (site) > 900 for 4s",
+        Map.of("severity", "page"),
+        Map.of("summary", "{{ $servers }} in {{ $labels.site }}"));
 
-      JsonNode alert = awaitSummary(alertmanager, "hot in ams");
-      assertThat(alert.at("/labels/severity").asText()).isEqualTo("page");
-      assertThat(alert.at("/labels/site").asText()).isEqualTo("ams");
+    JsonNode alert = awaitSummary("hot in ams");
+    assertThat(alert.at("/labels/severity").asText()).isEqualTo("page");
+    assertThat(alert.at("/labels/site").asText()).isEqualTo("ams");
 
-      // The new one has seen nothing of the alert's window, and never sees it fire.
-      CoordinatorHost third = cluster.coordinator("c3");
-      LeewayClient ofThird = cluster.client(third);
-      await(ofThird::status, status -> status.problem() == null);
-      first.close();
-      second.close();
-      assertThat(alertmanager.told(HOT)).containsExactly("firing");
-      hot.gauge(Cluster.LOAD.name()).set(100);
+    // The new one has seen nothing of the alert's window, and never sees it fire.
+    CoordinatorHost third = cluster.coordinator("c3");
+    LeewayClient ofThird = cluster.client(third);
+    await(ofThird::status, status -> status.problem() == null);
+    first.close();
+    second.close();
+    assertThat(alertmanager.told(HOT)).containsExactly("firing");
+    hot.gauge(Cluster.LOAD.name()).set(100);
 
-      await(() -> alertmanager.told(HOT), told -> told.size() > 1);
-      assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
-    }
+    await(() -> alertmanager.told(HOT), told -> told.size() > 1);
+    assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
   }
 
   @Test
   void anAlertThatCannotBeDecidedStaysFiringAndSaysWhoIsMissing() throws Exception {
-    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
-        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
-      CoordinatorHost host = cluster.coordinator("c1");
-      RelayHost relay = cluster.relay("ams", host);
-      LeewayClient client = cluster.client(host);
-      client.putMetric(Cluster.LOAD);
-      cluster.agent("cool", relay.address(), 100);
-      Agent hot = cluster.agent("hot", relay.address(), 950);
-      client.putQuery(HOT, "max(load) > 900", Map.of(), Map.of("summary", "{{ $value }}"));
-      await(() -> alertmanager.told(HOT), told -> !told.isEmpty());
-      alertmanager.restart();
-      await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    CoordinatorHost host = cluster.coordinator("c1");
+    RelayHost relay = cluster.relay("ams", host);
+    LeewayClient client = cluster.client(host);
+    client.putMetric(Cluster.LOAD);
+    cluster.agent("cool", relay.address(), 100);
+    Agent hot = cluster.agent("hot", relay.address(), 950);
+    client.putQuery(HOT, "max(load) > 900", Map.of(), Map.of("summary", "{{ $value }}"));
+    await(() -> alertmanager.told(HOT), told -> !told.isEmpty());
+    alertmanager.restart();
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
 
-      hot.gauge(Cluster.LOAD.name()).set(Double.NaN);
+    hot.gauge(Cluster.LOAD.name()).set(Double.NaN);
 
-      await(() -> annotations(alertmanager, UNKNOWN, "missing"), List.of("1 of 2: hot")::equals);
-      assertThat(alertmanager.active(HOT)).hasSize(1);
+    await(() -> annotations(UNKNOWN, "missing"), List.of("1 of 2: hot")::equals);
+    assertThat(alertmanager.active(HOT)).hasSize(1);
 
-      client.deleteQuery(HOT);
+    client.deleteQuery(HOT);
 
-      await(() -> alertmanager.told(HOT), told -> told.contains("resolved"));
-      await(() -> alertmanager.active(UNKNOWN), List::isEmpty);
-    }
+    await(() -> alertmanager.told(HOT), told -> told.contains("resolved"));
+    await(() -> alertmanager.active(UNKNOWN), List::isEmpty);
   }
 
   @Test
   void silenceResolvesNoPageEvenAtACoordinatorThatNeverSawItFire() throws Exception {
-    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
-        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
-      CoordinatorHost first = cluster.coordinator("c1");
-      RelayHost relay = cluster.relay("ams", first);
-      LeewayClient client = cluster.client(first);
-      client.putMetric(Cluster.LOAD);
-      cluster.agent("cool", relay.address(), 100);
-      cluster.agent("dead", relay.address(), Double.NaN);
-      Agent hot = cluster.agent("hot", relay.address(), 950);
-      client.putQuery(HOT, "max(load) > 900 tolerate 2 missing", Map.of(), Map.of());
-      await(() -> annotations(alertmanager, HOT, "missing"), List.of("1 of 3: dead")::equals);
+    CoordinatorHost first = cluster.coordinator("c1");
+    LeewayClient client = cluster.client(first);
+    Agent hot = fireAndFallSilent(first, client);
+    LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
+    await(ofSecond::status, status -> status.problem() == null);
+    first.close();
 
-      hot.gauge(Cluster.LOAD.name()).clear();
-      await(() -> client.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
-      LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
-      await(ofSecond::status, status -> status.problem() == null);
-      first.close();
-
-      await(() -> ofSecond.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
-      assertThat(alertmanager.told(HOT)).containsExactly("firing");
-      hot.gauge(Cluster.LOAD.name()).set(100);
-      await(() -> alertmanager.told(HOT), told -> told.size() > 1);
-      assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
-    }
+    await(() -> ofSecond.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+    assertThat(alertmanager.told(HOT)).containsExactly("firing");
+    hot.gauge(Cluster.LOAD.name()).set(100);
+    await(() -> alertmanager.told(HOT), told -> told.size() > 1);
+    assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
   }
 
   @Test
   void aPageThatWorseOnesPushOffTheListIsNotResolved() throws Exception {
-    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
-        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
-      CoordinatorHost host = cluster.coordinator("c1");
-      RelayHost relay = cluster.relay("ams", host);
-      Agent agent = cluster.agent("store", relay.address(), 100);
-      LabelledGauge first = agent.instruments().gauge("disk_pct", "disk", "first");
-      first.set(91);
-      cluster.client(host).putQuery(HOT, "disk_pct > 90", Map.of(), Map.of());
-      await(() -> alertmanager.active(HOT), active -> active.size() == 1);
+    CoordinatorHost host = cluster.coordinator("c1");
+    RelayHost relay = cluster.relay("ams", host);
+    Agent agent = cluster.agent("store", relay.address(), 100);
+    LabelledGauge first = agent.instruments().gauge("disk_pct", "disk", "first");
+    first.set(91);
+    cluster.client(host).putQuery(HOT, "disk_pct > 90", Map.of(), Map.of());
+    await(() -> alertmanager.active(HOT), active -> active.size() == 1);
 
-      IntStream.range(0, 100)
-          .forEach(disk -> agent.instruments().gauge("disk_pct", "disk", "d" + disk).set(99));
-      await(() -> alertmanager.told(HOT), told -> told.size() > 100);
-      assertThat(alertmanager.active(HOT)).hasSize(101);
+    IntStream.range(0, 100)
+        .forEach(disk -> agent.instruments().gauge("disk_pct", "disk", "d" + disk).set(99));
+    await(() -> alertmanager.told(HOT), told -> told.size() > 100);
+    assertThat(alertmanager.active(HOT)).hasSize(101);
 
-      first.set(50);
-      await(() -> alertmanager.active(HOT), active -> active.size() == 100);
-    }
+    first.set(50);
+    await(() -> alertmanager.active(HOT), active -> active.size() == 100);
   }
 
   @Test
   void aCoordinatorStopsWaitingForWhatAPageShowedOnceThePageIsGone() throws Exception {
-    try (Alertmanager alertmanager = new Alertmanager(dir.resolve("alertmanager"));
-        Cluster cluster = new Cluster(dir.resolve("catalog"), sendingTo(alertmanager))) {
-      CoordinatorHost first = cluster.coordinator("c1");
-      RelayHost relay = cluster.relay("ams", first);
-      LeewayClient client = cluster.client(first);
-      client.putMetric(Cluster.LOAD);
-      cluster.agent("cool", relay.address(), 100);
-      cluster.agent("dead", relay.address(), Double.NaN);
-      Agent hot = cluster.agent("hot", relay.address(), 950);
-      client.putQuery(HOT, "max(load) > 900 tolerate 2 missing", Map.of(), Map.of());
-      await(() -> annotations(alertmanager, HOT, "missing"), List.of("1 of 3: dead")::equals);
-      hot.gauge(Cluster.LOAD.name()).clear();
-      await(() -> client.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
-      LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
-      await(() -> ofSecond.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+    CoordinatorHost first = cluster.coordinator("c1");
+    LeewayClient client = cluster.client(first);
+    fireAndFallSilent(first, client);
+    LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
+    await(() -> ofSecond.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
 
-      alertmanager.restart();
+    alertmanager.restart();
 
-      await(() -> ofSecond.answer(HOT), answer -> answer.alert() == Alert.CLEAR);
-      assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
-    }
+    await(() -> ofSecond.answer(HOT), answer -> answer.alert() == Alert.CLEAR);
+    assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
+  }
+
+  /** Makes a tolerant alert fire, and then silences the server at fault, which it returns. */
+  private Agent fireAndFallSilent(CoordinatorHost host, LeewayClient client) throws Exception {
+    RelayHost relay = cluster.relay("ams", host);
+    client.putMetric(Cluster.LOAD);
+    cluster.agent("cool", relay.address(), 100);
+    cluster.agent("dead", relay.address(), Double.NaN);
+    Agent hot = cluster.agent("hot", relay.address(), 950);
+    client.putQuery(HOT, "max(load) > 900 tolerate 2 missing", Map.of(), Map.of());
+    await(() -> annotations(HOT, "missing"), List.of("1 of 3: dead")::equals);
+
+    hot.gauge(Cluster.LOAD.name()).clear();
+    await(() -> client.answer(HOT), AlertmanagerTest::awaitsTheSilentServer);
+    return hot;
   }
 
   private static boolean awaitsTheSilentServer(Answer answer) {
     return answer.missing() == 2 && answer.actOn() != null && answer.alert() == Alert.UNKNOWN;
   }
 
-  private static JsonNode awaitSummary(Alertmanager alertmanager, String summary) throws Exception {
-    await(() -> annotations(alertmanager, HOT, "summary"), List.of(summary)::equals);
+  private JsonNode awaitSummary(String summary) throws Exception {
+    await(() -> annotations(HOT, "summary"), List.of(summary)::equals);
     return alertmanager.active(HOT).get(0);
   }
 
-  private static List<String> annotations(Alertmanager alertmanager, String alert, String name) {
+  private List<String> annotations(String alert, String name) {
     return alertmanager.active(alert).stream()
         .map(active -> active.get("annotations").path(name).asText())
         .toList();

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  * limit. Use it on the API's loop.
  */
 final class LoopShares {
-  private static final int SHARES = 4;
+  private static final long LOOP_US_PER_SECOND = 250_000;
 
   /** How much a token that has rested may take at once. */
   private static final long BURST_US = 200_000;
@@ -27,7 +27,7 @@ final class LoopShares {
 
   private final Map<String, TokenBucket> streamed = new HashMap<>();
   private final Clock clock;
-  private final Map<String, Long> restedAtUs = new HashMap<>();
+  private final Map<String, TokenBucket> loopTimeUs = new HashMap<>();
 
   LoopShares(Clock clock) {
     this.clock = clock;
@@ -35,8 +35,7 @@ final class LoopShares {
 
   /** Throws if the token has had its share. */
   void check(String owner) {
-    long nowUs = clock.monotonicUs();
-    if (!owner.isEmpty() && restedAtUs.getOrDefault(owner, nowUs) - nowUs > SHARES * BURST_US) {
+    if (!owner.isEmpty() && !loopTimeOf(owner).tryTake(0, clock.monotonicUs())) {
       throw ApiException.unavailable("this token has had its share of the API's time");
     }
   }
@@ -57,9 +56,13 @@ final class LoopShares {
       return work.get();
     } finally {
       long tookUs = Math.min(clock.monotonicUs() - beganAtUs, MOST_CHARGED_US);
-      long fromUs = Math.max(beganAtUs, restedAtUs.getOrDefault(owner, beganAtUs));
-      restedAtUs.put(owner, fromUs + SHARES * tookUs);
+      loopTimeOf(owner).take(tookUs, beganAtUs);
     }
+  }
+
+  private TokenBucket loopTimeOf(String owner) {
+    return loopTimeUs.computeIfAbsent(
+        owner, first -> new TokenBucket(BURST_US, LOOP_US_PER_SECOND, clock.monotonicUs()));
   }
 
   private TokenBucket streamedTo(String owner) {
