@@ -57,6 +57,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [answer-deadline](answer-deadline.md) | A query keeps its last answer while something on its way could make the next one bounded. |
 | [deadline-extension](deadline-extension.md) | The deadline was extended only while the cluster was late. *Superseded by answer-deadline.* |
 | [far-clocks](far-clocks.md) | An answer that clock uncertainty keeps too wide is tried at a second instant. |
+| [hidden-sleep](hidden-sleep.md) | A relay or an agent that was paused asks the time again, since a step can hide a sleep. |
 | [lost-packets](lost-packets.md) | Long links send frames in datagrams with parity, and fall back on TCP. |
 | [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
@@ -99,6 +100,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | entry | decision |
 | --- | --- |
 | [agent-daemon](agent-daemon.md) | Every value has a maximum age, so a dead input becomes unknown. |
+| [pauses-and-pushed-inputs](pauses-and-pushed-inputs.md) | StatsD is sampled when its socket is empty, and neither a pause nor a dropped datagram counts as silence. |
 | [rates](rates.md) | Each series' rise is taken first, and the rises are then added. |
 | [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
 | [near-clients](near-clients.md) | Clients prefer the nearest coordinator, and wait by its round trip. |

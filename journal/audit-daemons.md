@@ -22,10 +22,12 @@ These were made by argument, and the other options were not tried.
 1. **A delta that is sent again after eight later ones makes its metric unknown,** for up to 19 s in a window of 10 s (seed 53). That is safe, but the documents said that it counts once.
 2. **A far coordinator doubted the catalog once** during an attack (seed 53, lossy), as [it has before](audit-series-and-attacks.md#findings).
 3. **Two agents' doubt was 13.7 ms, against 12** (seed 54). The machine's load reached 151 in that run. The cause was not shown.
-4. **A StatsD rate was wrong after its daemon had been paused** (seed 55), and this is not mended. It was 1,350 where the truth is 1,000, at the first instant with a full window after a pause of 3.53 s.
-   A bounded answer had the same fault, within the audit's slack. The likely cause is that the first sample after the pause is taken before the socket's backlog has been read, and then starts the window:
-   that predicts 1,353. `StatsdInput` should give no sample until the backlog is read. StatsD's timers and OTLP's deltas may have the same fault.
-5. **One token's queries made another's unfiltered scrape too large,** so it was refused (seed 53, lossy). The limit keeps the heap from filling, but it is not shared out by token. This is not mended.
+4. **A StatsD rate was wrong after its daemon had been paused** (seed 55). It was 1,350 where the truth is 1,000, at the first instant with a full window after a pause of 3.53 s.
+   A bounded answer had the same fault, within the audit's slack. The first sample after the pause was taken before the socket's backlog had been read, and then started the window.
+   [It was reproduced and mended](pauses-and-pushed-inputs.md), with its relatives.
+5. **One token's queries made another's unfiltered scrape too large,** so it was refused (seed 53, lossy). The limit keeps the heap from filling, but it was not shared out by token. Now each owner of queries gets an equal part, and what one does not need goes to the others.
+   Answers that do not fit are shown as expired, and counted. Leaving them out altogether lost by argument, since a rule would take their alerts to be over.
+   A selector of the Prometheus API that matches another token's series can still be refused for their size.
 6. **A far coordinator's median read took 475 ms** in the same run, against 310 in a calm. The check allowed 404, since its fastest read was one that does not wait for the catalog. The check was left as it is.
 
 ## Changes to fault tests

@@ -182,11 +182,12 @@ For `Order`, a lone coordinator could stay down after a step until it is restart
 ## Seeds from 3300000000
 
 At 4810f515, 50,000 new seeds were run in each mode. Of the 200,000, **43 failed:** 3 plain, 9 `--series`, 9 `--large` and 22 `--large --series`.
-Seventeen pass now, and 26 do not. Each change to a check below was reviewed by someone who had not written it.
+Eighteen pass now. The other 25 did not when they were last run. Each change to a check below was reviewed by someone who had not written it.
 
 | seed | invariant | cause | remedy |
 | --- | --- | --- | --- |
 | 3304100504 | `TrueAlerts` | A beat was skipped for a missing witness, whose report came after the next beat had been evaluated. Only the latest skip could be taken back, so **an alert fired** across a beat that had to count. | `AlertHistory` remembers every skipped beat. The check now lets only an answered beat that lacked a witness be skipped. |
+| 3302001291 | `TrueSeries` | A paused relay slept for 118 ms and had its wall clock set back by 126 ms. It kept its old idea of the time, and **an interval was wrong.** | [A pause counts as a step.](hidden-sleep.md) |
 | 3303200316 | `TruePeaks` | **The check was wrong.** Its truth kept only the last of two values that were set in one microsecond. | It keeps both. |
 | 3300200145 and three more | `Lease` | **The check was wrong.** It held an answer to a lease that was shortened after its timestamp. | It takes the longest lease since the timestamp. |
 | 3303001054 and four more, 3304000265 | `OwnRanges`, `Containment` | **The checks were wrong.** The two sums of a ratio lacked different members. | Each sum is held to its own list. |
@@ -197,9 +198,6 @@ Seventeen pass now, and 26 do not. Each change to a check below was reviewed by 
 
 **Not mended:**
 
-- 3302001291 `--series` **has a wrong interval.** A paused relay slept for 118 ms and had its wall clock set back by 126 ms, so both of its clocks seemed to have stood still. A source then reported a page from 0.6 ms
-  after the instant. A relay is promised to need no good wall clock, so this is a fault of the system, which [the guarantees](../docs/guarantees.md#what-is-assumed) now name. The next thing to try is to drop the time that
-  round trips gave after any gap between readings that is longer than a lease.
 - In 3304000265 `missing` was 5 where it was truly 4, since `MissingMembers.ofOverlapping` counts twice a member that two sums lack and do not name. The check now allows that, and the documents say it.
 - Nine are a ranking of series that was too wide. They look like the limit above, that series have no probes, and were not traced one by one.
 - 3305400154: a maintenance window that was rounded up to a beat of a 60 s lease outlasted the check's wait, once the lease had been cut to 2 s.
