@@ -118,8 +118,8 @@ public final class Layout {
     Entry entry = entry(number);
     if (entry.filter == null) {
       KeyedSummary filters = entry.rule.filterAround(entry.centres, entry.subject.sources().size());
-      entry.filter =
-          new Tally(entry.subject, filters, entry.unknown, Double.NaN, entry.rule.isExact());
+      boolean isSharp = entry.rule.isExact() && entry.centres.stream().noneMatch(Slack::isRounded);
+      entry.filter = new Tally(entry.subject, filters, entry.unknown, Double.NaN, isSharp);
     }
     return entry.filter;
   }
@@ -202,7 +202,7 @@ public final class Layout {
     }
     boolean isSharp =
         switch (update.kind()) {
-          case CHANGES -> entry.rule.isExact();
+          case CHANGES -> filter(update.number()).isSharp();
           case WHOLE ->
               entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded);
           case PROBED -> true;
