@@ -18,8 +18,18 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
   /** A centre that is no wider than this share of its value is wide only through rounding. */
   private static final double ROUNDING = 0x1p-12;
 
-  /** A cell whose centre is within {@code centres} has {@code filter} as its filter. */
+  /**
+   * Where cells roam. One whose centre is within {@code centres} has {@code filter} as its filter. Any other reports before it falls back among them, since it may be the one that holds the result up.
+   */
   public record Band(Range centres, Range filter) {
+    private Range filterOf(Range centre, Range close) {
+      if (centres.contains(centre)) { return filter; }
+      boolean isAbove = centre.hi() > centres.hi();
+      return isAbove
+          ? new Range(Math.max(close.lo(), Math.min(close.hi(), centres.hi())), Math.max(close.hi(), filter.hi()))
+          : new Range(Math.min(close.lo(), filter.lo()), Math.min(close.hi(), Math.max(close.lo(), centres.lo())));
+    }
+
     private static @Nullable Band and(@Nullable Band one, @Nullable Band other) {
       if (one == null || other == null) {
         return null;
@@ -65,7 +75,7 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
     if (centre.possibly() == 0 || value.isOpen()) {
       return KeyedValue.absent(centre.key());
     }
-    Range filter = band != null && roams(value) ? band.filter : closeAround(value);
+    Range filter = band == null ? closeAround(value) : band.filterOf(value, closeAround(value));
     return equals(NONE)
         ? new KeyedValue(
             centre.key(), filter.lo(), filter.hi(), centre.possibly(), centre.possibly())

@@ -17,7 +17,7 @@ final class Cell {
   private static final double ASSUMED_NOISE_SHARE = 0.02;
 
   /** The weight of a move falls by a factor of e in this time. */
-  private static final double MEMORY_US = 30e6;
+  private static final double MEMORY_US = 90e6;
 
   /**
    * A jump counts as no more than this many times the usual move, or as that fraction of itself.

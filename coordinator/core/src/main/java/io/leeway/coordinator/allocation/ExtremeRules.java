@@ -25,10 +25,10 @@ final class ExtremeRules {
   private static final double CLOSE = 0.9;
 
   /** A cell roams if it is this many allowed widths below the level. */
-  private static final double BEHIND = 0.35;
+  private static final double BEHIND = 0.8;
 
   /** Its ceiling is this many allowed widths above the level. */
-  private static final double CEILING = 0.3;
+  private static final double CEILING = 0.15;
 
   /** Widths are rounded down to this grid, so that a rule seldom changes. */
   private static final FloatGrid WIDTHS = new FloatGrid(4);
