@@ -1,0 +1,174 @@
+package io.leeway.model.keyed;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.leeway.protocol.keyed.Dictionary;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.WireWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class CombinerTest {
+  /** Servers that report blurred values, and what they really had. */
+  private static final class Fleet {
+    final Random random;
+    final Combination combination;
+    final Map<Key, List<BigDecimal>> truth = new HashMap<>();
+    int servers;
+
+    Fleet(long seed, Combination combination) {
+      this.random = new Random(seed);
+      this.combination = combination;
+    }
+
+    /** Of a random tree of relays and coordinators, each of which lists what it likes. */
+    KeyedSummary summarise(int depth) {
+      Combiner combiner = new Combiner(combination, anyBins());
+      for (int part = random.nextInt(4); part > 0; part--) {
+        if (depth == 0 || random.nextInt(4) == 0) {
+          String server = "s" + servers++;
+          combiner.add(server, report(server));
+        } else {
+          combiner.add(summarise(depth - 1));
+        }
+      }
+      return combiner.summary(
+          random.nextInt(3) > 0
+              ? Listing.ALL
+              : Listing.of(
+                  random.nextInt(4),
+                  Set.of(Key.of("k" + random.nextInt(6))),
+                  random.nextBoolean() ? new Range(-5, 5) : Range.ALL));
+    }
+
+    private Listing anyBins() {
+      Range window =
+          random.nextBoolean() ? Range.ALL : new Range(-random.nextInt(9), random.nextInt(9));
+      Range limits =
+          random.nextBoolean() ? Range.ALL : new Range(-random.nextInt(20), random.nextInt(20));
+      return Listing.ofBins(window, limits, random.nextInt(12));
+    }
+
+    private List<KeyedValue> report(String server) {
+      List<KeyedValue> values = new ArrayList<>();
+      for (int number : random.ints(random.nextInt(4), 0, 6).distinct().toArray()) {
+        Key key = Key.of("k" + number);
+        double value = 10 * random.nextGaussian();
+        boolean certain = random.nextInt(4) > 0;
+        double hi = random.nextBoolean() ? value : value + random.nextDouble();
+        values.add(new KeyedValue(key, value, hi, certain ? 1 : 0, 1));
+        if (certain || random.nextBoolean()) {
+          Key combined = combination.keepsServersApart() ? Key.of(server, "k" + number) : key;
+          truth.computeIfAbsent(combined, first -> new ArrayList<>()).add(new BigDecimal(value));
+        }
+      }
+      return values;
+    }
+  }
+
+  @Example
+  void aSummaryThatListsMoreThanAnyCombinerWouldIsRefused() {
+    Key large = Key.of("x".repeat(1_000));
+    WireWriter out = new WireWriter();
+    new KeyedSummary(Collections.nCopies(1_000, KeyedValue.of(large, 1, 1)), null)
+        .write(KeyedValueCodec.MOST_BITS, new Dictionary<>(), out);
+
+    assertThatThrownBy(
+            () -> Bytes.of(out.toBytes()).decode(in -> KeyedSummary.read(in, List.of(large))))
+        .hasMessage("a summary lists too much");
+  }
+
+  @Property(tries = 2_000)
+  void everyKeysTrueValueIsInTheSummary(@ForAll long seed) {
+    Combination combination = Combination.values()[Math.floorMod(seed, 5)];
+    Fleet fleet = new Fleet(seed, combination);
+    KeyedSummary summary = fleet.summarise(3);
+
+    Map<Key, KeyedValue> listed = new HashMap<>();
+    for (KeyedValue value : summary.listed()) {
+      assertThat(listed.put(value.key(), value)).isNull();
+      assertThat(fleet.truth.getOrDefault(value.key(), List.of()).size())
+          .isBetween(value.surely(), value.possibly());
+    }
+    fleet.truth.forEach(
+        (key, values) ->
+            assertHolds(
+                requireNonNull(listed.getOrDefault(key, summary.unlisted())),
+                switch (combination) {
+                  case MAX -> Collections.max(values);
+                  case MIN -> Collections.min(values);
+                  default -> values.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+                }));
+  }
+
+  @Property
+  void aQuantileHoldsTheValueOfNearestRank(@ForAll long seed) {
+    Fleet fleet = new Fleet(seed, Combination.DISTRIBUTION);
+    BigDecimal q = BigDecimal.valueOf(fleet.random.nextInt(11), 1);
+    KeyedValue quantile = new Distribution(fleet.summarise(2)).quantile(q);
+
+    List<BigDecimal> all = fleet.truth.values().stream().flatMap(List::stream).sorted().toList();
+    if (!all.isEmpty()) {
+      int rank = q.multiply(new BigDecimal(all.size())).setScale(0, RoundingMode.UP).intValue();
+      assertHolds(requireNonNull(quantile), all.get(Math.max(1, rank) - 1));
+    }
+  }
+
+  @Example
+  void theHighestAreListedBesidesThoseThatAreWanted() {
+    Combiner sum = new Combiner(Combination.SUM);
+    for (int number : List.of(3, 8, 1, 9, 5, 7, 2, 6, 4)) {
+      sum.add("s", List.of(KeyedValue.of(Key.of("k" + number), number, number)));
+    }
+
+    KeyedSummary summary =
+        sum.summary(Listing.of(2, Set.of(Key.of("k9"), Key.of("k2")), Range.ALL));
+
+    assertThat(summary.listed()).map(KeyedValue::lo).containsExactly(9.0, 8.0, 7.0, 2.0);
+    assertThat(summary.unlisted()).isEqualTo(KeyedValue.perhaps(Key.NONE, 1, 6));
+  }
+
+  @Example
+  void wholeNumbersStayExact() {
+    Combiner sum = new Combiner(Combination.SUM);
+    Combiner distribution = new Combiner(Combination.DISTRIBUTION);
+    for (int server = 1; server <= 100; server++) {
+      sum.add("s" + server, List.of(KeyedValue.of(Key.NONE, server, server)));
+      distribution.add("s" + server, List.of(KeyedValue.of(Key.NONE, server, server)));
+    }
+
+    assertThat(sum.summary(Listing.ALL).listed())
+        .containsExactly(new KeyedValue(Key.NONE, 5_050, 5_050, 100, 100));
+    assertThat(new Distribution(distribution.summary(Listing.ALL)).quantile(new BigDecimal("0.07")))
+        .isEqualTo(new KeyedValue(Key.NONE, 7, 7, 100, 100));
+  }
+
+  private static void assertHolds(KeyedValue value, BigDecimal truth) {
+    assertThat(
+            value.lo() == Double.NEGATIVE_INFINITY
+                || truth.compareTo(new BigDecimal(value.lo())) >= 0)
+        .as("%s is not above %s", value, truth)
+        .isTrue();
+    assertThat(
+            value.hi() == Double.POSITIVE_INFINITY
+                || truth.compareTo(new BigDecimal(value.hi())) <= 0)
+        .as("%s is not below %s", value, truth)
+        .isTrue();
+  }
+}

@@ -1,0 +1,85 @@
+package io.leeway.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.link.AgentAddresses;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.time.Timetable;
+import java.util.AbstractList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** An unexpected exception costs the zone or the query that caused it, and nothing else. */
+class ContainedFailureTest {
+  private static final long BEAT_US = Timetable.DEFAULT.beatUs();
+
+  private final CoordinatorFixture rig = new CoordinatorFixture();
+
+  @Test
+  void aFrameThatThrowsCostsItsRelayTheLink() {
+    List<AgentAddresses.Listing> throwing =
+        new AbstractList<>() {
+          @Override
+          public AgentAddresses.Listing get(int index) {
+            throw new IllegalStateException("a bug");
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+
+    rig.coordinator.onFrame(rig.toRelay, new AgentAddresses(throwing));
+
+    assertThat(rig.toRelay.closed).isTrue();
+    assertThat(rig.failures).containsExactly("handling a frame of zone z");
+    assertThat(answersOfTheNextBeat()).containsKey("first");
+  }
+
+  @Test
+  void aQueryThatThrowsIsUnavailableAndTheOthersAreAnswered() {
+    Query top = Query.parse("topk(1, load) within 1");
+    rig.submit(new Command.Enrol("y", List.of(member("s"), member("t"))));
+    rig.submit(new Command.PutQuery("top", top));
+    rig.run(2 * BEAT_US);
+    long beatUs = Timetable.DEFAULT.beatAfter(rig.wallUs());
+    rig.run(beatUs - rig.wallUs());
+    // The summary counts more members than the term has.
+    TermSummary tooMany = new TermSummary(3, KeyedSummary.EMPTY, Double.NaN, true, List.of());
+    Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), tooMany, 0);
+    long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
+    Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));
+
+    rig.coordinator.onFrame(rig.fromPeer, partial);
+
+    Map<String, Answer> answers = answersOfTheNextBeat();
+    assertThat(answers).containsKey("first");
+    assertThat(requireNonNull(answers.get("top")).result().reason())
+        .isEqualTo(Reason.INTERNAL_ERROR);
+    assertThat(rig.failures).contains("answering the query top");
+  }
+
+  private static Member member(String id) {
+    return new Member(id, new TreeMap<>());
+  }
+
+  private Map<String, Answer> answersOfTheNextBeat() {
+    rig.answers.clear();
+    rig.run(BEAT_US);
+    Map<String, Answer> byQuery = new HashMap<>();
+    rig.answers.forEach(answer -> byQuery.put(answer.query(), answer));
+    return byQuery;
+  }
+}

@@ -1,0 +1,324 @@
+package io.leeway.server.alerting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertDecision.Failure;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Assumption;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Metadata;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.number.Range;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReconcilerTest {
+  private static final StandingQuery QUERY =
+      new StandingQuery(
+          "Hot",
+          Query.parse("max(load) by (site) > 9"),
+          1,
+          0,
+          "",
+          Metadata.of(Map.of("severity", "page"), Map.of()));
+  private static final Map<String, String> LABELS =
+      Map.of(
+          "alertname",
+          "Hot",
+          "query",
+          "Hot",
+          "site",
+          "ams",
+          "severity",
+          "page",
+          "monitor",
+          "leeway");
+
+  /** Another coordinator started it at 100 s. */
+  private static final AlertmanagerAlert ACTIVE =
+      new AlertmanagerAlert(LABELS, Map.of(), at(100), at(100).plus(Duration.ofDays(1)));
+
+  private final AlertStates states =
+      new AlertStates(new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)));
+
+  @Test
+  void anAlertThatAnotherStartedEndsWhenThisOneFindsItClear() {
+    see(102, answer(102, "ams", AlertState.CLEAR), null);
+
+    assertThat(changes(102)).containsExactly(ACTIVE.endingAt(at(102)));
+  }
+
+  @Test
+  void anAnswerOlderThanTheAlertDoesNotEndIt() {
+    see(100, answer(99, "ams", AlertState.CLEAR), null);
+
+    assertThat(changes(100)).isEmpty();
+  }
+
+  @Test
+  void anAlertEndsWhenItsGroupIsGone() {
+    see(102, answer(102, "fra", AlertState.CLEAR), null);
+
+    assertThat(changes(102)).containsExactly(ACTIVE.endingAt(at(102)));
+  }
+
+  @Test
+  void aCoordinatorThatKnowsNothingKeepsItAliveWithoutChangingIt() {
+    see(50_000, noAnswer(50_000), null);
+
+    assertThat(changes(50_000))
+        .containsExactly(ACTIVE.endingAt(at(50_000).plus(Duration.ofDays(1))));
+  }
+
+  @Test
+  void theAlertOfAQueryThatItHasNeverSeenIsLeftAlone() {
+    states.update(new AlertSnapshot("c1", null, at(300), Map.of(), Map.of(), Roster.EMPTY));
+
+    assertThat(changes(300)).isEmpty();
+  }
+
+  @Test
+  void beingUnknownIsAnAlertOnlyOnceItHasLasted() {
+    see(100, answer(100, "ams", AlertState.UNKNOWN), null);
+    see(159, answer(159, "ams", AlertState.UNKNOWN), null);
+    assertThat(changes(159)).isEmpty();
+
+    see(161, answer(161, "ams", AlertState.UNKNOWN), null);
+
+    assertThat(namesIn(changes(161))).containsExactly("LeewayAlertUnknown");
+  }
+
+  @Test
+  void aCoordinatorThatIsCutOffBlamesItself() {
+    see(100, noAnswer(100), "it is cut off");
+    see(161, noAnswer(161), "it is cut off");
+
+    assertThat(namesIn(changes(161))).containsExactly("LeewayCoordinatorCannotDecide");
+  }
+
+  @Test
+  void aPageUnderItsOldLabelsLastsUntilItsGroupIsDecided() {
+    Map<String, String> old = new HashMap<>(LABELS);
+    old.put("severity", "ticket");
+    AlertmanagerAlert page = new AlertmanagerAlert(old, Map.of(), at(100), at(100_000));
+
+    see(102, answer(102, "ams", AlertState.UNKNOWN), null);
+    assertThat(Reconciler.changes(states, List.of(page), at(102))).isEmpty();
+
+    see(104, answer(104, "ams", AlertState.FIRING), null);
+    assertThat(Reconciler.changes(states, List.of(page), at(104))).contains(page.endingAt(at(104)));
+  }
+
+  /** The page began at 100 s, and server b is missing when the condition fails over the others. */
+  @ParameterizedTest
+  @CsvSource({
+    // failed at, last seen to hold, the page's servers, the page's missing, whether it ends
+    "110, 108, a,      '',        true",
+    "110, 108, 'a, b', '',        false",
+    "110, 0,   '',     '',        false",
+    "110, 90,  '',     1 of 3: c, false",
+    "110, 0,   a,      1 of 3: b, true",
+    "99,  0,   a,      1 of 3: b, false"
+  })
+  void aToleranceEndsAPageOnlyIfTheMissingDidNotMakeItFire(
+      int failedAt, int heldUntil, String servers, String missing, boolean ends) {
+    Failure failure = new Failure(failedAt * 1_000_000L, heldUntil * 1_000_000L, lacking("b"));
+    see(
+        110,
+        answer(110, "ams", new AlertDecision(AlertState.CLEAR, Basis.REPORTED, failure)),
+        null);
+    AlertmanagerAlert page =
+        new AlertmanagerAlert(
+            LABELS, Map.of("servers", servers, "missing", missing), at(100), at(100_000));
+
+    assertThat(Reconciler.changes(states, List.of(page), at(110)))
+        .isEqualTo(ends ? List.of(page.endingAt(at(110))) : List.of());
+  }
+
+  @Test
+  void changingTheQueryEndsTheWaitForItsSilentServers() {
+    Failure failure = new Failure(110_000_000, 0, lacking("b"));
+    see(
+        110,
+        answer(110, "ams", new AlertDecision(AlertState.CLEAR, Basis.REPORTED, failure)),
+        null);
+    AlertmanagerAlert page =
+        new AlertmanagerAlert(
+            LABELS,
+            Map.of("servers", "b", "expression", "max(load) by (site) > 1"),
+            at(100),
+            at(340));
+
+    assertThat(Reconciler.changes(states, List.of(page), at(110)))
+        .containsExactly(page.endingAt(at(110)));
+  }
+
+  @Test
+  void aServerAtFaultStaysNamedWhileItIsMissing() {
+    AlertDecision firing = new AlertDecision(AlertState.FIRING, Basis.ALL);
+    see(102, answer(102, "ams", firing, lacking("b")), null);
+    AlertmanagerAlert page =
+        new AlertmanagerAlert(
+            LABELS, Map.of("servers", "b", "missing", "1 of 3: b"), at(100), at(100_000));
+
+    assertThat(Reconciler.changes(states, List.of(page), at(102)))
+        .singleElement()
+        .satisfies(renewed -> assertThat(renewed.annotations()).containsEntry("servers", "b"));
+  }
+
+  @Test
+  void aServersLabelsNeitherReplaceTheQuerysNorMakeTwoGroupsOneAlert() {
+    Map<String, String> claimed =
+        Map.of("alertname", "Other", "query", "Other", "severity", "none", "monitor", "theirs");
+    AlertMessages messages = new AlertMessages(Map.of("monitor", "leeway"));
+
+    claimed.forEach(
+        (name, value) ->
+            assertThat(messages.labels(QUERY, Map.of("site", "ams", name, value)))
+                .containsAllEntriesOf(LABELS)
+                .containsEntry("exported_" + name, value));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"flooding, false", "another, true"})
+  void aServerWithTooManyUndecidedPagesStartsNoMore(String server, boolean starts) {
+    Result firing = answer(102, "ams", AlertState.FIRING).result();
+    Result unknown = answer(102, "ams", AlertState.UNKNOWN).result();
+    List<Answer.Group> groups = new ArrayList<>();
+    List<AlertmanagerAlert> active = new ArrayList<>();
+    for (int disk = 0; disk < 1_000; disk++) {
+      Map<String, String> group = Map.of("instance", "flooding", "site", "ams", "disk", "d" + disk);
+      groups.add(new Answer.Group(new TreeMap<>(group), unknown));
+      Map<String, String> labels = new TreeMap<>(LABELS);
+      labels.putAll(group);
+      active.add(new AlertmanagerAlert(labels, Map.of(), at(100), at(100_000)));
+    }
+    groups.add(new Answer.Group(new TreeMap<>(Map.of("instance", server)), firing));
+    see(102, new Answer("Hot", 1, 102_000_000, Long.MAX_VALUE, firing, groups), null);
+
+    assertThat(Reconciler.changes(states, active, at(102))).hasSize(starts ? 1 : 0);
+  }
+
+  @Test
+  void aTokenWithTooManyPagesHoldsUpNeitherItsSmallAlertsNorAnotherTokens() {
+    Map<String, AlertSnapshot.Entry> alerts = new TreeMap<>();
+    for (int query = 0; query < 20; query++) {
+      alerts.put("Flood" + query, firingIn(500, "Flood" + query, "mallory"));
+    }
+    alerts.put("Small", firingIn(1, "Small", "mallory"));
+    alerts.put("Other", firingIn(600, "Other", "alice"));
+    states.update(new AlertSnapshot("c1", null, at(102), alerts, Map.of(), Roster.EMPTY));
+
+    List<String> names = namesIn(Reconciler.changes(states, List.of(), at(102)));
+
+    assertThat(names).containsOnlyOnce("Small", "LeewayAlertsWithheld");
+    assertThat(names).filteredOn("Other"::equals).hasSize(600);
+    assertThat(names).filteredOn(name -> name.startsWith("Flood")).hasSizeBetween(500, 3_000);
+  }
+
+  @Test
+  void beingWithheldDoesNotEndAPage() {
+    AlertSnapshot.Entry hot = firingIn(1_000, "Hot", "mallory");
+    Map<String, AlertSnapshot.Entry> alerts = new TreeMap<>(Map.of("Hot", hot));
+    states.update(new AlertSnapshot("c1", null, at(100), alerts, Map.of(), Roster.EMPTY));
+    List<AlertmanagerAlert> active = Reconciler.changes(states, List.of(), at(100));
+    for (int query = 0; query < 20; query++) {
+      alerts.put("Flood" + query, firingIn(500, "Flood" + query, "mallory"));
+    }
+    states.update(new AlertSnapshot("c1", null, at(102), alerts, Map.of(), Roster.EMPTY));
+
+    assertThat(active).hasSize(1_000);
+    assertThat(namesIn(Reconciler.changes(states, active, at(102)))).doesNotContain("Hot");
+  }
+
+  private static AlertSnapshot.Entry firingIn(int sites, String id, String owner) {
+    Metadata metadata = Metadata.of(Map.of(), Map.of("runbook", "x".repeat(3_900)));
+    Result firing = answer(102, "ams", AlertState.FIRING).result();
+    List<Answer.Group> groups = new ArrayList<>();
+    for (int site = 0; site < sites; site++) {
+      groups.add(new Answer.Group(new TreeMap<>(Map.of("site", "s" + site)), firing));
+    }
+    return new AlertSnapshot.Entry(
+        new StandingQuery(id, QUERY.query(), 1, 0, owner, metadata),
+        new Answer(id, 1, 102_000_000, Long.MAX_VALUE, firing, groups));
+  }
+
+  private static MissingMembers lacking(String server) {
+    Member member = new Member(server, new TreeMap<>());
+    Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
+    Assumption assumed = new Assumption("load", any -> Range.ALL);
+    return new MissingMembers(
+        1,
+        List.of(new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed)));
+  }
+
+  private void see(int second, Answer answer, @Nullable String problem) {
+    Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer));
+    states.update(new AlertSnapshot("c1", problem, at(second), alerts, Map.of(), Roster.EMPTY));
+  }
+
+  private List<AlertmanagerAlert> changes(int second) {
+    return Reconciler.changes(states, List.of(ACTIVE), at(second));
+  }
+
+  private static List<String> namesIn(List<AlertmanagerAlert> alerts) {
+    return alerts.stream().map(alert -> alert.labels().get("alertname")).toList();
+  }
+
+  private static Answer noAnswer(int second) {
+    return Answer.unavailable(QUERY, second * 1_000_000L, Long.MAX_VALUE, Reason.NO_CURRENT_ANSWER);
+  }
+
+  private static Answer answer(int second, String site, AlertState state) {
+    return answer(
+        second, site, new AlertDecision(state, state == AlertState.UNKNOWN ? null : Basis.ALL));
+  }
+
+  private static Answer answer(int second, String site, AlertDecision decision) {
+    return answer(second, site, decision, MissingMembers.NONE);
+  }
+
+  private static Answer answer(
+      int second, String site, AlertDecision decision, MissingMembers missing) {
+    Result result =
+        new Result(
+            Status.BOUNDED,
+            new Range(1, 2),
+            1,
+            new Coverage(1, missing, true, 0),
+            null,
+            null,
+            true,
+            Basis.ALL,
+            null,
+            List.of(),
+            decision);
+    Answer.Group group = new Answer.Group(new TreeMap<>(Map.of("site", site)), result);
+    return new Answer("Hot", 1, second * 1_000_000L, Long.MAX_VALUE, result, List.of(group));
+  }
+
+  private static Instant at(int second) {
+    return Instant.ofEpochSecond(second);
+  }
+}

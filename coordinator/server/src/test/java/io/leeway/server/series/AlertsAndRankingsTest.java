@@ -1,0 +1,115 @@
+package io.leeway.server.series;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Ranked;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.number.Range;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What the scrape and the Prometheus API show of an answer besides its interval. */
+class AlertsAndRankingsTest {
+  private static final long SECOND = 1_000_000;
+
+  private final History history = new History(0);
+
+  @Test
+  void anAlertIsUnknownOnceItsAnswerHasExpired() {
+    Answer firing =
+        answer(10, result(List.of()).withAlert(new AlertDecision(AlertState.FIRING, Basis.ALL)));
+    history.onAnswers(List.of(firing));
+
+    assertThat(Exposition.of(List.of(List.of(firing)), 11 * SECOND))
+        .contains(
+            "leeway_query_alert_state{query=\"q\"} 2.0", "leeway_query_excluded{query=\"q\"} 4.0");
+    assertThat(values("leeway_query_alert_state", 12, 13))
+        .containsExactly("{query=q} 12=2.0 13=1.0");
+    assertThat(values("leeway_query_excluded", 12, 13)).containsExactly("{query=q} 12=4.0");
+  }
+
+  @Test
+  void aQueryThatIsNoAlertHasNoState() {
+    assertThat(Exposition.of(List.of(List.of(answer(10, result(List.of())))), 11 * SECOND))
+        .doesNotContain("leeway_query_alert_state{");
+  }
+
+  @Test
+  void anEntryEndsWhenTheNextRankingLacksItOrItsAnswerExpires() {
+    history.onAnswers(List.of(ranking(10, "a", "b"), ranking(12, "b", "c")));
+
+    assertThat(values("leeway_query_rank_best", 9, 16))
+        .containsExactly(
+            "{query=q, source=a} 10=1.0 11=1.0",
+            "{query=q, source=b} 10=2.0 11=2.0 12=1.0 13=1.0 14=1.0",
+            "{query=q, source=c} 12=2.0 13=2.0 14=2.0");
+    history.onDeleted("q");
+    assertThat(values("leeway_query_rank_best", 9, 16)).isEmpty();
+  }
+
+  @Test
+  void aScrapeHasARankingOnlyWhileItHolds() {
+    List<Answer> answers = List.of(ranking(10, "a", "b"));
+    List<Answer> unconfirmed = List.of(answer(10, answers.get(0).result().unconfirmed()));
+
+    assertThat(Exposition.of(List.of(answers), 11 * SECOND))
+        .contains(
+            "leeway_query_rank_lo{query=\"q\",source=\"a\"} 7.0",
+            "leeway_query_rank_hi{query=\"q\",source=\"a\"} 8.0",
+            "leeway_query_rank_worst{query=\"q\",source=\"a\"} 2.0");
+    assertThat(Exposition.of(List.of(answers), 13 * SECOND)).doesNotContain("source=");
+    assertThat(Exposition.of(List.of(unconfirmed), 11 * SECOND)).doesNotContain("source=");
+  }
+
+  private List<String> values(String selector, long fromS, long untilS) {
+    Steps steps = new Steps(fromS * SECOND, untilS * SECOND, SECOND);
+    return Selection.parse(selector, WorkMeter.unlimited()).evaluate(history, steps).stream()
+        .map(
+            result ->
+                result.match().track()
+                    + result.values().stream()
+                        .map(one -> " " + one.instantUs() / SECOND + "=" + one.value())
+                        .collect(joining()))
+        .toList();
+  }
+
+  private static Answer ranking(long atS, String first, String second) {
+    Range range = new Range(7, 8);
+    return answer(
+        atS,
+        result(
+            List.of(
+                new Ranked(first, Map.of(), range, null, 1, 2),
+                new Ranked(second, Map.of(), range, null, 2, 2))));
+  }
+
+  private static Answer answer(long atS, Result result) {
+    return new Answer("q", 1, atS * SECOND, (atS + 3) * SECOND, result, List.of());
+  }
+
+  private static Result result(List<Ranked> ranking) {
+    Coverage coverage = new Coverage(3, MissingMembers.NONE, true, 4);
+    return new Result(
+        Status.BOUNDED,
+        new Range(7, 8),
+        1,
+        coverage,
+        null,
+        null,
+        true,
+        Basis.ALL,
+        null,
+        ranking,
+        null);
+  }
+}

@@ -1,0 +1,168 @@
+package io.leeway.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Assignment;
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.evidence.SourceReport;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When a relay asks again for the reports of a beat, which is at time zero. */
+class LateReportsTest {
+  private static final int SOURCES = 100;
+  private static final long MS = 1_000;
+
+  private final SourceTable sourceTable = new SourceTable();
+  private final ReportCollector collector = new ReportCollector(0, 0);
+  private final List<SourceState> asked = new ArrayList<>();
+  private final ReportCollector.Requester requester =
+      new ReportCollector.Requester() {
+        @Override
+        public void ask(SourceState source, long instantUs) {
+          asked.add(source);
+        }
+
+        @Override
+        public void askAgain(SourceState source, long instantUs) {
+          asked.add(source);
+        }
+      };
+
+  @Test
+  void aFewThatAreOverdueAreAskedForAtOnce() {
+    open(0);
+    hear(0, SOURCES - 3, 40 * MS);
+
+    advance(70 * MS);
+    assertThat(asked).hasSize(3);
+  }
+
+  @Test
+  void manyThatAreOverdueAreGivenLongerButNotForEver() {
+    open(0);
+    hear(0, SOURCES / 2, 40 * MS);
+
+    advance(110 * MS);
+    assertThat(asked).isEmpty();
+    advance(125 * MS);
+    assertThat(asked).hasSize(SOURCES / 2);
+  }
+
+  @Test
+  void manyThatWereLateLastTimeAreGivenAsMuchMore() {
+    open(100 * MS);
+
+    advance(200 * MS);
+    hear(0, SOURCES, 200 * MS);
+    advance(400 * MS);
+
+    assertThat(asked).isEmpty();
+    assertThat(collector.lagUs()).isEqualTo(200 * MS - ReportTimes.SPREAD_US);
+  }
+
+  @Test
+  void aZoneThatIsLateAsAWholeIsAskedOnlyAFewAtATime() {
+    open(0);
+
+    advance(120 * MS);
+    advance(145 * MS);
+    advance(170 * MS);
+    for (int source = 0; source < SOURCES; source++) {
+      hear(source, source + 1, 180 * MS);
+      advance(180 * MS);
+    }
+
+    assertThat(asked).hasSize(3 * 8).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aZoneWhoseReportsWereAllLostIsAskedAsSoonAsOneAnswers() {
+    open(0);
+    advance(120 * MS);
+    int answering = asked.get(3).position();
+    asked.clear();
+
+    hear(answering, answering + 1, 121 * MS);
+    advance(121 * MS);
+
+    assertThat(asked).hasSize(SOURCES - 1);
+  }
+
+  @Test
+  void aReportThatIsLostInALateZoneIsAskedForAtTheNextRetry() {
+    open(0);
+    advance(120 * MS);
+    asked.clear();
+
+    hear(SOURCES / 2, SOURCES - 1, 130 * MS);
+    hear(0, SOURCES / 2, 130 * MS);
+    advance(145 * MS);
+
+    assertThat(asked).extracting(SourceState::position).containsExactly(SOURCES - 1);
+  }
+
+  @Test
+  void aSourceThatIsKnownToBeDeadDelaysNoDigestButIsStillAsked() {
+    open(0, SOURCES - 1);
+    hear(0, SOURCES - 1, 10 * MS);
+    List<Digest> digests = new ArrayList<>();
+
+    collector.advance(10 * MS, requester, digests::add);
+
+    assertThat(digests).singleElement().matches(digest -> digest.presence().complete());
+    assertThat(asked).hasSize(1);
+  }
+
+  private void open(long lagUs) {
+    open(lagUs, SOURCES);
+  }
+
+  private void open(long lagUs, int alive) {
+    List<Enrolled> sources =
+        IntStream.range(0, SOURCES)
+            .mapToObj(source -> new Enrolled("s" + source, 0, Limits.NONE))
+            .toList();
+    Assignment assignment =
+        new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), sources);
+    sourceTable.assign(sources, 0);
+    sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
+    ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
+    DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+    checker.follow(new Plan(new BitSet(), List.of(), 0, List.of()));
+    collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
+  }
+
+  private void hear(int from, int until, long nowUs) {
+    for (SourceState state : sourceTable.roster().subList(from, until)) {
+      Report report = new Report(state.id(), 1, 0, 0, 0, false, false, List.of());
+      collector.onReport(
+          state,
+          new SourceReport(
+              report,
+              new Member(report.source(), new TreeMap<>()),
+              0,
+              List.of(),
+              ReadingsDecoder.Readings.NONE),
+          nowUs);
+    }
+  }
+
+  private void advance(long nowUs) {
+    collector.advance(nowUs, requester, digest -> {});
+  }
+}

@@ -1,0 +1,57 @@
+package io.leeway.relay;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Assignment.Enrolled;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Limits;
+import io.leeway.relay.SourceState.Incarnation;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class SourceTableTest {
+  private final SourceTable sourceTable = new SourceTable();
+
+  /** With no coordinator, a relay's roster requests wait, and the roster can change meanwhile. */
+  @Test
+  void aRetiredSourceAppliesAgainOnlyIfItIsHeardAfterwards() {
+    Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
+    sourceTable.assign(List.of(new Enrolled("s", run.fingerprint(), Limits.NONE)), 0);
+    SourceState state = requireNonNull(sourceTable.find("s"));
+    state.replaceIncarnation(run);
+    state.onHeard(0, 10);
+
+    sourceTable.assign(List.of(), 20);
+    assertThat(sourceTable.rosterRequests(List.of(), 0, 20).joining()).isEmpty();
+
+    state.onHeard(0, 30);
+    assertThat(sourceTable.rosterRequests(List.of(), 20, 30).joining())
+        .containsExactly(run.member());
+  }
+
+  @Test
+  void onlyNewsOfTheRosterOrOfAnAddressNeedsABatch() {
+    Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
+    List<Enrolled> roster = List.of(new Enrolled("s", run.fingerprint(), Limits.NONE));
+    sourceTable.assign(roster, 0);
+    SourceState state = requireNonNull(sourceTable.find("s"));
+    state.replaceIncarnation(run);
+    sourceTable.locate(state, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+    assertThat(sourceTable.isSettled()).isFalse();
+
+    sourceTable.takeUnsentAddresses();
+    assertThat(sourceTable.isSettled()).isTrue();
+    assertThat(state.agreesWith(roster)).isTrue();
+    assertThat(state.agreesWith(List.of(new Enrolled("s", run.fingerprint() + 1, Limits.NONE))))
+        .isFalse();
+
+    state.noteLeaving(true);
+    sourceTable.admit("newcomer", 0);
+    assertThat(state.agreesWith(roster)).isFalse();
+    assertThat(sourceTable.isSettled()).isFalse();
+  }
+}

@@ -1,0 +1,39 @@
+package io.leeway.fuzz;
+
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Runs the targets without the fuzzer. */
+class ReplayTest {
+  private static final Path FINDINGS = Path.of("src/test/resources/findings");
+
+  @TestFactory
+  Stream<DynamicTest> everySeedPasses() {
+    return Targets.BY_NAME.entrySet().stream()
+        .map(
+            named ->
+                dynamicTest(
+                    named.getKey(),
+                    () -> named.getValue().seeds().forEach(named.getValue()::accept)));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> everyFindingStaysFixed() throws IOException {
+    return Files.walk(FINDINGS)
+        .filter(Files::isRegularFile)
+        .sorted()
+        .map(FINDINGS::relativize)
+        .map(finding -> dynamicTest(finding.toString(), () -> replay(finding)));
+  }
+
+  private static void replay(Path finding) throws IOException {
+    Target target = Targets.named(finding.getName(0).toString());
+    target.accept(Files.readAllBytes(FINDINGS.resolve(finding)));
+  }
+}
