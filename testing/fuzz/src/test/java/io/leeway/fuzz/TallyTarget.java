@@ -1,5 +1,6 @@
 package io.leeway.fuzz;
 
+import io.leeway.link.evidence.Tally.UnknownSources;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
