@@ -262,8 +262,7 @@ class MissingMembersTest {
     List<Probe> probes = recordProbes();
 
     assertThat(answersTo("median", scene.run(3 * BEAT_US))).isNotEmpty();
-    assertThat(probes.stream().mapToInt(probe -> probe.sources().cardinality()))
-        .allMatch(sources -> sources <= 2);
+    assertThat(probes).hasSizeLessThan(3);
   }
 
   private void deleteQueries() {
