@@ -19,6 +19,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Layout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -68,8 +69,7 @@ class TrustedCodeTest {
 
   @Test
   void onlyTrustedCodeMakesDigestsPartialsAndAnswers() {
-    for (Class<?> type :
-        List.of(Digest.class, ExpressionDigest.class, Partial.class, Answer.class)) {
+    for (Class<?> type : List.of(Digest.class, Claims.class, Partial.class, Answer.class)) {
       LEEWAY.get(type).getConstructors().forEach(TrustedCodeTest::assertOnlyTrustedCodeCalls);
     }
     assertOnlyTrustedCodeCalls(AnswerAssembler.class, "confirmed");
@@ -78,8 +78,8 @@ class TrustedCodeTest {
 
   @Test
   void onlyTrustedCodeChangesWhatHasBeenClaimed() {
-    assertOnlyTrustedCodeCalls(SessionState.class, "apply");
-    assertOnlyTrustedCodeCalls(Claims.class, "add");
+    assertOnlyTrustedCodeCalls(Layout.class, "apply");
+    assertOnlyTrustedCodeCalls(Layout.class, "scale");
   }
 
   private static void assertOnlyTrustedCodeCalls(Class<?> type, String method) {

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -118,7 +124,7 @@ class LateReportsTest {
 
     collector.advance(10 * MS, requester, digests::add);
 
-    assertThat(digests).singleElement().matches(Digest::complete);
+    assertThat(digests).singleElement().matches(digest -> digest.presence().complete());
     assertThat(asked).hasSize(1);
   }
 
@@ -128,16 +134,17 @@ class LateReportsTest {
 
   private void open(long lagUs, int alive) {
     List<Enrolled> sources =
-        IntStream.range(0, SOURCES).mapToObj(source -> new Enrolled("s" + source, 0)).toList();
+        IntStream.range(0, SOURCES)
+            .mapToObj(source -> new Enrolled("s" + source, 0, Limits.NONE))
+            .toList();
     Assignment assignment =
         new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(), sources);
     sourceTable.assign(sources, 0);
     sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
-    collector.expectAll(
-        new Session(assignment, sourceTable.roster(), slots, new DigestBuilder(assignment)),
-        lagUs,
-        0);
+    DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+    checker.follow(new Plan(new BitSet(), List.of(), 0, List.of()));
+    collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
   }
 
   private void hear(int from, int until, long nowUs) {
@@ -146,7 +153,11 @@ class LateReportsTest {
       collector.onReport(
           state,
           new SourceReport(
-              report, new Member(report.source(), new TreeMap<>()), 0, List.of(), List.of()),
+              report,
+              new Member(report.source(), new TreeMap<>()),
+              0,
+              List.of(),
+              ReadingsDecoder.Readings.NONE),
           nowUs);
     }
   }

@@ -110,7 +110,6 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             ReportTimes.SPREAD_US,
             Allocator.PRICED,
             Answering.SHARE,
-            Workers.NONE,
             512L << 20,
             List::of);
     coordinator =

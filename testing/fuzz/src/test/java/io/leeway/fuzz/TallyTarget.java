@@ -1,39 +1,42 @@
 package io.leeway.fuzz;
 
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
-import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /**
- * The body of an expression digest with one group is refused, or its tallies can be combined in
- * every way and passed on.
+ * The updates of a digest are refused, or their values can be combined in every way and passed on.
  */
 final class TallyTarget implements Target {
-  private static final List<Listing> LISTINGS = List.of(Listing.ALL, Listing.of(1).withBits(8));
+  private static final List<Listing> LISTINGS =
+      List.of(Listing.ALL, Listing.of(1), Listing.of(2, Set.of(Key.of("x")), new Range(0, 2)));
 
   @Override
   public void accept(byte[] input) {
-    List<Group> groups;
+    List<Update> updates;
     try {
-      groups = decode(new ExpressionDigest(1, 0, 1, Bytes.of(input), List.of()));
+      updates = Update.decode(Bytes.of(input), new KeyPool());
     } catch (MalformedMessageException refused) {
       return;
     }
-    groups.forEach(group -> group.tallies().forEach(TallyTarget::combineAndPassOn));
+    updates.forEach(TallyTarget::combineAndPassOn);
   }
 
   @Override
@@ -41,14 +44,14 @@ final class TallyTarget implements Target {
     return Arrays.stream(Combination.values()).map(TallyTarget::seed).toList();
   }
 
-  private static void combineAndPassOn(Tally tally) {
+  private static void combineAndPassOn(Update update) {
     for (Combination combination : Combination.values()) {
       for (Listing listing : LISTINGS) {
         Combiner combiner = new Combiner(combination);
-        combiner.add(tally.summary());
-        combiner.add(tally.summary());
+        combiner.add(update.values());
+        combiner.add(update.values());
         KeyedSummary merged = combiner.summary(listing);
-        decode(encode(new Tally(tally.question(), merged, tally.unknown())));
+        Update.decode(encode(merged, update.unknown(), update.peak()), new KeyPool());
         var unused = new Distribution(merged).quantile(new BigDecimal("0.5"));
       }
     }
@@ -60,17 +63,13 @@ final class TallyTarget implements Target {
     combiner.add("b", List.of(KeyedValue.perhaps(Key.of("y"), 2.5, Double.POSITIVE_INFINITY)));
     UnknownSources unknown = new UnknownSources(Unknown.NOT_EVALUATED, Positions.only(0));
     KeyedSummary summary = combiner.summary(Listing.of(2));
-    return encode(new Tally(new Question(1, combination), summary, List.of(unknown)))
-        .body()
-        .toArray();
+    return encode(summary, List.of(unknown), 7).toArray();
   }
 
-  private static ExpressionDigest encode(Tally tally) {
-    Group group = new Group(Positions.only(0), Positions.only(1), List.of(tally));
-    return new TallyEncoder(1).encode(0, List.of(group));
-  }
-
-  private static List<Group> decode(ExpressionDigest digest) {
-    return new TallyDecoder().decode(digest, new KeyPool());
+  private static Bytes encode(KeyedSummary values, List<UnknownSources> unknown, double peak) {
+    return Update.encode(
+        List.of(
+            new Update(
+                0, Update.Kind.WHOLE, values, unknown, peak, KeyedValueCodec.COARSEST_BITS)));
   }
 }

@@ -185,7 +185,9 @@ class FormulaTest {
             .map(value -> Vector.of(Sample.certain(Range.exactly(value))))
             .toList();
 
-    assertThat(Sensitivity.termWidths(formula, new Formula.Inputs(values, 0), width))
+    Sensitivity shares = new Sensitivity(formula, new Formula.Inputs(values, 0), any -> width);
+
+    assertThat(new double[] {shares.widthOf(0, Labels.NONE), shares.widthOf(1, Labels.NONE)})
         .containsExactly(new double[] {forFirst, forSecond}, within(1e-9));
   }
 

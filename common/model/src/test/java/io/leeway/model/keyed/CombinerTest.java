@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireWriter;
 import java.math.BigDecimal;
@@ -37,7 +39,7 @@ class CombinerTest {
 
     /** Of a random tree of relays and coordinators, each of which lists what it likes. */
     KeyedSummary summarise(int depth) {
-      Combiner combiner = new Combiner(combination);
+      Combiner combiner = new Combiner(combination, anyBins());
       for (int part = random.nextInt(4); part > 0; part--) {
         if (depth == 0 || random.nextInt(4) == 0) {
           String server = "s" + servers++;
@@ -49,10 +51,18 @@ class CombinerTest {
       return combiner.summary(
           random.nextInt(3) > 0
               ? Listing.ALL
-              : new Listing(
+              : Listing.of(
                   random.nextInt(4),
                   Set.of(Key.of("k" + random.nextInt(6))),
-                  random.nextBoolean() ? 4 : Listing.EXACT));
+                  random.nextBoolean() ? new Range(-5, 5) : Range.ALL));
+    }
+
+    private Listing anyBins() {
+      Range window =
+          random.nextBoolean() ? Range.ALL : new Range(-random.nextInt(9), random.nextInt(9));
+      Range limits =
+          random.nextBoolean() ? Range.ALL : new Range(-random.nextInt(20), random.nextInt(20));
+      return Listing.ofBins(window, limits, random.nextInt(12));
     }
 
     private List<KeyedValue> report(String server) {
@@ -77,7 +87,7 @@ class CombinerTest {
     Key large = Key.of("x".repeat(1_000));
     WireWriter out = new WireWriter();
     new KeyedSummary(Collections.nCopies(1_000, KeyedValue.of(large, 1, 1)), null)
-        .write(new Dictionary<>(), out);
+        .write(KeyedValueCodec.MOST_BITS, new Dictionary<>(), out);
 
     assertThatThrownBy(
             () -> Bytes.of(out.toBytes()).decode(in -> KeyedSummary.read(in, List.of(large))))
@@ -128,7 +138,7 @@ class CombinerTest {
     }
 
     KeyedSummary summary =
-        sum.summary(new Listing(2, Set.of(Key.of("k9"), Key.of("k2")), Listing.EXACT));
+        sum.summary(Listing.of(2, Set.of(Key.of("k9"), Key.of("k2")), Range.ALL));
 
     assertThat(summary.listed()).map(KeyedValue::lo).containsExactly(9.0, 8.0, 7.0, 2.0);
     assertThat(summary.unlisted()).isEqualTo(KeyedValue.perhaps(Key.NONE, 1, 6));

@@ -77,7 +77,7 @@ class PageEndsTest {
       String text, boolean isRanked, String named) {
     StandingQuery query = query(text, Map.of());
     if (isRanked) {
-      rank(new Ranked("a", Range.exactly(900), 1, 1));
+      rank(new Ranked("a", Map.of(), Range.exactly(900), null, 1, 1));
     }
     see(query, result(FIRING, "b", "c"), List.of(), List.of());
 
@@ -89,7 +89,9 @@ class PageEndsTest {
   @ParameterizedTest
   @CsvSource({"900, 20, a", "900, 600, 'a, b'", "400, 300, 'a, b'"})
   void aSumNamesOnlyTheServersThatAreBeyondItsThresholdIfAnyIs(int a, int b, String named) {
-    rank(new Ranked("a", Range.exactly(a), 1, 1), new Ranked("b", Range.exactly(b), 2, 2));
+    rank(
+        new Ranked("a", Map.of(), Range.exactly(a), null, 1, 1),
+        new Ranked("b", Map.of(), Range.exactly(b), null, 2, 2));
     see(query("sum(load) > 500", Map.of()), result(FIRING), List.of(), List.of());
 
     assertThat(changes().get(0).annotations()).containsEntry("servers", named);
@@ -224,7 +226,7 @@ class PageEndsTest {
               rosterOf(server).zones().get(0),
               Positions.only(0),
               Reason.SOURCE_SILENT,
-              new Assumption.OfExpression("load", Range.ALL)));
+              new Assumption("load", any -> Range.ALL)));
     }
     return new Result(
         none == null ? Status.WIDENED : Status.UNAVAILABLE,

@@ -15,6 +15,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What the scrape and the Prometheus API show of an answer besides its interval. */
@@ -85,7 +86,11 @@ class AlertsAndRankingsTest {
   private static Answer ranking(long atS, String first, String second) {
     Range range = new Range(7, 8);
     return answer(
-        atS, result(List.of(new Ranked(first, range, 1, 2), new Ranked(second, range, 2, 2))));
+        atS,
+        result(
+            List.of(
+                new Ranked(first, Map.of(), range, null, 1, 2),
+                new Ranked(second, Map.of(), range, null, 2, 2))));
   }
 
   private static Answer answer(long atS, Result result) {

@@ -12,15 +12,22 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Update;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec.Message;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.truth.Page;
@@ -110,7 +117,7 @@ class SeriesPathTest {
     scene.run(BEAT_US);
 
     assertThat(sentOf(Report.class)).isNotEmpty().allMatch(report -> report.expressions() == null);
-    assertThat(sentOf(ExpressionDigest.class)).isEmpty();
+    assertThat(sentOf(Digest.class)).allMatch(digest -> digest.reports() == 0);
   }
 
   @Test
@@ -123,10 +130,10 @@ class SeriesPathTest {
     List<Told> told = scene.run(2 * BEAT_US);
 
     assertThat(boundedBeats("often", told).stream().distinct()).hasSize(8);
-    assertThat(sentOf(ExpressionDigest.class))
-        .as("values that stay the same are not sent again")
-        .hasSize(8 + 2)
-        .allMatch(digest -> digest.reports() == 0);
+    assertThat(sentOf(Digest.class))
+        .filteredOn(digest -> !Timetable.DEFAULT.isBeat(digest.instantUs()))
+        .isNotEmpty()
+        .allMatch(digest -> digest.covered().cardinality() <= 2);
   }
 
   @Test
@@ -229,9 +236,9 @@ class SeriesPathTest {
     scene.run(BEAT_US);
     assertThat(answers("top", told)).allMatch(answer -> answer.status() == Status.BOUNDED);
     assertThat(sentOf(Fragment.class)).isEmpty();
-    assertThat(sentOf(ExpressionDigest.class))
+    assertThat(sentOf(Digest.class))
         .isNotEmpty()
-        .allMatch(digest -> digest.body().length() < 100);
+        .allMatch(digest -> digest.changes().updates().length() < 100);
 
     pages.put("c9", page(300, rank -> rank == 250 ? 9_000 : 1_000.0 / rank));
     Answer answer = last("top", scene.run(3 * BEAT_US));
@@ -338,8 +345,7 @@ class SeriesPathTest {
           .network()
           .corrupt(
               relay,
-              message ->
-                  List.of(message instanceof ExpressionDigest one ? withStranger(one) : message));
+              message -> List.of(message instanceof Digest one ? withStranger(one) : message));
     }
     scene.run(BEAT_US);
     List<Told> told = scene.run(4 * BEAT_US);
@@ -433,9 +439,29 @@ class SeriesPathTest {
         new EncodedReadings(honest.edition(), honest.expressions(), blank, honest.body()));
   }
 
-  private static ExpressionDigest withStranger(ExpressionDigest digest) {
-    Group group = new Group(Positions.only(0), Positions.only(99), List.of());
-    return new TallyEncoder(digest.session()).encode(digest.instantUs(), List.of(group));
+  /** Leaves out of the first subject a source that the zone does not have. */
+  private static Digest withStranger(Digest digest) {
+    var stranger = new Tally.UnknownSources(Unknown.NOT_EVALUATED, Positions.only(99));
+    Update update =
+        new Update(
+            0,
+            Update.Kind.WHOLE,
+            KeyedSummary.EMPTY,
+            List.of(stranger),
+            Double.NaN,
+            KeyedValueCodec.MOST_BITS);
+    Digest.Changes changes =
+        new Digest.Changes(
+            digest.changes().plans(), List.of(), Update.encode(List.of(update)), true, 1);
+    return new Digest(
+        digest.session(),
+        digest.sentAtUs(),
+        digest.instantUs(),
+        digest.first(),
+        digest.presence(),
+        digest.ranges(),
+        changes,
+        digest.covered());
   }
 
   private void addServer(String id) {
