@@ -5,22 +5,19 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.ExpressionPlan;
-import io.leeway.link.FilterRules;
-import io.leeway.link.FilterRules.ForSource;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.Spike;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.PoolPlan;
-import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
+import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
@@ -33,10 +30,8 @@ import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.wire.WireReader;
 import io.leeway.relay.SourceState.Incarnation;
-import io.leeway.relay.estimate.AgentRun;
-import io.leeway.relay.estimate.MoveForwarder;
+import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.SourceReport;
 import io.leeway.relay.expression.ExpressionSession;
 import java.net.InetSocketAddress;
@@ -58,16 +53,15 @@ public final class Relay implements StateMachine, Link.Listener {
   private final Uplink uplink;
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
-  private final MoveForwarder moves;
   private final KeyPool keys = new KeyPool();
   private final RosterBatcher rosterBatcher;
-  private final SpikeBatcher spikes;
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
 
   private @Nullable Session session;
   private @Nullable ExpressionSession expressions;
+  private @Nullable TrackedZone moves;
   private boolean assignedOnThisLink;
 
   public Relay(
@@ -83,9 +77,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
-    this.moves = new MoveForwarder(port);
     this.rosterBatcher = new RosterBatcher(sourceTable, uplink);
-    this.spikes = new SpikeBatcher(clock.monotonicUs());
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
@@ -114,10 +106,8 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, assignment, now);
     } else if (datagram instanceof Hello hello) {
       onHello(from, hello, assignment, now);
-    } else if (datagram instanceof Alarm alarm) {
-      onAlarm(alarm, assignment, now);
     } else if (datagram instanceof Move move) {
-      onMove(move, now);
+      onMove(move, assignment, now);
     }
   }
 
@@ -135,12 +125,11 @@ public final class Relay implements StateMachine, Link.Listener {
   public long poll() {
     TimeFix now = time.read();
     long nowUs = clock.monotonicUs();
-    long nextUs = Math.min(uplink.poll(now, nowUs), spikes.poll(nowUs, uplink));
+    long nextUs = uplink.poll(now, nowUs);
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));
     }
-    // A move must not overtake the spike that it ends.
-    if (spikes.isEmpty()) {
+    if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }
     if (assignment != null && assignedOnThisLink) {
@@ -238,9 +227,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (expressions != null && source.position() >= 0) {
       expressions.onReport(source.position(), report, nowUs);
     }
-    AgentRun agent = source.trustedRun(nowUs);
-    if (collected && agent != null) {
-      moves.onReport(agent, report, now);
+    if (moves != null && collected && source.isTrusted(report.incarnation(), nowUs)) {
+      moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }
     rosterBatcher.onAgentHeard(source, assigned, nowUs);
   }
@@ -266,37 +254,31 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.send(digest);
   }
 
-  private void onMove(Move move, TimeFix now) {
+  private void onMove(Move move, Assignment assigned, TimeFix now) {
+    long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(move.source());
     if (source == null) {
       return;
     }
-    AgentRun agent = source.trustedRun(now.monotonicUs());
-    if (agent != null
-        && agent.incarnation() == move.incarnation()
-        && source.limits().mayMove(now.monotonicUs())) {
-      moves.onMove(agent, move, now);
+    source.detectDuplicate(move.incarnation(), nowUs, assigned.timetable());
+    if (!source.isTrusted(move.incarnation(), nowUs) || !source.limits().mayMove(move, nowUs)) {
+      return;
+    }
+    // Agents keep their rules through a failover, when moves are of no use until a plan comes.
+    if (!move.isAlarm() && (moves == null || !moves.isPlanned())) {
+      pause(source);
+    } else if (moves != null) {
+      List<String> gauges = requireNonNull(source.incarnation()).gauges();
+      moves
+          .onMove(source.tracked(), gauges, move, now)
+          .forEach(position -> pause(sourceTable.roster().get(position)));
     }
   }
 
-  private void onAlarm(Alarm alarm, Assignment assigned, TimeFix now) {
-    SourceState source = sourceTable.find(alarm.source());
-    if (source == null) {
-      return;
-    }
-    source.detectDuplicate(alarm.incarnation(), now.monotonicUs(), assigned.timetable());
-    if (!source.isCurrent(alarm.incarnation()) || source.isTwinned(now.monotonicUs())) {
-      return;
-    }
-    List<String> gauges = requireNonNull(source.incarnation()).gauges();
-    if (alarm.gauge() < gauges.size()
-        && spikes.hasRoom()
-        && source.limits().mayPassOnAlarm(now.monotonicUs())) {
-      spikes.add(new Spike(source.id(), gauges.get(alarm.gauge()), alarm.value(), alarm.when()));
-      AgentRun agent = source.trustedRun(now.monotonicUs());
-      if (agent != null) {
-        moves.onAlarm(agent, alarm, now);
-      }
+  private void pause(SourceState source) {
+    InetSocketAddress address = source.address();
+    if (address != null) {
+      port.send(address, new MovePause(source.id()));
     }
   }
 
@@ -317,8 +299,11 @@ public final class Relay implements StateMachine, Link.Listener {
         next.active()
             ? new ExpressionSession(next, source -> roster.get(source).agent(), port, uplink::send)
             : null;
+    moves =
+        next.active()
+            ? new TrackedZone(next, roster.stream().map(SourceState::tracked).toList())
+            : null;
     collectors.attach(session);
-    moves.endSession();
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
       rosterBatcher.onNewOwner(nowUs);
@@ -338,22 +323,17 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (frame instanceof ExpressionPlan plan) {
       requireNonNull(expressions).onPlan(plan, clock.monotonicUs());
     } else if (frame instanceof MovePlan plan) {
-      moves.onPlan(current.assignment(), plan, clock.monotonicUs());
+      for (int position : requireNonNull(moves).follow(plan, clock.monotonicUs())) {
+        SourceState source = current.roster().get(position);
+        if (now != null && source.isAwaited(now.monotonicUs())) {
+          order(source, current.assignment(), now);
+        }
+      }
     } else if (frame instanceof Probe probe) {
       collectors.onProbe(probe, this::sendDigest);
     } else if (frame instanceof Poll poll && now != null) {
       requireNonNull(expressions).onPoll(poll);
       collectors.onPoll(poll, now);
-    } else if (frame instanceof FilterRules rules) {
-      for (ForSource one : rules.sources()) {
-        WireReader.require(one.position() < current.roster().size(), "an unknown source");
-        SourceState source = current.roster().get(one.position());
-        boolean changed = !source.rules().equals(one.rules());
-        source.follow(one.rules());
-        if (changed && now != null && source.isAwaited(now.monotonicUs())) {
-          order(source, current.assignment(), now);
-        }
-      }
     }
   }
 
@@ -375,7 +355,7 @@ public final class Relay implements StateMachine, Link.Listener {
     expressions = null;
     assignedOnThisLink = false;
     collectors.attach(null);
-    moves.endSession();
+    moves = null;
   }
 
   private boolean isActive() {

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.time.TokenBucket;
 
 /** The share of its zone's budgets that one source can use, so that its neighbours keep theirs. */
@@ -42,11 +43,7 @@ final class SourceLimits {
     return asks.tryTake(nowUs);
   }
 
-  boolean mayPassOnAlarm(long nowUs) {
-    return alarms.tryTake(nowUs);
-  }
-
-  boolean mayMove(long nowUs) {
-    return moves.tryTake(nowUs);
+  boolean mayMove(Move move, long nowUs) {
+    return (move.isAlarm() ? alarms : moves).tryTake(nowUs);
   }
 }

@@ -1,10 +1,8 @@
 package io.leeway.relay;
 
 import io.leeway.link.Assignment;
-import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
-import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
@@ -12,13 +10,12 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.relay.estimate.AgentRun;
+import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.evidence.Lease;
 import io.leeway.relay.expression.AgentExpressions;
 import io.leeway.relay.expression.Reassembler;
 import io.leeway.relay.expression.RunningAgent;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -65,6 +62,7 @@ final class SourceState {
   private final String id;
   private final Lease lease = new Lease();
   private final Reassembler reassembler = new Reassembler();
+  private final TrackedSource tracked = new TrackedSource();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -79,10 +77,6 @@ final class SourceState {
   private boolean leaving;
   private boolean joining;
   private int position = -1;
-  private List<FilterRule> rules = List.of();
-
-  /** Kept to save a processor cache miss, since every report's order id is compared with it. */
-  private int rulesHash = rules.hashCode();
 
   SourceState(String id, long nowUs) {
     this.id = id;
@@ -146,12 +140,9 @@ final class SourceState {
     return nowUs < twinnedUntilUs;
   }
 
-  /** Null unless the source is enrolled, and one agent speaks for it. */
-  @Nullable AgentRun trustedRun(long nowUs) {
-    if (current == null || address == null || position < 0 || isTwinned(nowUs)) {
-      return null;
-    }
-    return new AgentRun(position, address, current.id(), current.gauges());
+  /** Whether the source is enrolled, and this incarnation alone speaks for it. */
+  boolean isTrusted(long incarnation, long nowUs) {
+    return position >= 0 && isCurrent(incarnation) && !isTwinned(nowUs);
   }
 
   /** Null unless the source is enrolled, and its agent has said hello. */
@@ -232,21 +223,18 @@ final class SourceState {
         && roster.get(position).fingerprint() == current.fingerprint();
   }
 
-  /** By metric; empty if none were ever ordered. */
-  List<FilterRule> rules() {
-    return rules;
+  TrackedSource tracked() {
+    return tracked;
   }
 
-  void follow(List<FilterRule> newRules) {
-    rules = newRules;
-    rulesHash = newRules.hashCode();
-  }
-
-  /** The same at any relay, so that a takeover sends no order that an agent already has. */
+  /** Names an order's terms. A report that names others shows that the last order was lost. */
   long orderId(Assignment assignment) {
     return Integer.toUnsignedLong(
         Objects.hash(
-            rulesHash, assignment.timetable().leaseUs(), assignment.spreadUs(), position >= 0));
+            tracked.rulesHash(),
+            assignment.timetable().leaseUs(),
+            assignment.spreadUs(),
+            position >= 0));
   }
 
   /**
@@ -257,10 +245,6 @@ final class SourceState {
     if (incarnation == null || !canEcho) {
       return null;
     }
-    List<FilterRule> byGauge = new ArrayList<>();
-    if (!rules.isEmpty()) {
-      incarnation.gauges().forEach(gauge -> byGauge.add(ruleFor(gauge, assignment.metrics())));
-    }
     Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
     return new Order(
         id,
@@ -270,15 +254,6 @@ final class SourceState {
         slots.offsetUs(id),
         position >= 0,
         orderId(assignment),
-        byGauge);
-  }
-
-  private FilterRule ruleFor(String gauge, List<Metric> metrics) {
-    for (int metric = 0; metric < Math.min(metrics.size(), rules.size()); metric++) {
-      if (metrics.get(metric).name().equals(gauge)) {
-        return rules.get(metric);
-      }
-    }
-    return FilterRule.EXACT;
+        tracked.rules(incarnation.gauges()));
   }
 }

@@ -186,7 +186,7 @@ class DigestBuilderTest {
     samples.expected().set(0, moves.length);
     for (int source = 0; source < moves.length; source++) {
       double value = 1_000 + moves[source];
-      Reading reading = new Reading(value, value, Float.NaN, Float.NaN, Float.NaN, Float.NaN);
+      Reading reading = new Reading(value, value, Float.NaN, Float.NaN);
       Report report = new Report("s" + source, 1, 0, instantUs, 0, false, false, List.of(reading));
       samples.add(
           source,

@@ -4,6 +4,7 @@ import io.leeway.protocol.time.NoticeTimes;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Limits the rate of a source's alarms. A spike that gets no alarm is still included in the next
@@ -28,7 +29,12 @@ final class AlarmBudget {
     lastAlarmUs = nowUs - NoticeTimes.ALARM_GAP_US;
   }
 
-  boolean tryTake(int gauge, long nowUs) {
+  /** Returns one gauge's part, which takes an alarm at the given time if there is one left. */
+  LongPredicate of(int gauge) {
+    return nowUs -> tryTake(gauge, nowUs);
+  }
+
+  private boolean tryTake(int gauge, long nowUs) {
     if (nowUs - lastAlarmUs < NoticeTimes.ALARM_GAP_US || !buckets.get(gauge).tryTake(nowUs)) {
       return false;
     }

@@ -3,13 +3,11 @@ package io.leeway.agent;
 /** One number that a server tracks. Any thread may set it. It is unknown until it is first set. */
 public final class Gauge {
   private final History history;
-  private final TripPoints spikeTripPoints;
-  private final TripPoints moveTripPoints;
+  private final TripPoints tripPoints;
 
   Gauge(History history, Runnable wakeUp) {
     this.history = history;
-    this.spikeTripPoints = new TripPoints(wakeUp);
-    this.moveTripPoints = new TripPoints(wakeUp);
+    this.tripPoints = new TripPoints(wakeUp);
   }
 
   /**
@@ -18,8 +16,7 @@ public final class Gauge {
    */
   public void set(double value) {
     history.add(Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value)));
-    spikeTripPoints.check(value);
-    moveTripPoints.check(value);
+    tripPoints.check(value);
   }
 
   /** Says that the value is unknown, so that answers are widened and not frozen. */
@@ -31,11 +28,7 @@ public final class Gauge {
     return history;
   }
 
-  TripPoints spikeTripPoints() {
-    return spikeTripPoints;
-  }
-
-  TripPoints moveTripPoints() {
-    return moveTripPoints;
+  TripPoints tripPoints() {
+    return tripPoints;
   }
 }

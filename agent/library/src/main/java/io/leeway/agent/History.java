@@ -112,13 +112,7 @@ final class History {
     return null;
   }
 
-  /** The value last set; NaN if there is none. */
-  double latest() {
-    Slot slot = newest();
-    return slot == null ? Double.NaN : slot.last();
-  }
-
-  /** The same, but NaN too if it is older than {@code maxAgeUs}. */
+  /** The value last set; NaN if there is none, or it is older than {@code maxAgeUs}. */
   double latest(long nowUs, long maxAgeUs) {
     Slot slot = newest();
     return slot == null || nowUs - slot.lastUs() > maxAgeUs ? Double.NaN : slot.last();
@@ -144,7 +138,8 @@ final class History {
     store(at + MAX, Double.NEGATIVE_INFINITY);
   }
 
-  private @Nullable Slot newest() {
+  /** Null if nothing has been set, or a writer is holding the slot. */
+  @Nullable Slot newest() {
     for (int attempt = 1; attempt <= READ_ATTEMPTS; attempt++) {
       long before = sequence.get();
       long number = newest;

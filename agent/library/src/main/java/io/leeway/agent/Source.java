@@ -1,14 +1,13 @@
 package io.leeway.agent;
 
-import io.leeway.agent.GaugeTracker.Spike;
+import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
-import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.MoveOrder;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
@@ -30,7 +29,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The protocol of one source. It says hello until a relay tells it the time, and from then on sends
- * one report a beat, another whenever it is asked, and an alarm when a gauge spikes.
+ * one report a beat, another whenever it is asked, and a move when a gauge leaves its filter.
  *
  * <p>Reports are not acknowledged, since that would double the traffic. The relay asks again for
  * one that is overdue, and the source reports to whichever relay last spoke to it.
@@ -47,11 +46,9 @@ public final class Source implements StateMachine {
   private final RandomGenerator random;
   private final DatagramPort port;
   private final ClockSync time;
-  private final AlarmBudget alarms;
-  private final List<GaugeTracker> trackers = new ArrayList<>();
+  private final List<Filter> filters = new ArrayList<>();
   private final SeriesStore series;
   private final ExpressionReporter expressions;
-  private final MoveSender moves;
   private final GaugeSeries gaugeSeries;
   private final long incarnation;
   private final long lookAheadUs;
@@ -96,7 +93,6 @@ public final class Source implements StateMachine {
     this.port = port;
     this.wakeUp = wakeUp;
     this.time = new ClockSync(clock, config.clockError());
-    this.alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     this.series = new SeriesStore(clock, config.id(), config.labels());
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
@@ -105,16 +101,14 @@ public final class Source implements StateMachine {
     this.relays = config.relays();
     this.relay = relays.get(0);
     this.nextHelloAtUs = clock.monotonicUs();
+    AlarmBudget alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     for (int i = 0; i < config.gauges().size(); i++) {
       Gauge gauge = new Gauge(new History(clock, config.historySlots()), wakeUp);
-      trackers.add(new GaugeTracker(gauge, config.maxAgeUs()));
+      filters.add(new Filter(gauge, config.maxAgeUs(), alarms.of(i), clock.monotonicUs()));
     }
-    List<Gauge> gauges = trackers.stream().map(GaugeTracker::gauge).toList();
+    List<Gauge> gauges = filters.stream().map(Filter::gauge).toList();
     this.gaugeSeries = new GaugeSeries(config, gauges, series);
     this.expressions = new ExpressionReporter(series, gaugeSeries);
-    this.moves =
-        new MoveSender(
-            config.id(), incarnation, gauges, move -> port.send(relay, move), clock.monotonicUs());
   }
 
   String id() {
@@ -128,7 +122,7 @@ public final class Source implements StateMachine {
       throw new IllegalArgumentException(
           "no gauge is named " + name + ": this source has " + config.gauges());
     }
-    return trackers.get(index).gauge();
+    return filters.get(index).gauge();
   }
 
   /** Where inputs publish labelled series, on any thread. */
@@ -170,10 +164,8 @@ public final class Source implements StateMachine {
       obey(order);
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
-    } else if (datagram instanceof MoveOrder order) {
-      moves.obey(order, clock.monotonicUs());
     } else if (datagram instanceof MovePause) {
-      moves.pause(clock.monotonicUs());
+      filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
       sendHello(relays);
     }
@@ -185,10 +177,9 @@ public final class Source implements StateMachine {
     if (now == null) {
       return pollHello();
     }
-    raiseAlarms(now);
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
-    return Math.min(Math.min(reportAtUs, sampleAtUs), moves.poll(now));
+    return Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {
@@ -229,9 +220,9 @@ public final class Source implements StateMachine {
     enrolled = order.enrolled();
     answered = true;
     offsetUs = order.offsetUs();
-    if (order.id() != orderId && order.rules().size() == trackers.size()) {
-      for (int i = 0; i < trackers.size(); i++) {
-        trackers.get(i).obey(order.rules().get(i));
+    if (order.id() != orderId && order.rules().size() == filters.size()) {
+      for (int i = 0; i < filters.size(); i++) {
+        filters.get(i).obey(order.rules().get(i));
       }
     }
     orderId = order.id();
@@ -260,9 +251,9 @@ public final class Source implements StateMachine {
       nextBeatUs = timetable.beatAfter(lastBeatUs);
       beatPhase =
           new BeatPhase(timetable, now.monotonicBefore(lastBeatUs), now.monotonicAfter(lastBeatUs));
-      trackers.forEach(tracker -> tracker.closeBeat(now.monotonicUs()));
+      recentreFilters(now);
       boolean wantsTime = wantsTime(now);
-      moves.onReport(report(now, lastBeatUs, wantsTime), now.monotonicUs());
+      report(now, lastBeatUs, wantsTime);
       if (wantsTime && ++unansweredBeats > UNANSWERED_BEATS_LIMIT) {
         answered = false;
         sendHello(relays);
@@ -304,16 +295,16 @@ public final class Source implements StateMachine {
         || now.time().widthUs() > usualUncertaintyUs + ClockTimes.TOLERABLE_DRIFT_US;
   }
 
-  private Report report(TimeFix now, long instantUs, boolean wantsTime) {
+  private void report(TimeFix now, long instantUs, boolean wantsTime) {
     long fromUs = now.monotonicBefore(instantUs);
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs = Math.max(now.monotonicAfter(instantUs), time.awakeSinceUs());
     long previousBeatUs =
         Math.max(now.monotonicAfter(instantUs - timetable.beatUs()), time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
-    List<Reading> readings = new ArrayList<>(trackers.size());
-    for (GaugeTracker tracker : trackers) {
-      readings.add(tracker.read(fromUs, untilUs, spikesSinceUs));
+    List<Reading> readings = new ArrayList<>(filters.size());
+    for (Filter filter : filters) {
+      readings.add(filter.read(fromUs, untilUs, spikesSinceUs));
     }
     reportedForUs = instantUs;
     reportedAtUs = clock.monotonicUs();
@@ -329,22 +320,32 @@ public final class Source implements StateMachine {
             readings,
             expressions.read(fromUs, untilUs));
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
-    return report;
   }
 
-  private void raiseAlarms(TimeFix now) {
-    for (int i = 0; i < trackers.size(); i++) {
-      Spike spike = trackers.get(i).takeSpike(now.monotonicUs());
-      if (spike != null
-          && spike.fromUs() >= time.awakeSinceUs()
-          && alarms.tryTake(i, now.monotonicUs())) {
-        TimeInterval when =
-            new TimeInterval(
-                now.at(spike.fromUs()).earliestUs(), now.at(spike.untilUs()).latestUs());
-        Alarm alarm = new Alarm(id(), incarnation, i, spike.value(), when);
-        port.send(relay, alarm);
-        moves.onAlarm(alarm, now.monotonicUs());
-      }
+  /** The filters are polled first, so that a spike which has just happened is in this report. */
+  private void recentreFilters(TimeFix now) {
+    pollFilters(now);
+    long fromUs = now.monotonicBefore(lastBeatUs);
+    long untilUs = now.monotonicAfter(lastBeatUs);
+    filters.forEach(filter -> filter.onBeat(fromUs, untilUs, now.monotonicUs()));
+  }
+
+  private long pollFilters(TimeFix now) {
+    long nextUs = NEVER;
+    for (int i = 0; i < filters.size(); i++) {
+      int gauge = i;
+      Filter.Sender sender = (held, isAlarm) -> sendMove(gauge, held, isAlarm, now);
+      nextUs = Math.min(nextUs, filters.get(gauge).poll(now.monotonicUs(), sender));
+    }
+    return nextUs;
+  }
+
+  /** A value from before the host slept is dropped, since it cannot be dated. */
+  private void sendMove(int gauge, Held held, boolean isAlarm, TimeFix now) {
+    if (held.fromUs() >= time.awakeSinceUs()) {
+      TimeInterval when =
+          new TimeInterval(now.at(held.fromUs()).earliestUs(), now.at(held.untilUs()).latestUs());
+      port.send(relay, new Move(id(), incarnation, gauge, held.value(), when, isAlarm));
     }
   }
 

@@ -13,22 +13,10 @@ final class TripPoints {
 
   /** Any thread may call. Neither blocks nor allocates. */
   void check(double value) {
-    if (isOutside(value) && !tripped) {
+    if ((value > above || value < below) && !tripped) {
       tripped = true;
       wakeUp.run();
     }
-  }
-
-  boolean isOutside(double value) {
-    return value > above || value < below;
-  }
-
-  double below() {
-    return below;
-  }
-
-  double above() {
-    return above;
   }
 
   void set(double newBelow, double newAbove) {

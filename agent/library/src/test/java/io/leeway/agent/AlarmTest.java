@@ -4,21 +4,22 @@ import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.protocol.datagram.Alarm;
-import io.leeway.protocol.datagram.FilterRule;
-import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.datagram.Move;
+import io.leeway.protocol.datagram.MovePause;
+import io.leeway.protocol.datagram.MoveRule;
+import io.leeway.protocol.datagram.MoveRule.Tail;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Both gauges start at 100, in a filter from 95 to 105, and trip below 85 and above 115. */
+/** Both gauges start at 100, and have filters from 85 to 115, for notices alone. */
 class AlarmTest {
   private final SourceFixture fixture = new SourceFixture();
 
   @BeforeEach
   void enrol() {
-    FilterRule rule = withCeiling(105);
+    MoveRule rule = withThreshold(105);
     fixture.load.set(100);
     fixture.errors.set(100);
     fixture.order(1, rule, rule);
@@ -31,10 +32,11 @@ class AlarmTest {
     long atUs = fixture.clock.trueUs;
     spike(fixture.errors, 116);
 
-    assertThat(fixture.take(Alarm.class))
+    assertThat(fixture.take(Move.class))
         .singleElement()
         .satisfies(
             alarm -> {
+              assertThat(alarm.isAlarm()).isTrue();
               assertThat(alarm.gauge()).isOne();
               assertThat(alarm.value()).isEqualTo(116);
               assertThat(atUs).isBetween(alarm.when().earliestUs(), alarm.when().latestUs());
@@ -44,30 +46,37 @@ class AlarmTest {
   @Test
   void soIsADip() {
     spike(fixture.load, 84);
-    assertThat(fixture.take(Alarm.class)).extracting(Alarm::value).containsExactly(84.0);
+    assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(84.0);
   }
 
   @Test
-  void anEscapeWithinTheMarginWaitsForTheBeat() {
+  void aPauseDoesNotHoldItBack() {
+    fixture.deliver(SourceFixture.RELAY, new MovePause("s1"));
+    spike(fixture.load, 116);
+    assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(116.0);
+  }
+
+  @Test
+  void aRiseWithinTheMarginWaitsForTheBeat() {
     spike(fixture.load, 115);
     assertThat(fixture.take()).isEmpty();
   }
 
   @Test
-  void soDoesASpikeThatStaysUnderTheCeiling() {
-    fixture.order(2, withCeiling(500), withCeiling(500));
+  void soDoesASpikeThatStaysUnderTheThreshold() {
+    fixture.order(2, withThreshold(500), withThreshold(500));
     spike(fixture.load, 500);
     assertThat(fixture.take()).isEmpty();
 
     spike(fixture.load, 501);
-    assertThat(fixture.take(Alarm.class)).hasSize(1);
+    assertThat(fixture.take(Move.class)).hasSize(1);
   }
 
   @Test
   void aSpikeTooSoonAfterAnotherRidesOnOneReport() {
     spike(fixture.load, 200);
     spike(fixture.load, 300);
-    assertThat(fixture.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
+    assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(200.0);
 
     assertThat(nextLoad().peak()).isEqualTo(300);
     assertThat(nextLoad().peak()).isNaN();
@@ -79,12 +88,12 @@ class AlarmTest {
       spike(fixture.load, 1_000 + 100 * second);
       fixture.pass(SECOND);
     }
-    assertThat(fixture.take(Alarm.class))
+    assertThat(fixture.take(Move.class))
         .as("a burst of 3, then one in 30 s")
         .hasSizeBetween(12, 13);
 
     spike(fixture.errors, 200);
-    assertThat(fixture.take(Alarm.class)).extracting(Alarm::gauge).containsExactly(1);
+    assertThat(fixture.take(Move.class)).extracting(Move::gauge).containsExactly(1);
   }
 
   @Test
@@ -93,16 +102,14 @@ class AlarmTest {
     fixture.load.clear();
     fixture.pass(MS);
 
-    assertThat(fixture.take(Alarm.class)).extracting(Alarm::value).containsExactly(200.0);
+    assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(200.0);
   }
 
   @Test
   void anInfiniteValueIsASpikeToTheLargestDouble() {
     spike(fixture.load, Double.POSITIVE_INFINITY);
 
-    assertThat(fixture.take(Alarm.class))
-        .extracting(Alarm::value)
-        .containsExactly(Double.MAX_VALUE);
+    assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(Double.MAX_VALUE);
   }
 
   @Test
@@ -113,14 +120,14 @@ class AlarmTest {
     fixture.clock.trueUs += 60 * SECOND;
     fixture.order(1);
 
-    assertThat(fixture.take(Alarm.class)).isEmpty();
+    assertThat(fixture.take(Move.class)).isEmpty();
     assertThat(nextLoad().peak()).isNaN();
   }
 
-  private static FilterRule withCeiling(float ceiling) {
-    HalfWidth halfWidth = new HalfWidth(5, false);
-    HalfWidth margin = new HalfWidth(10, false);
-    return new FilterRule(halfWidth, 95, ceiling, halfWidth, margin, margin);
+  private static MoveRule withThreshold(float threshold) {
+    float unlimited = Float.POSITIVE_INFINITY;
+    return new MoveRule(
+        unlimited, new Tail(threshold, unlimited, 15), new Tail(-95, unlimited, 15));
   }
 
   private void spike(Gauge gauge, double value) {

@@ -23,12 +23,12 @@ class GaugeTest {
         Agent agent =
             Agent.start(SourceConfig.builder("s1").relay(relay.address()).gauges("g").build())) {
       Gauge gauge = agent.gauge("g");
-      gauge.spikeTripPoints().set(0, 1);
+      gauge.tripPoints().set(0, 1);
       gauge.set(2);
 
       long beforeBytes = threads.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < sets; i++) {
-        gauge.spikeTripPoints().takeTripped();
+        gauge.tripPoints().takeTripped();
         gauge.set(i);
       }
       long bytes = threads.getCurrentThreadAllocatedBytes() - beforeBytes;
@@ -57,7 +57,7 @@ class GaugeTest {
   @Test
   void manySpikesWakeTheAgentOnce() {
     Gauge gauge = new Gauge(new History(new ManualClock(), 4), wakeUps::incrementAndGet);
-    gauge.spikeTripPoints().set(0, 10);
+    gauge.tripPoints().set(0, 10);
     gauge.set(10);
     assertThat(wakeUps).hasValue(0);
 

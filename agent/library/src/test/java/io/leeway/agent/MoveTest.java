@@ -4,21 +4,21 @@ import static io.leeway.agent.SourceFixture.MS;
 import static io.leeway.agent.SourceFixture.RELAY;
 import static io.leeway.agent.SourceFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
-import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Move;
-import io.leeway.protocol.datagram.MoveOrder;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.MoveRule.Tail;
-import io.leeway.protocol.datagram.Order;
-import io.leeway.protocol.time.EstimateTimes;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Both start at 100. The load has a deadband of 20; the errors have one of 5, above 110. */
+/**
+ * Both start at 100. The load has a deadband of 20; the errors have one of 5, above 110, where a
+ * rise by 50 is a spike.
+ */
 class MoveTest {
   private final SourceFixture fixture = new SourceFixture();
 
@@ -26,14 +26,11 @@ class MoveTest {
   void enrol() {
     fixture.load.set(100);
     fixture.errors.set(100);
-    Order order = fixture.writeOrder(1, FilterRule.OPEN, FilterRule.OPEN);
-    fixture.deliver(RELAY, order);
+    fixture.order(
+        1,
+        new MoveRule(20, Tail.OPEN, Tail.OPEN),
+        new MoveRule(Float.POSITIVE_INFINITY, new Tail(110, 5, 50), Tail.OPEN));
     fixture.passBeat();
-    List<MoveRule> rules =
-        List.of(
-            new MoveRule(20, Tail.NONE, Tail.NONE),
-            new MoveRule(Float.POSITIVE_INFINITY, new Tail(110, 5), Tail.NONE));
-    fixture.deliver(RELAY, new MoveOrder("s1", order.incarnation(), rules));
     fixture.take();
   }
 
@@ -76,13 +73,23 @@ class MoveTest {
   }
 
   @Test
-  void rulesLapseUnlessTheyAreRepeated() {
-    for (long passedUs = 0; passedUs <= EstimateTimes.RULE_LIFETIME_US; passedUs += SECOND) {
-      fixture.passBeat();
-      fixture.order(1);
-    }
+  void aSpikeThatIsAlreadyOverIsSentAsAnAlarmAndThenItsEnd() {
+    fixture.errors.set(200);
+    fixture.errors.set(100);
+    fixture.pass(MS);
 
-    assertThat(movesFor(fixture.load, 500)).isEmpty();
+    assertThat(fixture.take(Move.class))
+        .extracting(Move::value, Move::isAlarm)
+        .containsExactly(tuple(200.0, true), tuple(100.0, false));
+  }
+
+  @Test
+  void aNarrowerRuleAppliesAtOnce() {
+    assertThat(movesFor(fixture.load, 110)).isEmpty();
+
+    fixture.order(2, new MoveRule(5, Tail.OPEN, Tail.OPEN), MoveRule.OPEN);
+
+    assertThat(fixture.take(Move.class)).extracting(Move::value).containsExactly(110.0);
   }
 
   private List<Double> movesFor(Gauge gauge, double... values) {

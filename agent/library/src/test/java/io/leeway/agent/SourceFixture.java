@@ -1,8 +1,8 @@
 package io.leeway.agent;
 
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.datagram.FilterRule;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
@@ -71,11 +71,11 @@ final class SourceFixture {
   }
 
   /** Answers the source's last hello or report. */
-  void order(long id, FilterRule... rules) {
+  void order(long id, MoveRule... rules) {
     deliver(RELAY, writeOrder(id, rules));
   }
 
-  Order writeOrder(long id, FilterRule... rules) {
+  Order writeOrder(long id, MoveRule... rules) {
     pass(roundTripUs);
     long halfWayUs = clock.trueUs - roundTripUs / 2;
     TimeInterval time = new TimeInterval(halfWayUs, halfWayUs);

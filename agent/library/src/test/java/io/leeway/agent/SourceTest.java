@@ -7,9 +7,8 @@ import static io.leeway.agent.SourceFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceFixture.Sent;
-import io.leeway.protocol.datagram.FilterRule;
-import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
@@ -65,7 +64,7 @@ class SourceTest {
     Report report = onlyReport();
     assertThat(report.instantUs()).isEqualTo(beatUs);
     assertThat(report.readings())
-        .containsExactly(new Reading(100, 100, 95, 105, Float.NaN, Float.NaN), Reading.UNKNOWN);
+        .containsExactly(new Reading(100, 100, Float.NaN, Float.NaN), Reading.UNKNOWN);
   }
 
   @Test
@@ -90,12 +89,10 @@ class SourceTest {
     Order lost = fixture.writeOrder(2, within(1), within(1));
     Report before = nextReport();
     assertThat(before.orderId()).isEqualTo(1);
-    assertThat(load(before).filterHi()).isEqualTo(105);
 
     fixture.deliver(RELAY, lost);
     Report after = nextReport();
     assertThat(after.orderId()).isEqualTo(2);
-    assertThat(load(after).filterHi()).isEqualTo(101);
   }
 
   @Test
@@ -106,7 +103,6 @@ class SourceTest {
 
     Report report = nextReport();
     assertThat(report.orderId()).isEqualTo(2);
-    assertThat(load(report).filterHi()).isEqualTo(101);
   }
 
   @Test
@@ -273,7 +269,7 @@ class SourceTest {
     return report.readings().get(0);
   }
 
-  private static FilterRule within(float amount) {
-    return FilterRule.ofReach(new HalfWidth(amount, false));
+  private static MoveRule within(float amount) {
+    return new MoveRule(amount, MoveRule.Tail.OPEN, MoveRule.Tail.OPEN);
   }
 }

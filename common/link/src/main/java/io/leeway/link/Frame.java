@@ -25,7 +25,6 @@ public interface Frame extends MessageCodec.Message {
         .with(10, FilterRules.class, FilterRules::read)
         .with(11, Poll.class, Poll::read)
         .with(12, Probe.class, Probe::read)
-        .with(13, Spikes.class, Spikes::read)
         .with(17, ShortAssignment.class, ShortAssignment::read)
         .with(18, MovePlan.class, MovePlan::read)
         .with(19, Moves.class, Moves::read)

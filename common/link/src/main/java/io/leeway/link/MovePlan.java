@@ -33,15 +33,21 @@ public record MovePlan(float noiseMultiple, float budget, List<Group> groups) im
    *     has not lately been under; likewise for a min, with signs turned
    * @param floor a max need not be followed under this, since members in other zones are above it
    */
-  public record Group(Kind kind, SourceSet members, float bound, float level, float floor) {
+  public record Group(
+      Kind kind, SourceSet members, float bound, float noticeBound, float level, float floor) {
     void write(WireWriter out) {
       members.write(out.choice(kind));
-      out.float32(bound).float32(level).float32(floor);
+      out.float32(bound).float32(noticeBound).float32(level).float32(floor);
     }
 
     static Group read(WireReader in) {
       return new Group(
-          in.choice(Kind.values()), SourceSet.read(in), in.float32(), in.float32(), in.float32());
+          in.choice(Kind.values()),
+          SourceSet.read(in),
+          in.float32(),
+          in.float32(),
+          in.float32(),
+          in.float32());
     }
   }
 

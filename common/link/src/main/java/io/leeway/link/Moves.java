@@ -1,13 +1,15 @@
 package io.leeway.link;
 
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a relay passes on between beats, for estimates. It is evidence for no answer.
+ * What a relay passes on between beats, for estimates and notices. It is evidence for no answer.
  *
  * @param beatUs the beat since which sums have changed
  * @param movesHeard how many the relay has received since it last said, passed on or not
@@ -27,14 +29,23 @@ public record Moves(
    *
    * @param value what it is now; NaN if that is not known
    * @param change what is to be added to each sum that it is in
+   * @param spikeAt when the source held the value, if that may be news to a max or a min
    */
-  public record OfSource(int position, int metric, double value, float change) {
+  public record OfSource(
+      int position, int metric, double value, float change, @Nullable TimeInterval spikeAt) {
+    /** The same move, for a frame whose sums start from a later beat. */
+    public OfSource withoutChange() {
+      return new OfSource(position, metric, value, 0, spikeAt);
+    }
+
     void write(WireWriter out) {
       out.unsigned(position).unsigned(metric).float64(value).float32(change);
+      out.optional(spikeAt, (when, o) -> o.bracket(when));
     }
 
     static OfSource read(WireReader in) {
-      return new OfSource(in.index(), in.index(), in.float64(), in.float32());
+      return new OfSource(
+          in.index(), in.index(), in.float64(), in.float32(), in.optional(WireReader::bracket));
     }
   }
 

@@ -1,7 +1,6 @@
 package io.leeway.network;
 
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Fragment;
@@ -107,10 +106,7 @@ public final class UdpPort implements DatagramPort {
       }
       Datagram datagram = codec.receive(from, bytes);
       boolean carriesValue =
-          datagram instanceof Report
-              || datagram instanceof Fragment
-              || datagram instanceof Alarm
-              || datagram instanceof Move;
+          datagram instanceof Report || datagram instanceof Fragment || datagram instanceof Move;
       traffic.received(bytes.limit(), carriesValue ? 1 : 0);
       if (datagram != null) {
         receiver.accept(from, datagram);

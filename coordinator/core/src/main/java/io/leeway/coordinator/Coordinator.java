@@ -351,7 +351,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public void onSpikes(List<Spike> spikes) {
       spikeGate.onSpikes(spikes, estimator::onNoticed);
-      estimator.onSpikes(spikes);
     }
 
     @Override

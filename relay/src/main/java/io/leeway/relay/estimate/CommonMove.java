@@ -41,7 +41,7 @@ final class CommonMove {
   private double factor = 1;
 
   CommonMove(int metric, List<TrackedValue> values) {
-    int size = Math.min(SAMPLE_SIZE, values.size());
+    int size = values.size() < SMALLEST_SAMPLE ? 0 : Math.min(SAMPLE_SIZE, values.size());
     this.metric = metric;
     this.sample =
         IntStream.range(0, size).mapToObj(i -> values.get(i * values.size() / size)).toList();
@@ -56,8 +56,12 @@ final class CommonMove {
     }
   }
 
-  boolean isSampled(TrackedValue value) {
-    return sample.size() >= SMALLEST_SAMPLE && sample.contains(value);
+  List<TrackedValue> sample() {
+    return sample;
+  }
+
+  private boolean isSampled(TrackedValue value) {
+    return sample.contains(value);
   }
 
   double factor() {

@@ -5,9 +5,13 @@ import io.leeway.link.MovePlan.Kind;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.MoveRule.Tail;
 
-/** Works out a source's rule from the groups that it is in. */
+/**
+ * Sizes a source's filter. Its half-width is a share of the strictest bound of the groups that the
+ * source is in, or a multiple of the source's noise if that is more. Where a spike begins depends
+ * on the bounds alone, so that the budget of estimates cannot cost a notice.
+ */
 final class MoveRules {
-  /** Deadbands, as shares of the strictest bound. */
+  /** Half-widths, as shares of the strictest bound. */
   private static final double SUM_DEADBAND = 0.5;
 
   private static final double EXTREME_DEADBAND = 0.9;
@@ -15,10 +19,21 @@ final class MoveRules {
   /** A member matters to a max once it is this share of the bound above the group's level. */
   private static final double THRESHOLD = 1.3;
 
+  private static final double SPIKE_MARGIN = 1.5;
+
+  /** A value that is twice its bound above an answer must be a spike under any rule in force. */
+  private static final double SURE_SPIKE = 2;
+
   private MoveRules() {}
 
   static MoveRule wanted(TrackedValue value, CommonMove commonMove, double noiseMultiple) {
-    double forSums = deadband(value, Kind.SUM, SUM_DEADBAND, noiseMultiple);
+    double bound = Double.POSITIVE_INFINITY;
+    for (GroupFilter filter : value.groups()) {
+      if (filter.group().kind() == Kind.SUM) {
+        bound = Math.min(bound, filter.group().bound());
+      }
+    }
+    double forSums = Math.max(SUM_DEADBAND * bound, noiseMultiple * value.noise(Kind.SUM, bound));
     return new MoveRule(
         (float) Math.min(forSums, commonMove.deadband(value, noiseMultiple)),
         tail(value, Kind.MAX, noiseMultiple),
@@ -26,26 +41,33 @@ final class MoveRules {
   }
 
   /**
-   * How much it matters that a value has one rule and not another: 0 if they let it move equally
-   * far, and 1 if one of them has no limit. A threshold that is far away can be out by a good deal.
+   * Says how much it matters that a value has one rule and not another: 0 if they let it move
+   * equally far, and 1 if one has no limit or would hide a spike. A threshold that is far away can
+   * be too low by a good deal.
    */
-  static double difference(MoveRule one, MoveRule other, double value) {
+  static double difference(MoveRule inForce, MoveRule wanted, double value) {
     double tails =
         Math.max(
-            difference(one.high(), other.high(), value),
-            difference(one.low(), other.low(), -value));
-    return Math.max(tails, difference(one.deadband(), other.deadband()));
+            difference(inForce.high(), wanted.high(), value),
+            difference(inForce.low(), wanted.low(), -value));
+    return Math.max(tails, difference(inForce.deadband(), wanted.deadband()));
   }
 
-  private static double difference(Tail one, Tail other, double value) {
-    if (one.equals(other)) {
+  private static double difference(Tail inForce, Tail wanted, double value) {
+    if (inForce.equals(wanted)) {
       return 0;
     }
-    double nearest = Math.min(one.threshold(), other.threshold());
-    double gap = Math.abs(one.threshold() - other.threshold());
+    double tolerance = (SURE_SPIKE / SPIKE_MARGIN - 1) * wanted.margin();
+    if (inForce.spikeLimit(value) > wanted.spikeLimit(value) + tolerance) {
+      return 1;
+    }
+    double nearest = Math.min(inForce.threshold(), wanted.threshold());
+    double gap = Math.abs(inForce.threshold() - wanted.threshold());
     double distance = Math.max(nearest - value, value - nearest - gap);
-    double room = Math.max(0, distance) + Math.min(one.deadband(), other.deadband());
-    return Math.max(difference(room, room + gap), difference(one.deadband(), other.deadband()));
+    double room = Math.max(0, distance) + Math.min(inForce.margin(), wanted.margin());
+    return Math.max(
+        Math.max(difference(room, room + gap), difference(inForce.margin(), wanted.margin())),
+        difference(inForce.deadband(), wanted.deadband()));
   }
 
   private static double difference(double one, double other) {
@@ -54,25 +76,17 @@ final class MoveRules {
 
   private static Tail tail(TrackedValue value, Kind kind, double noiseMultiple) {
     double threshold = Double.POSITIVE_INFINITY;
+    double bound = Double.POSITIVE_INFINITY;
+    double noticeBound = Double.POSITIVE_INFINITY;
     for (GroupFilter filter : value.groups()) {
       MovePlan.Group group = filter.group();
       if (group.kind() == kind) {
-        threshold = Math.min(threshold, group.level() + THRESHOLD * group.bound());
+        threshold = Math.min(threshold, group.level() + THRESHOLD * group.noticeBound());
+        bound = Math.min(bound, group.bound());
+        noticeBound = Math.min(noticeBound, group.noticeBound());
       }
     }
-    return new Tail(
-        (float) threshold, (float) deadband(value, kind, EXTREME_DEADBAND, noiseMultiple));
-  }
-
-  /** Wider on a noisy source, whose moves cost the most and are soonest out of date. */
-  private static double deadband(
-      TrackedValue value, Kind kind, double share, double noiseMultiple) {
-    double bound = Double.POSITIVE_INFINITY;
-    for (GroupFilter filter : value.groups()) {
-      if (filter.group().kind() == kind) {
-        bound = Math.min(bound, filter.group().bound());
-      }
-    }
-    return Math.max(share * bound, noiseMultiple * value.noise(kind, bound));
+    double deadband = Math.max(EXTREME_DEADBAND * bound, noiseMultiple * value.noise(kind, bound));
+    return new Tail((float) threshold, (float) deadband, (float) (SPIKE_MARGIN * noticeBound));
   }
 }

@@ -2,8 +2,12 @@ package io.leeway.relay.estimate;
 
 import io.leeway.link.MovePlan.Kind;
 import io.leeway.link.Moves;
+import io.leeway.protocol.datagram.Move;
+import io.leeway.protocol.datagram.MoveRule;
+import io.leeway.protocol.time.TimeInterval;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One metric of one source: what the relay last heard, and what it last passed on. */
 final class TrackedValue {
@@ -18,11 +22,19 @@ final class TrackedValue {
   /** A max that is not followed goes wrong far more often than a sum, so sums are widened first. */
   private static final double EXTREME_WEIGHT = 0.06;
 
-  private final int position;
-  private final int metric;
+  /** A smaller {@link MoveRules#difference} is not worth an order. */
+  private static final double WORTH_AN_ORDER = 0.4;
+
   private final List<GroupFilter> groups = new ArrayList<>();
 
+  private int position;
+  private int metric;
+  private MoveRule rule = MoveRule.OPEN;
   private double heard = Double.NaN;
+
+  /** When the source held the value last heard. It is null if that came in a report. */
+  private @Nullable TimeInterval heardAt;
+
   private long heardForUs = Long.MIN_VALUE;
   private double passedOn = Double.NaN;
   private long beatUs = Long.MIN_VALUE;
@@ -36,9 +48,27 @@ final class TrackedValue {
   private double meanMove;
   private int movesSeen;
 
-  TrackedValue(int position, int metric) {
-    this.position = position;
-    this.metric = metric;
+  /** Starts a session, in which the coordinator has been told nothing. */
+  void place(int newPosition, int newMetric) {
+    position = newPosition;
+    metric = newMetric;
+    groups.clear();
+    passedOn = Double.NaN;
+    changePassedOn = change;
+  }
+
+  /** Whether the rule in force is near enough to this one. */
+  boolean fits(MoveRule wanted) {
+    return Double.isNaN(heard) || MoveRules.difference(rule, wanted, heard) <= WORTH_AN_ORDER;
+  }
+
+  MoveRule obey(MoveRule newRule) {
+    rule = newRule;
+    return rule;
+  }
+
+  int position() {
+    return position;
   }
 
   int metric() {
@@ -90,8 +120,11 @@ final class TrackedValue {
     beatUs = instantUs;
     atBeat = reading;
     changePassedOn = 0;
-    heard = heardForUs > instantUs ? heard : reading;
-    heardForUs = Math.max(heardForUs, instantUs);
+    if (heardForUs <= instantUs) {
+      heard = reading;
+      heardForUs = instantUs;
+      heardAt = null;
+    }
     measureChange(1);
   }
 
@@ -103,30 +136,39 @@ final class TrackedValue {
     }
   }
 
-  /** Ignores a move that has been overtaken. */
-  void onMove(double value, long atUs, double commonFactor) {
+  /**
+   * Ignores a move that has been overtaken. One that claims to be from the future counts as of now,
+   * or it would hide later ones.
+   */
+  void onMove(Move move, long nowUs, double commonFactor) {
+    long atUs = Math.min(move.when().earliestUs(), nowUs);
     if (atUs >= heardForUs) {
-      heard = value;
+      heard = move.value();
       heardForUs = atUs;
+      heardAt = move.when();
       measureChange(commonFactor);
     }
   }
 
-  /** The coordinator is sent this value by other means. */
-  void onAlarm(double value) {
+  /** Passes an alarm on, even if it has been overtaken. */
+  Moves.OfSource passOn(Move alarm, long sinceUs) {
+    return passOn(alarm.value(), alarm.when(), sinceUs);
+  }
+
+  /**
+   * Passes on the value last heard, as a spike if only the budget of alarms kept it from being one.
+   */
+  Moves.OfSource passOn(long sinceUs) {
+    boolean hasRisen = heard > rule.high().spikeLimit(atBeat) && !(heard <= passedOn);
+    boolean hasFallen = -heard > rule.low().spikeLimit(-atBeat) && !(heard >= passedOn);
+    return passOn(heard, hasRisen || hasFallen ? heardAt : null, sinceUs);
+  }
+
+  private Moves.OfSource passOn(double value, @Nullable TimeInterval spikeAt, long sinceUs) {
+    float added = (float) changeWithheld(sinceUs);
     passedOn = value;
-  }
-
-  /** Counts it as passed on, and returns what that adds to sums. */
-  double passOn(long sinceUs) {
-    double added = changeWithheld(sinceUs);
-    passedOn = heard;
     changePassedOn = change;
-    return added;
-  }
-
-  Moves.OfSource toMove(double added) {
-    return new Moves.OfSource(position, metric, passedOn, (float) added);
+    return new Moves.OfSource(position, metric, value, added, spikeAt);
   }
 
   private void measureChange(double commonFactor) {

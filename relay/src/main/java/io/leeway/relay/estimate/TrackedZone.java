@@ -1,26 +1,33 @@
 package io.leeway.relay.estimate;
 
 import io.leeway.link.Assignment;
+import io.leeway.link.Frame;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Moves;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.EstimateTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** A zone's values and groups in one session, and the moves that are waiting to be passed on. */
-final class TrackedZone {
+/**
+ * Follows a zone's gauges between beats for one session. It sizes the sources' filters from the
+ * plan, and passes on every alarm and those moves that change a group.
+ */
+public final class TrackedZone {
   /**
    * A limit of last resort on what is passed on, as a multiple of the zone's share of the budget.
    * The coordinator keeps to the budget over all its zones, by widening deadbands.
@@ -28,40 +35,50 @@ final class TrackedZone {
   private static final double MOST_OF_BUDGET = 4;
 
   private static final int SPARE_MOVES = 10;
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final Assignment assignment;
-  private final List<TrackedSource> sources = new ArrayList<>();
+  private final List<TrackedSource> sources;
+  private final List<String> metrics;
   private final List<CommonMove> commonMoves = new ArrayList<>();
   private final List<GroupFilter> groups = new ArrayList<>();
 
-  /** The values to pass on, each with what it adds to sums. */
-  private final Map<TrackedValue, Double> ofSources = new LinkedHashMap<>();
-
+  private final List<Moves.OfSource> ofSources = new ArrayList<>();
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
   private final MoveLimiter limiter;
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
   private double noiseMultiple;
   private long beatUs = Long.MIN_VALUE / 2;
+  private boolean isPlanned;
   private int movesHeard;
+
+  /** Alarms, and reports for instants between beats. These come first in the budget. */
   private int othersHeard;
 
-  TrackedZone(Assignment assignment) {
+  private long reviewAtUs = NEVER;
+  private long sendAtUs = Long.MIN_VALUE;
+
+  /** Takes the assignment's sources, by position. */
+  public TrackedZone(Assignment assignment, List<TrackedSource> sources) {
     this.assignment = assignment;
-    this.limiter = new MoveLimiter(assignment.sources().size());
-    List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
-    for (Assignment.Enrolled source : assignment.sources()) {
-      sources.add(new TrackedSource(source.id(), sources.size(), metrics));
+    this.sources = sources;
+    this.metrics = assignment.metrics().stream().map(Metric::name).toList();
+    this.limiter = new MoveLimiter(sources.size());
+    for (int position = 0; position < sources.size(); position++) {
+      sources.get(position).place(position, metrics);
     }
     for (int metric = 0; metric < metrics.size(); metric++) {
       commonMoves.add(new CommonMove(metric, values(metric, IntStream.range(0, sources.size()))));
     }
   }
 
-  List<TrackedSource> sources() {
-    return sources;
+  public boolean isPlanned() {
+    return isPlanned;
   }
 
-  void follow(MovePlan plan, long nowUs) {
+  /** Returns the positions of the sources whose rules have changed. */
+  public List<Integer> follow(MovePlan plan, long nowUs) {
+    isPlanned = true;
     noiseMultiple = plan.noiseMultiple();
     limiter.setShare(plan.budget(), nowUs);
     double perSecond = MOST_OF_BUDGET * plan.budget() + SPARE_MOVES;
@@ -76,56 +93,80 @@ final class TrackedZone {
       sources.forEach(source -> source.values().forEach(value -> value.groups().clear()));
       plan.groups().forEach(this::add);
     }
-  }
-
-  MoveRule wantedRule(TrackedValue value) {
-    return MoveRules.wanted(value, commonMoves.get(value.metric()), noiseMultiple);
-  }
-
-  boolean isBeat(long instantUs) {
-    return assignment.timetable().isBeat(instantUs);
-  }
-
-  /** Changes to sums are counted from the latest beat that any source has reported. */
-  void onReport(AgentRun agent, Report report) {
-    if (report.instantUs() > beatUs) {
-      beatUs = report.instantUs();
-      commonMoves.forEach(CommonMove::onBeat);
-      ofZone.clear();
-      ofSources.replaceAll((value, change) -> 0.0);
+    List<Integer> changed = new ArrayList<>();
+    for (int position = 0; position < sources.size(); position++) {
+      if (sources.get(position).review(this::wantedRule)) {
+        changed.add(position);
+      }
     }
-    if (report.instantUs() == beatUs) {
-      sources.get(agent.position()).onReport(agent, report);
-    }
+    return changed;
   }
 
   /**
-   * Returns the sources to pause, which is usually none. Those that are sampled for the common move
-   * are never paused, so sums are still followed.
+   * Changes to sums are counted from the latest beat that any source has reported. A report for an
+   * instant between beats is only counted, since it does not move the agent's filters.
    */
-  List<TrackedSource> countMove(AgentRun agent, long nowUs) {
-    sources.get(agent.position()).countMove();
+  public void onReport(TrackedSource source, List<String> gauges, Report report, TimeFix now) {
+    if (!assignment.timetable().isBeat(report.instantUs())) {
+      othersHeard++;
+      return;
+    } else if (report.instantUs() < beatUs || report.instantUs() > now.time().latestUs()) {
+      return;
+    } else if (report.instantUs() > beatUs) {
+      beatUs = report.instantUs();
+      commonMoves.forEach(CommonMove::onBeat);
+      ofZone.clear();
+      ofSources.replaceAll(Moves.OfSource::withoutChange);
+    }
+    for (int gauge = 0; gauge < gauges.size(); gauge++) {
+      TrackedValue value = source.value(gauges.get(gauge));
+      if (value != null) {
+        value.onReport(report.readings().get(gauge).middle(), beatUs);
+      }
+    }
+    reviewAtUs = now.monotonicUs() + EstimateTimes.REVIEW_LULL_US;
+  }
+
+  /** Returns the positions of the sources to pause, of which there are usually none. */
+  public IntStream onMove(TrackedSource source, List<String> gauges, Move move, TimeFix now) {
+    TrackedValue value =
+        move.gauge() < gauges.size() ? source.value(gauges.get(move.gauge())) : null;
+    if (value != null && Double.isFinite(move.value())) {
+      CommonMove commonMove = commonMoves.get(value.metric());
+      value.onMove(move, now.time().latestUs(), commonMove.factor());
+      if (move.isAlarm()) {
+        ofSources.add(value.passOn(move, beatUs));
+      }
+      passOn(commonMove);
+      passOnFor(value.groups(), now.monotonicUs());
+    }
+    if (move.isAlarm()) {
+      othersHeard++;
+      return IntStream.empty();
+    }
     movesHeard++;
-    return limiter.onMove(beatUs, nowUs)
-        ? sources.stream().filter(source -> !isSampled(source)).toList()
-        : List.of();
+    return limiter.onMove(beatUs, now.monotonicUs()) ? unsampledSources() : IntStream.empty();
   }
 
-  /** An alarm, or a report for an instant between beats. These come first in the budget. */
-  void countOtherMessage() {
-    othersHeard++;
+  /** Sends what is due, and returns when to be called again. */
+  public long poll(long nowUs, Consumer<Frame> uplink) {
+    if (nowUs >= reviewAtUs) {
+      reviewAtUs = NEVER;
+      review(nowUs);
+    }
+    if (hasNews() && nowUs >= sendAtUs) {
+      uplink.accept(takeNews());
+      sendAtUs = nowUs + EstimateTimes.BATCH_US;
+    }
+    return Math.min(reviewAtUs, hasNews() ? sendAtUs : NEVER);
   }
 
-  /** A move that claims to be from the future counts as of now, or it would hide later ones. */
-  void onMove(TrackedValue value, double newValue, long atUs, TimeFix now) {
-    CommonMove commonMove = commonMoves.get(value.metric());
-    value.onMove(newValue, Math.min(atUs, now.time().latestUs()), commonMove.factor());
-    passOn(commonMove);
-    passOnFor(value.groups(), now.monotonicUs());
+  private MoveRule wantedRule(TrackedValue value) {
+    return MoveRules.wanted(value, commonMoves.get(value.metric()), noiseMultiple);
   }
 
-  /** After a beat's reports, which bring news of moves that were too small to send, or lost. */
-  void review(long nowUs) {
+  /** A beat's reports bring news of moves that were lost, or were too small to send. */
+  private void review(long nowUs) {
     long previousBeatUs = beatUs - assignment.timetable().beatUs();
     for (TrackedSource source : sources) {
       source.values().forEach(value -> value.forgetIfSilentSince(previousBeatUs));
@@ -135,17 +176,20 @@ final class TrackedZone {
   }
 
   /** Moves that change no group still count against the budget, and so are told of at last. */
-  boolean hasNews() {
-    boolean heardMany = movesHeard + othersHeard > sources.size() / 4 + SPARE_MOVES;
+  private boolean hasNews() {
+    boolean heardMany = isPlanned && movesHeard + othersHeard > sources.size() / 4 + SPARE_MOVES;
     return !ofSources.isEmpty() || !ofZone.isEmpty() || heardMany;
   }
 
-  Moves takeNews() {
-    List<Moves.OfSource> moves = new ArrayList<>();
-    ofSources.forEach((value, change) -> moves.add(value.toMove(change)));
+  private Moves takeNews() {
     Moves news =
         new Moves(
-            assignment.session(), beatUs, movesHeard, othersHeard, moves, List.copyOf(ofZone));
+            assignment.session(),
+            beatUs,
+            movesHeard,
+            othersHeard,
+            List.copyOf(ofSources),
+            List.copyOf(ofZone));
     ofSources.clear();
     ofZone.clear();
     movesHeard = 0;
@@ -153,9 +197,13 @@ final class TrackedZone {
     return news;
   }
 
-  private boolean isSampled(TrackedSource source) {
-    return source.values().stream()
-        .anyMatch(value -> commonMoves.get(value.metric()).isSampled(value));
+  /**
+   * The sources that are sampled for a common move are never paused, so sums are still followed.
+   */
+  private IntStream unsampledSources() {
+    BitSet sampled = new BitSet();
+    commonMoves.forEach(move -> move.sample().forEach(value -> sampled.set(value.position())));
+    return IntStream.range(0, sources.size()).filter(position -> !sampled.get(position));
   }
 
   private void passOn(CommonMove commonMove) {
@@ -174,7 +222,7 @@ final class TrackedZone {
         if (!allowance.tryTake(nowUs)) {
           return;
         }
-        ofSources.merge(value, value.passOn(beatUs), Double::sum);
+        ofSources.add(value.passOn(beatUs));
         unchecked.addAll(value.groups());
       }
     }
@@ -199,6 +247,9 @@ final class TrackedZone {
   }
 
   private List<TrackedValue> values(int metric, IntStream positions) {
-    return positions.mapToObj(position -> sources.get(position).values().get(metric)).toList();
+    return positions
+        .mapToObj(
+            position -> Objects.requireNonNull(sources.get(position).value(metrics.get(metric))))
+        .toList();
   }
 }

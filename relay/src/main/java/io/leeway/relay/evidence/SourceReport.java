@@ -58,12 +58,9 @@ public record SourceReport(
     Interval value = metric.ticks(reading.lo(), reading.hi());
     Interval filter = value;
     // Filters are cut to the roster's limits, which are known here only while the agent agrees.
-    if (fingerprint == enrolled.fingerprint() && (!filtered || reading.hasFilter())) {
+    if (fingerprint == enrolled.fingerprint() && !filtered) {
       Interval limits = limits(member.assumedRange(metric), value);
-      filter =
-          filtered
-              ? metric.ticks(reading.filterLo(), reading.filterHi()).intersection(limits)
-              : limits;
+      filter = limits;
     }
     // Extremes are claims that a value was reached, so they alone are rounded inwards.
     long trough = value.lo();

@@ -144,7 +144,7 @@ class DigestCheckerTest {
     Reading reading =
         random.nextInt(20) == 0
             ? Reading.UNKNOWN
-            : new Reading(value, value + 1, value - 15, value + 15, Float.NaN, Float.NaN);
+            : new Reading(value, value + 1, Float.NaN, Float.NaN);
     Report report = new Report("s" + source, 1, 0, instantUs, 0, false, false, List.of(reading));
     return new SourceReport(
         report,

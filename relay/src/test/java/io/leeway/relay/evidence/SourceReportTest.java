@@ -35,7 +35,7 @@ class SourceReportTest {
   }
 
   private static Interval filterOf(Member declared) {
-    Reading reading = new Reading(300, 300, 100, 500, Float.NaN, Float.NaN);
+    Reading reading = new Reading(300, 300, Float.NaN, Float.NaN);
     Report report = new Report("s", 1, 0, 0, 0, false, false, List.of(reading));
     SourceReport said =
         new SourceReport(

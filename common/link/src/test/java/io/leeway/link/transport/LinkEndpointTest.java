@@ -4,17 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.Frame;
+import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
-import io.leeway.link.Spike;
-import io.leeway.link.Spikes;
-import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.TransportTimes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,9 +145,10 @@ class LinkEndpointTest {
 
   @Test
   void everyCopyCountsItsReports() {
-    Spike spike = new Spike("s", "load", 1, new TimeInterval(0, 0));
+    List<Moves.OfSource> moves =
+        IntStream.range(0, 5).mapToObj(i -> new Moves.OfSource(i, 0, 1, 0, null)).toList();
 
-    far.dialling.endpoint.send(new Spikes(Collections.nCopies(5, spike)));
+    far.dialling.endpoint.send(new Moves(1, 0, 5, 0, moves, List.of()));
     far.run(SECOND_US);
 
     assertThat(far.dialling.sentInDatagrams).hasSize(2);

@@ -6,12 +6,10 @@ import io.leeway.protocol.wire.MessageCodec;
 public sealed interface Datagram extends MessageCodec.Message
     permits Hello,
         Report,
-        Alarm,
         ReportRequest,
         Order,
         StandbyReply,
         Move,
-        MoveOrder,
         MovePause,
         ExpressionOrder,
         Fragment {
@@ -25,12 +23,10 @@ public sealed interface Datagram extends MessageCodec.Message
       new MessageCodec<Datagram>()
           .with(1, Hello.class, Hello::read)
           .with(2, Report.class, Report::read)
-          .with(3, Alarm.class, Alarm::read)
           .with(4, ReportRequest.class, ReportRequest::read)
           .with(5, Order.class, Order::read)
           .with(6, StandbyReply.class, StandbyReply::read)
           .with(10, Move.class, Move::read)
-          .with(11, MoveOrder.class, MoveOrder::read)
           .with(12, MovePause.class, MovePause::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read);

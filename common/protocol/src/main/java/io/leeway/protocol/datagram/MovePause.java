@@ -4,8 +4,8 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /**
- * Tells an agent to send no {@link Move} until it has reported the next beat, because its zone is
- * sending too many. It is not acknowledged.
+ * Tells an agent to send no {@link Move} but alarms until it has reported the next beat, because
+ * its zone is sending too many. It is not acknowledged.
  */
 public record MovePause(String source) implements Datagram {
   @Override

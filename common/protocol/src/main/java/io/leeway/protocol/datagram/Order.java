@@ -23,7 +23,7 @@ public record Order(
     long offsetUs,
     boolean enrolled,
     long id,
-    List<FilterRule> rules)
+    List<MoveRule> rules)
     implements Datagram {
 
   @Override
@@ -31,7 +31,7 @@ public record Order(
     out.text(source).fixed64(incarnation);
     echo.write(out);
     out.unsigned(timetable.leaseUs()).unsigned(offsetUs);
-    out.flag(enrolled).unsigned(id).list(rules, FilterRule::write);
+    out.flag(enrolled).unsigned(id).list(rules, MoveRule::write);
   }
 
   static Order read(WireReader in) {
@@ -43,6 +43,6 @@ public record Order(
         Math.min(in.unsigned(), ReportTimes.WIDEST_SPREAD_US),
         in.flag(),
         in.unsigned(),
-        in.list(FilterRule::read));
+        in.list(MoveRule::read));
   }
 }

@@ -7,25 +7,21 @@ import io.leeway.protocol.wire.WireWriter;
  * One gauge in a report. NaN stands for "none" throughout.
  *
  * <pre>
- * flags | lo f64 | hi f64 if it differs | filter 2 x f32 if any | peak f32 if any | trough f32 if any
+ * flags | lo f64 | hi f64 if it differs | peak f32 if any | trough f32 if any
  * </pre>
  *
  * @param lo the least value held while the clock might have shown the report's instant
  * @param hi the greatest such value
- * @param filterLo with {@code filterHi}, the filter that holds them; none means an exact filter
- * @param peak a value reached since the last beat, if it was well above the filter
+ * @param peak a value reached since the last beat, if it was a spike
  * @param trough likewise, below
  */
-public record Reading(
-    double lo, double hi, float filterLo, float filterHi, float peak, float trough) {
-  public static final Reading UNKNOWN =
-      new Reading(Double.NaN, Double.NaN, Float.NaN, Float.NaN, Float.NaN, Float.NaN);
+public record Reading(double lo, double hi, float peak, float trough) {
+  public static final Reading UNKNOWN = new Reading(Double.NaN, Double.NaN, Float.NaN, Float.NaN);
 
   private static final int KNOWN = 1;
   private static final int RANGE = 2;
-  private static final int FILTER = 4;
-  private static final int PEAK = 8;
-  private static final int TROUGH = 16;
+  private static final int PEAK = 4;
+  private static final int TROUGH = 8;
 
   public boolean isKnown() {
     return lo <= hi;
@@ -36,15 +32,10 @@ public record Reading(
     return lo / 2 + hi / 2;
   }
 
-  public boolean hasFilter() {
-    return filterLo <= lo && hi <= filterHi;
-  }
-
   void write(WireWriter out) {
     int flags =
         (isKnown() ? KNOWN : 0)
             | (lo < hi ? RANGE : 0)
-            | (hasFilter() ? FILTER : 0)
             | (Float.isNaN(peak) ? 0 : PEAK)
             | (Float.isNaN(trough) ? 0 : TROUGH);
     out.octet(flags);
@@ -53,9 +44,6 @@ public record Reading(
     }
     if (has(flags, RANGE)) {
       out.float64(hi);
-    }
-    if (has(flags, FILTER)) {
-      out.float32(filterLo).float32(filterHi);
     }
     if (has(flags, PEAK)) {
       out.float32(peak);
@@ -71,8 +59,6 @@ public record Reading(
     return new Reading(
         lo,
         has(flags, RANGE) ? in.float64() : lo,
-        has(flags, FILTER) ? in.float32() : Float.NaN,
-        has(flags, FILTER) ? in.float32() : Float.NaN,
         has(flags, PEAK) ? in.float32() : Float.NaN,
         has(flags, TROUGH) ? in.float32() : Float.NaN);
   }

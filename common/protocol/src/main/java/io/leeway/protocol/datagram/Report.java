@@ -7,8 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * "At this instant my values were these." It renews the lease, and restates every filter, so that a
- * lost report cannot leave a stale one standing.
+ * "At this instant my values were these." It renews the lease.
  *
  * @param orderId the last order obeyed, or 0 for none
  * @param wantsTime asks for an {@link Order} in reply, for the sake of its echo

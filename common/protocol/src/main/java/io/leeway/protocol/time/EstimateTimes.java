@@ -2,9 +2,6 @@ package io.leeway.protocol.time;
 
 /** When the work on estimates is done. No promise depends on any of it. */
 public final class EstimateTimes {
-  /** An agent's rules for moves lapse after this long, and are repeated after half of it. */
-  public static final long RULE_LIFETIME_US = 400_000_000;
-
   /** A relay passes a lone move on at once, and those that follow it in batches this far apart. */
   public static final long BATCH_US = 15_000;
 

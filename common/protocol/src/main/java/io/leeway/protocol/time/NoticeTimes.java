@@ -7,9 +7,6 @@ public final class NoticeTimes {
   /** An agent raises at most one alarm for a gauge in this time. */
   public static final long ALARM_GAP_US = 1_000_000;
 
-  /** A relay passes on a lone alarm at once, and a surge of them in batches this far apart. */
-  public static final long ALARM_BATCH_US = 60_000;
-
   /** Within this long of a notice, only a more extreme spike makes another for the same term. */
   public static final long REPEAT_US = 150_000;
 
@@ -19,7 +16,7 @@ public final class NoticeTimes {
   private NoticeTimes() {}
 
   static void check(long beatUs) {
-    require(2 * ALARM_BATCH_US, REPEAT_US, "a surge's next batch does not repeat a notice");
+    require(2 * EstimateTimes.BATCH_US, REPEAT_US, "a surge's next batch does not repeat a notice");
     require(REINDEX_US, beatUs, "a new query gets notices within a beat");
   }
 }

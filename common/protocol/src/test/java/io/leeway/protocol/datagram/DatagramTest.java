@@ -49,7 +49,7 @@ class DatagramTest {
 
   @Example
   void theLargestReportFits() {
-    Reading fullest = new Reading(1, 2, 0, 3, 9, -9);
+    Reading fullest = new Reading(1, 2, 9, -9);
     long far = Long.MIN_VALUE;
     Report report =
         new Report(
@@ -68,7 +68,7 @@ class DatagramTest {
   @Example
   void theLargestOrderFits() {
     Echo echo = new Echo(Long.MIN_VALUE, Long.MAX_VALUE, new TimeInterval(Long.MIN_VALUE, -1));
-    List<FilterRule> rules = nCopies(Datagram.MAX_GAUGES, FilterRule.OPEN);
+    List<MoveRule> rules = nCopies(Datagram.MAX_GAUGES, MoveRule.OPEN);
     Order order =
         new Order(
             LONGEST_ID,
@@ -86,10 +86,10 @@ class DatagramTest {
   /** Agents and relays are not upgraded at once. If this must change, so must the version. */
   @Example
   void aReportsBytesDoNotChange() {
-    Reading filtered = new Reading(2, 2, 1, 3, Float.NaN, Float.NaN);
-    Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(filtered, Reading.UNKNOWN));
+    Reading spiked = new Reading(2, 2, 3, 1);
+    Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(spiked, Reading.UNKNOWN));
     String header = "05 05 02 027331 0000000000000007 01 8001 03 01 00";
-    String readings = "02 05 4000000000000000 3f800000 40400000 00";
+    String readings = "02 0d 4000000000000000 40400000 3f800000 00";
     String expressions = "00";
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(report)))
@@ -104,15 +104,6 @@ class DatagramTest {
     assertThatExceptionOfType(MalformedMessageException.class)
         .isThrownBy(() -> decode(bytes))
         .withMessageContaining("version");
-  }
-
-  @Example
-  void aFilterThatDoesNotHoldItsValueIsNotSent() {
-    Reading escaped = new Reading(5, 5, 1, 3, Float.NaN, Float.NaN);
-    Report report = new Report("s1", 0, 0, 0, 0, false, false, List.of(escaped));
-
-    assertThat(((Report) decode(Datagram.WIRE.encode(report))).readings().get(0).filterHi())
-        .isNaN();
   }
 
   @Example

@@ -53,8 +53,9 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 signed,
                 Arbitraries.integers().between(0, Datagram.MAX_GAUGES),
                 Arbitraries.doubles(),
-                brackets())
-            .as(Alarm::new),
+                brackets(),
+                flag)
+            .as(Move::new),
         combine(id, signed, flag).as(ReportRequest::new),
         combine(
                 id,
@@ -81,36 +82,21 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.just(3),
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
-        id.map(MovePause::new),
-        combine(id, signed, Arbitraries.integers().greaterOrEqual(0), Arbitraries.doubles(), signed)
-            .as(Move::new),
-        combine(id, signed, moveRules().list().ofMaxSize(Datagram.MAX_GAUGES)).as(MoveOrder::new));
+        id.map(MovePause::new));
   }
 
-  private Arbitrary<MoveRule> moveRules() {
-    Arbitrary<MoveRule.Tail> tail = combine(level, level).as(MoveRule.Tail::new);
+  private Arbitrary<MoveRule> rules() {
+    Arbitrary<MoveRule.Tail> tail = combine(level, level, level).as(MoveRule.Tail::new);
     return combine(level, tail, tail).as(MoveRule::new);
   }
 
   private Arbitrary<Reading> readings() {
     Arbitrary<Double> value = Arbitraries.doubles().between(-1e6, 1e6);
     Arbitrary<Float> spike = Arbitraries.oneOf(Arbitraries.floats(), Arbitraries.just(Float.NaN));
-    Arbitrary<Float> reach = Arbitraries.of(Float.NaN, 1f, 50f, Float.POSITIVE_INFINITY);
     Arbitrary<Reading> known =
-        combine(value, Arbitraries.of(0.0, 0.1), reach, spike, spike)
-            .as(
-                (lo, range, by, peak, trough) ->
-                    new Reading(
-                        lo, lo + range, (float) (lo - by), (float) (lo + by), peak, trough));
+        combine(value, Arbitraries.of(0.0, 0.1), spike, spike)
+            .as((lo, range, peak, trough) -> new Reading(lo, lo + range, peak, trough));
     return Arbitraries.oneOf(known, Arbitraries.just(Reading.UNKNOWN));
-  }
-
-  private Arbitrary<FilterRule> rules() {
-    Arbitrary<HalfWidth> reach =
-        Arbitraries.oneOf(
-            combine(Arbitraries.floats().greaterOrEqual(0), flag).as(HalfWidth::new),
-            Arbitraries.just(HalfWidth.UNLIMITED));
-    return combine(reach, level, level, reach, reach, reach).as(FilterRule::new);
   }
 
   private Arbitrary<Echo> echoes() {

@@ -10,10 +10,8 @@ import io.leeway.coordinator.notice.NoticedSpike;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Moves;
-import io.leeway.link.Spike;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.EstimateTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
@@ -77,17 +75,6 @@ public final class Estimator implements AnswerListener {
   /** Tells the other coordinators of the spikes that made a notice here. */
   public void onNoticed(List<NoticedSpike> spikes) {
     sharing.addSpikes(spikes);
-  }
-
-  /** Takes spikes from a relay. */
-  public void onSpikes(List<Spike> spikes) {
-    for (Spike spike : spikes) {
-      Zone home = context.catalog().rosters().zoneOf(spike.source());
-      ZoneMoves zone = home == null ? null : planner.zone(home.number());
-      if (zone != null) {
-        zone.apply(spike, moved);
-      }
-    }
   }
 
   /** A peer has subscribed to the terms with these keys. */

@@ -79,9 +79,6 @@ final class MovePlanner {
       return now.monotonicUs() + 1;
     }
     Settings settings = context.catalog().settings();
-    if (settings.estimateBudget() == 0 && isIdle()) {
-      return Long.MAX_VALUE;
-    }
     Timetable timetable = settings.timetable();
     long dueUs = EstimateTimes.planDueUs(timetable, now.time().earliestUs());
     if (dueUs == plannedForUs) {
@@ -101,7 +98,7 @@ final class MovePlanner {
     budgetPerSecond =
         budgetPerSource * zones.values().stream().mapToInt(z -> z.session().zone().size()).sum();
     Map<Long, TermEstimate> followed = new LinkedHashMap<>();
-    List<LiveTerm> all = budgetPerSource > 0 ? List.copyOf(registry.terms()) : List.of();
+    List<LiveTerm> all = List.copyOf(registry.terms());
     inSteps(all, term -> aim(term, roster, followed));
     steps.add(
         () -> {
@@ -140,7 +137,12 @@ final class MovePlanner {
   /** Sets the term's target, if it is to be followed. */
   private void aim(LiveTerm term, Roster roster, Map<Long, TermEstimate> followed) {
     TermEstimate estimate = terms.get(term.key());
-    Target target = Target.of(term, roster, estimate == null ? null : estimate.target());
+    Target target =
+        Target.of(
+            term,
+            roster,
+            context.catalog().settings().estimateBudget() > 0,
+            estimate == null ? null : estimate.target());
     if (target == null || term.metricIn(roster) < 0) {
       return;
     }

@@ -47,7 +47,7 @@ final class PeerBatches {
 
   /** A sum's part needs no repeating, since it starts from nothing at each beat. */
   void repeat(TermEstimate term) {
-    if (!term.isSum() && Double.isFinite(term.own().value())) {
+    if (!term.isSum() && term.isEstimated() && Double.isFinite(term.own().value())) {
       waiting.add(term);
     }
   }

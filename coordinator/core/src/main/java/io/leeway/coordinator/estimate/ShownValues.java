@@ -39,7 +39,7 @@ final class ShownValues {
       Result result = group.labels().isEmpty() ? answer.result() : results.get(group.labels());
       Range range = result != null && result.status() == Status.BOUNDED ? result.range() : null;
       TermEstimate term = terms.apply(group.terms().get(0).key());
-      if (result != null && range != null && term != null) {
+      if (result != null && range != null && term != null && term.isEstimated()) {
         ShownValue value = new ShownValue(group, answer, result, range, beatUs, term);
         values.put(group, value);
         update(value, term, nowUs);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * How closely a term, or a group that several share, is to be followed. The parts are those of
  * {@link io.leeway.link.MovePlan.Group}.
  */
-record Target(Kind kind, double bound, double level, double floor) {
+record Target(Kind kind, double bound, double noticeBound, double level, double floor) {
   /**
    * A max's level rises by at most this share of its bound at each plan. So it stays where the max
    * will fall back to, even through a long run of spikes.
@@ -26,19 +26,23 @@ record Target(Kind kind, double bound, double level, double floor) {
   private static final double FLOOR_ABOVE_LEVEL = 0.2;
 
   /** Null if no query wants estimates of the term, or it has had no answer yet. */
-  static @Nullable Target of(LiveTerm term, Roster roster, @Nullable Target last) {
+  static @Nullable Target of(
+      LiveTerm term, Roster roster, boolean estimates, @Nullable Target last) {
     Kind kind = kindOf(term.reduction());
     TermResult latest = term.statistics().latest();
     if (kind == null || latest == null) {
       return null;
     }
     Range range = latest.metric().range(latest.summary().value());
-    double bound = strictestBound(term, range, latest.members());
-    if (!(bound > 0 && Double.isFinite(bound))) {
+    double bound =
+        strictestBound(term, range, latest.members(), query -> estimates && query.hasEstimates());
+    bound = bound > 0 ? bound : Double.POSITIVE_INFINITY;
+    double noticeBound = strictestBound(term, range, 1, query -> query.aggregate() != null);
+    if (!Double.isFinite(kind == Kind.SUM ? bound : noticeBound)) {
       return null;
     }
     if (kind == Kind.SUM) {
-      return new Target(kind, bound, Math.abs(range.middle()), 0);
+      return new Target(kind, bound, bound, Math.abs(range.middle()), 0);
     }
     double level =
         term.statistics()
@@ -52,7 +56,7 @@ record Target(Kind kind, double bound, double level, double floor) {
     }
     boolean inOneZone = term.resolveMembers(roster).slices().size() == 1;
     double floor = inOneZone ? Double.NEGATIVE_INFINITY : level + FLOOR_ABOVE_LEVEL * bound;
-    return new Target(kind, bound, level, floor);
+    return new Target(kind, bound, noticeBound, level, floor);
   }
 
   /** What satisfies both. */
@@ -63,15 +67,17 @@ record Target(Kind kind, double bound, double level, double floor) {
     return new Target(
         kind,
         Math.min(bound, other.bound),
+        Math.min(noticeBound, other.noticeBound),
         Math.min(level, other.level),
         Math.min(floor, other.floor));
   }
 
-  private static double strictestBound(LiveTerm term, Range range, int members) {
+  private static double strictestBound(
+      LiveTerm term, Range range, int members, java.util.function.Predicate<Query> wanted) {
     double strictest = Double.POSITIVE_INFINITY;
     for (LiveGroup group : term.groups()) {
       Query query = group.query().standing().query();
-      if (query.hasEstimates()) {
+      if (wanted.test(query)) {
         int divisor = query.aggregate() == Aggregate.AVG ? Math.max(1, members) : 1;
         double width = query.bound().allowedWidth(range.dividedBy(divisor)) * divisor;
         strictest = Math.min(strictest, width / 2);

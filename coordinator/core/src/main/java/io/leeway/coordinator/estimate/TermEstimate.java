@@ -37,6 +37,11 @@ final class TermEstimate {
     return term;
   }
 
+  /** A max or a min without estimates is followed only for its notices. */
+  boolean isEstimated() {
+    return Double.isFinite(target.bound());
+  }
+
   boolean isSum() {
     return target.kind() == Kind.SUM;
   }

@@ -60,6 +60,11 @@ final class ZoneGroup {
       target = target.and(terms.get(i).target());
     }
     return new MovePlan.Group(
-        kind, members, (float) target.bound(), (float) target.level(), (float) target.floor());
+        kind,
+        members,
+        (float) target.bound(),
+        (float) target.noticeBound(),
+        (float) target.level(),
+        (float) target.floor());
   }
 }

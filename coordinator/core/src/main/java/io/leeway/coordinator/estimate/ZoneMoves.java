@@ -3,8 +3,6 @@ package io.leeway.coordinator.estimate;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Moves;
-import io.leeway.link.Spike;
-import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.WireReader;
 import java.util.Arrays;
@@ -22,9 +20,6 @@ final class ZoneMoves {
   private final double[][] values;
 
   private List<ZoneGroup> groups = List.of();
-
-  /** Until the relay shows that it has a plan, it would not tell of a spike's end. */
-  private boolean relayFollows;
 
   ZoneMoves(RelaySession session) {
     this.session = session;
@@ -53,7 +48,6 @@ final class ZoneMoves {
 
   /** Adds to {@code moved} the terms whose own parts may have changed. */
   void apply(Moves moves, Set<TermEstimate> moved) {
-    relayFollows = true;
     apply(moves.sources().stream().limit(MAX_MOVES_AT_ONCE).toList(), moves.beatUs(), moved);
     for (Moves.OfZone move : moves.zone().stream().limit(Roster.MAX_METRICS).toList()) {
       for (ZoneGroup group : groups) {
@@ -61,15 +55,6 @@ final class ZoneMoves {
           addToSums(group, moves.beatUs(), move.share() * usualTotal(group), moved);
         }
       }
-    }
-  }
-
-  /** A spike gives a value, and says nothing of sums. */
-  void apply(Spike spike, Set<TermEstimate> moved) {
-    int position = session.zone().positionOf(spike.source());
-    int metric = session.metrics().stream().map(Metric::name).toList().indexOf(spike.metric());
-    if (relayFollows && position >= 0 && metric >= 0) {
-      apply(List.of(new Moves.OfSource(position, metric, spike.value(), 0)), 0, moved);
     }
   }
 

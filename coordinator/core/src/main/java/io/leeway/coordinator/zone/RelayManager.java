@@ -6,7 +6,6 @@ import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Placement;
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -24,7 +23,6 @@ import io.leeway.link.RelayKeys;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
 import io.leeway.link.Spike;
-import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.ExpressionDigest;
 import io.leeway.model.roster.Roster;
@@ -287,16 +285,18 @@ public final class RelayManager {
       RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
       if (relaySession != null) {
         listener.onMoves(relaySession, moves);
+        listener.onSpikes(
+            moves.sources().stream()
+                .filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
+                .map(
+                    move ->
+                        new Spike(
+                            relaySession.zone().members().get(move.position()).id(),
+                            relaySession.metrics().get(move.metric()).name(),
+                            move.value(),
+                            java.util.Objects.requireNonNull(move.spikeAt())))
+                .toList());
       }
-    } else if (frame instanceof Spikes spikes) {
-      RosterHistory rosters = replica.catalog().rosters();
-      Zone zone = rosters.zoneNamed(connection.hello().zone());
-      listener.onSpikes(
-          spikes.spikes().stream()
-              .filter(
-                  spike ->
-                      rosters.zoneOf(spike.source()) == zone && ownedZone.mayPassOnSpike(nowUs))
-              .toList());
     }
   }
 

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.Spikes;
+import io.leeway.link.Moves;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.Alarm;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.TimeInterval;
@@ -89,10 +89,11 @@ class HostileAgentTest {
     // From before the source was enrolled, so that none makes a notice.
     TimeInterval when = new TimeInterval(0, 0);
     followEachReportWith(
-        report -> Collections.nCopies(100, new Alarm("a0", report.incarnation(), 0, 100, when)));
+        report ->
+            Collections.nCopies(100, new Move("a0", report.incarnation(), 0, 100, when, true)));
 
     int passedOn =
-        countFromRelays(message -> message instanceof Spikes spikes ? spikes.reports() : 0);
+        countFromRelays(message -> message instanceof Moves moves ? moves.sources().size() : 0);
 
     assertThat(passedOn).isBetween(1, 3 * BEATS);
   }

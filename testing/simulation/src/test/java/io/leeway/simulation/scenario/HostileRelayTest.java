@@ -176,7 +176,7 @@ class HostileRelayTest {
   }
 
   private Moves manyMoves(Digest digest) {
-    Moves.OfSource move = new Moves.OfSource(lastSource(), 0, serial, 1);
+    Moves.OfSource move = new Moves.OfSource(lastSource(), 0, serial, 1, null);
     return new Moves(
         digest.session(), digest.instantUs(), 0, 0, Collections.nCopies(10_000, move), List.of());
   }

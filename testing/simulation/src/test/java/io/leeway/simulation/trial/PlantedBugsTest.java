@@ -366,7 +366,7 @@ class PlantedBugsTest {
             """
             if (reading.lo() > metric.max()) {
               float none = Float.NaN;
-              reading = new Reading(metric.max(), metric.max(), none, none, none, none);
+              reading = new Reading(metric.max(), metric.max(), none, none);
             }
             Interval value = metric.ticks(reading.lo(), reading.hi());
             """)),
@@ -417,7 +417,10 @@ class PlantedBugsTest {
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
-        new Patch("relay.Relay", "alarm.value(), alarm.when()", "alarm.value(), now.time()"));
+        new Patch(
+            "relay.estimate.TrackedZone",
+            "value.passOn(move, beatUs)",
+            "value.passOn(new Move(move.source(), 0, 0, move.value(), now.time(), true), beatUs)"));
 
     /** The invariants that may be the first to notice, as a regular expression. */
     final String caughtBy;
