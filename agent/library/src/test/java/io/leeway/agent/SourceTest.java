@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceFixture.Sent;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
@@ -27,7 +26,7 @@ class SourceTest {
   @BeforeEach
   void enrol() {
     fixture.load.set(100);
-    fixture.order(1, within(5), within(5));
+    fixture.order(1);
     fixture.passBeat();
     fixture.take();
   }
@@ -86,7 +85,7 @@ class SourceTest {
 
   @Test
   void aLostOrderShowsInTheNextReport() {
-    Order lost = fixture.writeOrder(2, within(1), within(1));
+    Order lost = fixture.writeOrder(2);
     Report before = nextReport();
     assertThat(before.orderId()).isEqualTo(1);
 
@@ -97,8 +96,8 @@ class SourceTest {
 
   @Test
   void anOvertakenOrderIsOwnedUpTo() {
-    Order slow = fixture.writeOrder(2, within(1), within(1));
-    fixture.order(3, within(2), within(2));
+    Order slow = fixture.writeOrder(2);
+    fixture.order(3);
     fixture.deliver(RELAY, slow);
 
     Report report = nextReport();
@@ -107,7 +106,7 @@ class SourceTest {
 
   @Test
   void anOrderForAnEarlierIncarnationIsIgnored() {
-    Order order = fixture.writeOrder(2, within(1), within(1));
+    Order order = fixture.writeOrder(2);
     fixture.deliver(
         RELAY,
         new Order(
@@ -267,9 +266,5 @@ class SourceTest {
 
   private static Reading load(Report report) {
     return report.readings().get(0);
-  }
-
-  private static MoveRule within(float amount) {
-    return new MoveRule(amount, MoveRule.Tail.OPEN, MoveRule.Tail.OPEN);
   }
 }

@@ -21,8 +21,10 @@ final class MoveRules {
 
   private static final double SPIKE_MARGIN = 1.5;
 
-  /** A value that is twice its bound above an answer must be a spike under any rule in force. */
-  private static final double SURE_SPIKE = 2;
+  /** A rule would hide spikes once its threshold, or its margin, is too high by so many margins. */
+  private static final double STALE_THRESHOLD = 0.8;
+
+  private static final double STALE_MARGIN = 0.3;
 
   private MoveRules() {}
 
@@ -57,8 +59,8 @@ final class MoveRules {
     if (inForce.equals(wanted)) {
       return 0;
     }
-    double tolerance = (SURE_SPIKE / SPIKE_MARGIN - 1) * wanted.margin();
-    if (inForce.spikeLimit(value) > wanted.spikeLimit(value) + tolerance) {
+    if (inForce.threshold() > wanted.threshold() + STALE_THRESHOLD * wanted.margin()
+        || inForce.margin() > (1 + STALE_MARGIN) * wanted.margin()) {
       return 1;
     }
     double nearest = Math.min(inForce.threshold(), wanted.threshold());

@@ -23,7 +23,7 @@ final class TrackedValue {
   private static final double EXTREME_WEIGHT = 0.06;
 
   /** A smaller {@link MoveRules#difference} is not worth an order. */
-  private static final double WORTH_AN_ORDER = 0.4;
+  private static final double WORTH_AN_ORDER = 0.5;
 
   private final List<GroupFilter> groups = new ArrayList<>();
 

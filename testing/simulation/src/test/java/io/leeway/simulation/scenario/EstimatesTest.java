@@ -15,6 +15,8 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.Move;
+import io.leeway.protocol.datagram.MoveRule;
+import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.invariant.InvariantChecker;
@@ -47,6 +49,9 @@ class EstimatesTest {
   private static final long MOMENT_US = 150_000;
   private static final int SITE_SIZE = 20;
 
+  /** This source is not among the nine that stand for their zone's common move. */
+  private static final String UNSAMPLED = "b1";
+
   private final World world = new World(1);
   private final Truth truth = Truth.of(world);
   private final Writes writes = new Writes(world);
@@ -56,10 +61,17 @@ class EstimatesTest {
   /** By query, each coordinator's latest estimate since its latest answer. */
   private final Map<String, Map<Host, Double>> estimates = new HashMap<>();
 
+  private final List<Notice> notices = new ArrayList<>();
+  private final List<Move> moves = new ArrayList<>();
+
+  /** By source, the rule that it was last ordered. */
+  private final Map<String, MoveRule> rules = new HashMap<>();
+
   private final Set<String> unwatched = new HashSet<>();
 
   @BeforeEach
   void settle() {
+    world.network().tap(new FilterTap());
     for (int i = 0; i < 2; i++) {
       world.addCoordinator(1_000, Allocator.POOLED, this::listenTo).start();
     }
@@ -135,11 +147,10 @@ class EstimatesTest {
 
   @Test
   void aZoneWhoseSourcesAllKeepMovingIsPausedAndItsSumIsStillFollowed() {
-    List<Move> moves = recordMoves();
 
     surgeInSixSteps();
 
-    assertThat(moves).hasSizeLessThan(5 * SITE_SIZE);
+    assertThat(moves).filteredOn(move -> !move.isAlarm()).hasSizeLessThan(5 * SITE_SIZE);
     assertThat(requireNonNull(estimates.get("sum")).values())
         .isNotEmpty()
         .allMatch(sum -> sum > 9_000);
@@ -149,11 +160,10 @@ class EstimatesTest {
   void aRelayWithoutAPlanPausesEachSourceThatMoves() {
     world.coordinators().forEach(Host::kill);
     pass(MOMENT_US);
-    List<Move> moves = recordMoves();
 
     surgeInSixSteps();
 
-    assertThat(moves).hasSize(SITE_SIZE);
+    assertThat(moves).filteredOn(move -> !move.isAlarm()).hasSize(SITE_SIZE);
   }
 
   @Test
@@ -208,6 +218,97 @@ class EstimatesTest {
     assertThat(estimates.values()).allMatch(Map::isEmpty);
   }
 
+  @Test
+  void aSpikeMakesANoticeWithNoBudgetForEstimates() {
+    setBudget(0);
+    passBeats(8);
+
+    spike("b3", 211);
+
+    assertThat(notices).extracting(Notice::query).containsOnly("max", "private").hasSize(4);
+    assertThat(moves).extracting(Move::value).containsExactly(211.0);
+  }
+
+  @Test
+  void aQueryWithoutEstimatesGetsNoticesAndCostsNoOtherMove() {
+    List.of("max", "min", "sum", "avg").forEach(id -> submit(new Command.DeleteQuery(id)));
+    passBeats(8);
+
+    spike("b3", 190);
+    spike("b4", 500);
+
+    assertThat(notices).extracting(Notice::source).containsExactly("b4", "b4");
+    assertThat(moves).extracting(Move::value).containsExactly(500.0);
+  }
+
+  @Test
+  void aSpikeInAZoneThatIsPausedMakesANotice() {
+    for (int step = 0; step < 6; step++) {
+      for (int i = 0; i < SITE_SIZE; i++) {
+        set("b" + i, step % 2 == 0 ? 180 : 100);
+      }
+      pass(MOMENT_US / 3);
+    }
+    moves.clear();
+
+    spike(UNSAMPLED, 500);
+
+    assertThat(moves).as("its end is held back").extracting(Move::value).containsExactly(500.0);
+    assertThat(notices).extracting(Notice::value).contains(500.0);
+  }
+
+  @Test
+  void aSourcesIntervalWidensWhileItIsNoisyAndNarrowsOnceItIsQuiet() {
+    double atFirst = deadbandOf(UNSAMPLED);
+    double quietAtFirst = deadbandOf("a1");
+
+    for (int beat = 0; beat < 16; beat++) {
+      set(UNSAMPLED, beat % 2 == 0 ? 180 : 100);
+      passBeats(1);
+    }
+    assertThat(deadbandOf(UNSAMPLED)).isGreaterThan(3 * atFirst);
+    assertThat(deadbandOf("a1")).as("a quiet one's").isEqualTo(quietAtFirst);
+    moves.clear();
+    spike(UNSAMPLED, 140);
+    assertThat(moves).isEmpty();
+
+    passBeats(50);
+    spike(UNSAMPLED, 140);
+    assertThat(moves).extracting(Move::value).containsExactly(140.0, 100.0);
+  }
+
+  @Test
+  void aSourceInTwoQueriesKeepsOneIntervalThatMeetsBoth() {
+    put("tight", "sum(load{site=\"b\"}) within 4");
+    put("near", "max(load{site=\"b\"}) within 1");
+    passBeats(12);
+
+    // This rise is inside the sum's half-width of 2, so only the max needs it.
+    set(UNSAMPLED, 101.7);
+    expect("near", 101.7);
+    set(UNSAMPLED, 100);
+    passBeats(1);
+
+    // This fall is under the max's threshold, so only the sum needs it.
+    set(UNSAMPLED, 95);
+    pass(MOMENT_US);
+    assertThat(requireNonNull(estimates.get("tight")).values())
+        .hasSize(2)
+        .allSatisfy(estimate -> assertThat(estimate).isCloseTo(1_995, within(1.0)));
+    assertThat(moves).extracting(Move::value).containsExactly(101.7, 100.0, 95.0);
+  }
+
+  private double deadbandOf(String source) {
+    return requireNonNull(rules.get(source)).deadband();
+  }
+
+  private void spike(String source, double value) {
+    set(source, value);
+    pass(1_000);
+    set(source, 100);
+    pass(MOMENT_US);
+  }
+
   private void expect(String query, double value) {
     pass(MOMENT_US);
     assertThat(requireNonNull(estimates.get(query)).values())
@@ -217,28 +318,13 @@ class EstimatesTest {
 
   /** Takes site b's sources from 100 to 400. */
   private void surgeInSixSteps() {
+    moves.clear();
     for (int value = 150; value <= 400; value += 50) {
       for (int i = 0; i < SITE_SIZE; i++) {
         set("b" + i, value);
       }
       pass(MOMENT_US);
     }
-  }
-
-  private List<Move> recordMoves() {
-    List<Move> moves = new ArrayList<>();
-    world
-        .network()
-        .tap(
-            new Wiretap() {
-              @Override
-              public void onSent(Host from, Host to, MessageCodec.Message message) {
-                if (message instanceof Move move) {
-                  moves.add(move);
-                }
-              }
-            });
-    return moves;
   }
 
   private void addSite(String site) {
@@ -319,10 +405,22 @@ class EstimatesTest {
       @Override
       public void onNotice(Notice notice) {
         checker.onNotice(notice);
+        notices.add(notice);
       }
 
       @Override
       public void onDeleted(String query) {}
     };
+  }
+
+  private final class FilterTap implements Wiretap {
+    @Override
+    public void onSent(Host from, Host to, MessageCodec.Message message) {
+      if (message instanceof Move move) {
+        moves.add(move);
+      } else if (message instanceof Order order && !order.rules().isEmpty()) {
+        rules.put(order.source(), order.rules().get(0));
+      }
+    }
   }
 }
