@@ -4,14 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
-import io.leeway.link.ExpressionPlan;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.MovePlan;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.PoolPlan;
+import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Fragment;
@@ -24,6 +22,7 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
@@ -32,8 +31,9 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.TrackedZone;
+import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
-import io.leeway.relay.expression.ExpressionSession;
+import io.leeway.relay.expression.ExpressionOrderer;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Supplier;
@@ -60,7 +60,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private @Nullable Assignment assignment;
 
   private @Nullable Session session;
-  private @Nullable ExpressionSession expressions;
+  private @Nullable ExpressionOrderer expressions;
   private @Nullable TrackedZone moves;
   private boolean assignedOnThisLink;
 
@@ -127,7 +127,7 @@ public final class Relay implements StateMachine, Link.Listener {
     long nowUs = clock.monotonicUs();
     long nextUs = uplink.poll(now, nowUs);
     if (now != null && isActive()) {
-      nextUs = Math.min(nextUs, collectors.poll(now, this::sendDigest));
+      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
@@ -135,7 +135,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));
     }
-    return nextUs;
+    return Math.min(nextUs, time.nextReadAtUs());
   }
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
@@ -204,7 +204,8 @@ public final class Relay implements StateMachine, Link.Listener {
         || incarnation.expressions().isOutdated(report)) {
       return;
     }
-    if (!incarnation.expressions().accept(report, assigned.timetable().leaseUs(), keys)) {
+    ReadingsDecoder.Readings readings = incarnation.expressions().accept(report, keys);
+    if (readings == null) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -219,7 +220,7 @@ public final class Relay implements StateMachine, Link.Listener {
                 incarnation.member(),
                 incarnation.fingerprint(),
                 incarnation.gauges(),
-                incarnation.trends()),
+                readings),
             now);
     if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
@@ -245,13 +246,6 @@ public final class Relay implements StateMachine, Link.Listener {
     if (report != null) {
       onReport(from, report, assigned, now);
     }
-  }
-
-  private void sendDigest(Digest digest) {
-    if (expressions != null) {
-      expressions.beforeDigest(digest);
-    }
-    uplink.send(digest);
   }
 
   private void onMove(Move move, Assignment assigned, TimeFix now) {
@@ -292,12 +286,12 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     session =
         next.active()
-            ? new Session(next, sourceTable.roster(), slots(next), new DigestBuilder(next))
+            ? new Session(next, sourceTable.roster(), slots(next), new DigestChecker(next, keys))
             : null;
     List<SourceState> roster = sourceTable.roster();
     expressions =
         next.active()
-            ? new ExpressionSession(next, source -> roster.get(source).agent(), port, uplink::send)
+            ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
             : null;
     moves =
         next.active()
@@ -318,10 +312,10 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private void onSessionFrame(Session current, Frame frame) {
     TimeFix now = time.read();
-    if (frame instanceof PoolPlan plan) {
-      current.digestBuilder().follow(plan);
-    } else if (frame instanceof ExpressionPlan plan) {
-      requireNonNull(expressions).onPlan(plan, clock.monotonicUs());
+    if (frame instanceof Plan plan) {
+      current.checker().follow(plan);
+      requireNonNull(expressions).follow(current.checker().columns(), clock.monotonicUs());
+      collectors.onPlan(plan);
     } else if (frame instanceof MovePlan plan) {
       for (int position : requireNonNull(moves).follow(plan, clock.monotonicUs())) {
         SourceState source = current.roster().get(position);
@@ -330,9 +324,9 @@ public final class Relay implements StateMachine, Link.Listener {
         }
       }
     } else if (frame instanceof Probe probe) {
-      collectors.onProbe(probe, this::sendDigest);
+      collectors.onProbe(probe, uplink::send);
     } else if (frame instanceof Poll poll && now != null) {
-      requireNonNull(expressions).onPoll(poll);
+
       collectors.onPoll(poll, now);
     }
   }

@@ -179,7 +179,8 @@ public final class Source implements StateMachine {
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
-    return Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
+    long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
+    return Math.min(workAtUs, time.nextReadAtUs());
   }
 
   private void onReportRequest(InetSocketAddress from, ReportRequest request) {

@@ -143,7 +143,7 @@ final class MovePlanner {
             roster,
             context.catalog().settings().estimateBudget() > 0,
             estimate == null ? null : estimate.target());
-    if (target == null || term.metricIn(roster) < 0) {
+    if (target == null || !term.existsIn(roster)) {
       return;
     }
     if (estimate == null || !estimate.term().equals(term)) {

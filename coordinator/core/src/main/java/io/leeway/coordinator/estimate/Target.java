@@ -30,10 +30,10 @@ record Target(Kind kind, double bound, double noticeBound, double level, double 
       LiveTerm term, Roster roster, boolean estimates, @Nullable Target last) {
     Kind kind = kindOf(term.reduction());
     TermResult latest = term.statistics().latest();
-    if (kind == null || latest == null) {
+    Range range = latest == null ? null : latest.reportedValue();
+    if (kind == null || latest == null || range == null) {
       return null;
     }
-    Range range = latest.metric().range(latest.summary().value());
     double bound =
         strictestBound(term, range, latest.members(), query -> estimates && query.hasEstimates());
     bound = bound > 0 ? bound : Double.POSITIVE_INFINITY;
@@ -47,10 +47,9 @@ record Target(Kind kind, double bound, double noticeBound, double level, double 
     double level =
         term.statistics()
             .recent()
-            .map(latest.metric()::range)
             .mapToDouble(recent -> kind == Kind.MAX ? recent.lo() : -recent.hi())
             .min()
-            .orElseThrow();
+            .orElse(0);
     if (last != null) {
       level = Math.min(level, last.level + FASTEST_RISE * bound);
     }
