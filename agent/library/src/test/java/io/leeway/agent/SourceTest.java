@@ -7,8 +7,6 @@ import static io.leeway.agent.SourceFixture.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceFixture.Sent;
-import io.leeway.protocol.datagram.FilterRule;
-import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
@@ -28,7 +26,7 @@ class SourceTest {
   @BeforeEach
   void enrol() {
     fixture.load.set(100);
-    fixture.order(1, within(5), within(5));
+    fixture.order(1);
     fixture.passBeat();
     fixture.take();
   }
@@ -65,7 +63,7 @@ class SourceTest {
     Report report = onlyReport();
     assertThat(report.instantUs()).isEqualTo(beatUs);
     assertThat(report.readings())
-        .containsExactly(new Reading(100, 100, 95, 105, Float.NaN, Float.NaN), Reading.UNKNOWN);
+        .containsExactly(new Reading(100, 100, Float.NaN, Float.NaN), Reading.UNKNOWN);
   }
 
   @Test
@@ -87,31 +85,28 @@ class SourceTest {
 
   @Test
   void aLostOrderShowsInTheNextReport() {
-    Order lost = fixture.writeOrder(2, within(1), within(1));
+    Order lost = fixture.writeOrder(2);
     Report before = nextReport();
     assertThat(before.orderId()).isEqualTo(1);
-    assertThat(load(before).filterHi()).isEqualTo(105);
 
     fixture.deliver(RELAY, lost);
     Report after = nextReport();
     assertThat(after.orderId()).isEqualTo(2);
-    assertThat(load(after).filterHi()).isEqualTo(101);
   }
 
   @Test
   void anOvertakenOrderIsOwnedUpTo() {
-    Order slow = fixture.writeOrder(2, within(1), within(1));
-    fixture.order(3, within(2), within(2));
+    Order slow = fixture.writeOrder(2);
+    fixture.order(3);
     fixture.deliver(RELAY, slow);
 
     Report report = nextReport();
     assertThat(report.orderId()).isEqualTo(2);
-    assertThat(load(report).filterHi()).isEqualTo(101);
   }
 
   @Test
   void anOrderForAnEarlierIncarnationIsIgnored() {
-    Order order = fixture.writeOrder(2, within(1), within(1));
+    Order order = fixture.writeOrder(2);
     fixture.deliver(
         RELAY,
         new Order(
@@ -271,9 +266,5 @@ class SourceTest {
 
   private static Reading load(Report report) {
     return report.readings().get(0);
-  }
-
-  private static FilterRule within(float amount) {
-    return FilterRule.ofReach(new HalfWidth(amount, false));
   }
 }
