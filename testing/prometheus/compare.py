@@ -46,7 +46,7 @@ CASES = [
     Case('sum(rate(http_requests_total{code=~"5..", region="eu-west"}[10s]))'
          ' / sum(rate(http_requests_total{region="eu-west"}[10s])) * 100', "within 5% or 0.01", STEADY),
     Case("histogram_quantile(0.99, sum by (le, region) (rate(request_duration_seconds_bucket[30s])))",
-         "within 5%", CONSTANT),
+         "within 5%", STEADY),
     Case("topk(10, sum by (customer) (rate(bytes_sent_total[10s])))", "within 2%", STEADY),
     Case("max(1 - node_memory_MemAvailable_bytes / node_memory_MemTotal_bytes) by (site)",
          "within 5%", REAL),

@@ -6,8 +6,8 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-# Each is 4% above the last, so that a quantile can meet a bound of 5%.
-BUCKET_EDGES = [round(0.05 * 1.04**step, 5) for step in range(60)]
+# These are the default buckets of Prometheus's client libraries.
+BUCKET_EDGES = [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 5, 10]
 
 
 def rates_of(server: int) -> dict[str, float]:

@@ -117,7 +117,8 @@ class Result:
     `missing_sources` names up to 100 and `reported` covers the rest, and `within_bound` says whether
     `interval` still meets the bound. An `alert` that is firing or clear is certain, over the members
     that `alert_on` says. `excluded` counts the selected sources that are not members, because they
-    are in maintenance or do not have the metric.
+    are in maintenance or do not have the metric. For a histogram's quantile, `interval` holds the
+    number that Prometheus interpolates, and `bucket` holds the real quantile.
     """
 
     status: Status
@@ -132,6 +133,7 @@ class Result:
     missing_sources: tuple[str, ...] = ()
     reported: Interval | None = None
     peak: float | None = None
+    bucket: Interval | None = None
     ranking: tuple[Ranked, ...] = ()
     alert: Alert | None = None
     alert_on: Basis | None = None
@@ -185,6 +187,7 @@ class Answer(Result):
             act_on=None,
             reported=None,
             peak=None,
+            bucket=None,
             ranking=(),
             alert=self.alert and "unknown",
             alert_on=None,
@@ -218,6 +221,7 @@ def _estimate_in(body: Json) -> Json:
         "missing_sources": tuple(body.get("missing_sources", ())),
         "reported": _interval_in(body.get("reported", {})),
         "peak": body.get("peak"),
+        "bucket": _interval_in(body.get("bucket", {})),
         "ranking": tuple(map(Ranked.from_json, body.get("ranking", ()))),
         "alert": body.get("alert"),
         "alert_on": body.get("alert_on"),

@@ -28,7 +28,7 @@ SHAPES = {
     "error_share": 'sum(rate(requests_total{code="500",SELECTOR}[5s]))'
     " / sum(rate(requests_total{SELECTOR}[5s])) * 100 within 5%",
     "latency": "histogram_quantile(0.9, sum by (le) (rate(latency_bucket{SELECTOR}[5s])))"
-    " within 60%",
+    " within 5%",
 }
 # Each fires for a zone, or for its culprit, while the zone has an incident.
 ALERTS = {

@@ -119,6 +119,7 @@ SERIES_CHECKS = {check: CHECKS[check] for check in _FOR_ANY_CLUSTER} | {
     series.bounded_series_are_true: series_forgeries.rate_beside,
     series.widened_series_are_true: series_forgeries.missing_taken_as_zero,
     series.reported_series_are_true: series_forgeries.reported_beside,
+    series.buckets_are_true: series_forgeries.bucket_as_narrow_as_the_number,
     series.bounded_series_are_narrow: series_forgeries.too_wide,
     series.silence_widens_every_group: series_forgeries.last_group_bounded,
     series.series_groups_are_complete: series_forgeries.group_left_out,

@@ -5,13 +5,13 @@ import math
 from dataclasses import dataclass
 
 from .results import Result
-from .shapes import SHAPES, TOP, by_customer_of
+from .shapes import SHAPES, TOP, by_customer_of, latency_bucket
 
 # The audit's own arithmetic is in floating point.
 ROUNDING = 1e-9
 # An answer is not judged if more pages than this were being replaced at its very instant.
 MOST_IN_DOUBT = 6
-BOUNDS = {"busy": lambda lo: 2, "latency": lambda lo: 1.2 * lo}
+BOUNDS = {"busy": lambda lo: 2}
 OPEN_WHILE_MISSING = ("total", "by_customer", "max_by_site", "busy")
 OF_TWO_EXPRESSIONS = ("error_share", "all_but_max", "share")
 
@@ -30,8 +30,8 @@ class SeriesResult(Result):
         for members in rosters:
             yield from itertools.product(*(self.pages[id].held(self.at_us) for id in members))
 
-    def is_true(self, interval, rosters):
-        true_span = SHAPES[self.query["shape"]]
+    def is_true(self, interval, rosters, true_span=None):
+        true_span = true_span or SHAPES[self.query["shape"]]
         spans = (true_span(pages, self.said.get("labels")) for pages in self.worlds(rosters))
         return any(span is None or _covers(interval, *span) for span in spans)
 
@@ -80,6 +80,15 @@ def reported_series_are_true(record):
         if "reported" in r.said and r.names_all:
             if r.query["shape"] not in OF_TWO_EXPRESSIONS or all(map(r.is_silent, r.named)):
                 yield r.is_true(r.said["reported"], r.reporters), r.evidence
+
+
+def buckets_are_true(record):
+    """Only an answer that is not bounded may leave its bucket out."""
+    for r in _whole_answers(record, "latency"):
+        if "bucket" in r.said:
+            yield r.is_true(r.said["bucket"], r.rosters, latency_bucket), r.evidence
+        elif r.said["status"] == "bounded":
+            yield False, r.evidence
 
 
 def bounded_series_are_narrow(record):

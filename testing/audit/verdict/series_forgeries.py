@@ -30,6 +30,12 @@ def reported_beside(record):
     record.series_claims = [saying(answer, reported=beside(answer["data"]["reported"]))]
 
 
+def bucket_as_narrow_as_the_number(record):
+    answer = _claim(record, "latency", _is_bounded)
+    interval = {end: answer["data"][end] for end in ("lo", "hi")}
+    record.series_claims = [saying(answer, bucket=interval)]
+
+
 def too_wide(record):
     answer = _claim(record, "total", _is_bounded)
     record.series_claims = [saying(answer, hi=answer["data"]["lo"] * 1.101)]

@@ -3,6 +3,7 @@
 Each is the span that an interval must cover, or None if there is no value.
 """
 
+import math
 from collections import Counter
 
 TOP = 3
@@ -50,14 +51,31 @@ def _error_share(pages, _):
     return _point(100 * rates["500"] / rates.total() if rates else None)
 
 
-def _latency(pages, _):
-    """The whole bucket, since the true quantile may be anywhere in it."""
-    rates = {float(edge): rate for edge, rate in _rates(pages, "latency_bucket").items()}
+def _latency_rates(pages):
+    return {float(edge): rate for edge, rate in _rates(pages, "latency_bucket").items()}
+
+
+def latency_bucket(pages, _):
+    """The whole bucket, since the real quantile may be anywhere in it."""
+    rates = _latency_rates(pages)
     edges = [0, *sorted(rates)]
     for lower, upper in zip(edges, edges[1:]):
         if rates[upper] >= 0.9 * rates[edges[-1]] * (1 + 1e-9):
             is_on_edge = lower and rates[lower] >= 0.9 * rates[edges[-1]] * (1 - 1e-9)
             return _point(lower) if is_on_edge else (lower, upper)
+    return None
+
+
+def _latency(pages, _):
+    """The number that Prometheus interpolates."""
+    rates = _latency_rates(pages)
+    rank = 0.9 * rates.get(math.inf, 0)
+    lower, below = 0, 0
+    for upper in sorted(rates) if rank else ():
+        if rates[upper] >= rank:
+            share = (rank - below) / (rates[upper] - below)
+            return _point(lower if upper == math.inf else lower + share * (upper - lower))
+        lower, below = upper, rates[upper]
     return None
 
 

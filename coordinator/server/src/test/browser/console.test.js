@@ -324,7 +324,7 @@ test("a ranking names its servers, and an alert shows its state and threshold", 
   await seeInk("#band", "threshold");
 });
 
-test("groups of series are ranked, and a histogram's quantile says why it is wide", async (t) => {
+test("groups of series are ranked, and a histogram's quantile has its bucket", async (t) => {
   await putForNow(t, "customers", 'topk(3, sum by (customer) (sessions{job="web"})) within 1%');
   await putForNow(
     t,
@@ -337,8 +337,7 @@ test("groups of series are ranked, and a histogram's quantile says why it is wid
   await page.screenshot({ path: `${SCREENSHOTS}ranking.png` });
 
   await visit("queries/median");
-  await see(".headline", /^0\.(099|100) to 0\.50[01]widened/);
-  await see(".explanation", /^Buckets too wide.*finer buckets/);
+  await see(".headline", /bounded.*Bucket0\.(099|100) to 0\.50[01]/);
 });
 
 test("a firing alert is listed with its words, its servers and its start, and keeps them", async (t) => {

@@ -63,6 +63,11 @@ final class AnswerText {
             BigDecimal.valueOf(hi).setScale(places, RoundingMode.CEILING).toPlainString());
   }
 
+  private static String bucket(Result result) {
+    Interval bucket = result.bucket();
+    return bucket == null ? "" : "in the bucket " + interval(bucket);
+  }
+
   static String number(double value) {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
@@ -129,7 +134,7 @@ final class AnswerText {
 
   /** An alert's state, the interval and any caveat, on one line. */
   static String headline(Answer answer) {
-    return Stream.of(alert(answer), value(answer), use(answer), caveat(answer))
+    return Stream.of(alert(answer), value(answer), bucket(answer), use(answer), caveat(answer))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("  "));
   }
@@ -142,7 +147,7 @@ final class AnswerText {
 
     for (Group group : answer.groups()) {
       String labels = labels(group.labels());
-      String remark = words(alert(group), use(group), caveat(group));
+      String remark = words(alert(group), bucket(group), use(group), caveat(group));
       groups.row(labels, group.status(), interval(group), group.members(), remark);
       addRanking(ranking, group, labels);
     }

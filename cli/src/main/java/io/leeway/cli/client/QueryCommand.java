@@ -177,6 +177,9 @@ public final class QueryCommand {
     if (answer.peak() != null) {
       table.row("peak", AnswerText.number(answer.peak()));
     }
+    if (answer.bucket() != null) {
+      table.row("bucket", AnswerText.interval(answer.bucket()));
+    }
     return Stream.concat(Stream.of(table), AnswerText.tables(answer).stream())
         .map(Table::toString)
         .collect(Collectors.joining(System.lineSeparator().repeat(2)));

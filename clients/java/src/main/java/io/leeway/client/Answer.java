@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param missingSources the ids of up to 100 missing members
  * @param reported the interval over the members that did report, if some are missing
  * @param peak for max and min, the most extreme value seen since the previous answer
+ * @param bucket for a histogram's quantile, the edges between which the real quantile lies
  * @param ranking for topk and bottomk, the leading members in order
  * @param alert for an alert, whether it is firing: with groups, whether any is
  * @param alertOn the interval that decided a firing or clear alert
@@ -46,6 +47,7 @@ public record Answer(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,
     @Nullable Double peak,
+    @Nullable Interval bucket,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert,
     @Nullable Basis alertOn,
@@ -112,6 +114,7 @@ public record Answer(
         excluded,
         EXPIRED,
         missingSources,
+        null,
         null,
         null,
         List.of(),

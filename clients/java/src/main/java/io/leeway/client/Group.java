@@ -24,6 +24,7 @@ public record Group(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> missingSources,
     @Nullable Interval reported,
     @Nullable Double peak,
+    @Nullable Interval bucket,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Ranked> ranking,
     @Nullable Alert alert,
     @Nullable Basis alertOn)

@@ -28,6 +28,8 @@ public sealed interface Result permits Answer, Group {
 
   @Nullable Interval reported();
 
+  @Nullable Interval bucket();
+
   List<Ranked> ranking();
 
   @Nullable Alert alert();

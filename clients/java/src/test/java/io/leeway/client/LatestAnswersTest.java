@@ -87,6 +87,7 @@ class LatestAnswersTest {
             List.of(),
             null,
             null,
+            null,
             List.of(),
             null,
             null,

@@ -65,11 +65,7 @@ public final class OutcomeText {
     if (series == null) {
       return;
     }
-    line(
-        "%nOf %,d queries of histograms, %,d have buckets too wide for their bound",
-        series.histogramQueries(), series.withBucketsTooWide());
-    pair("answers not bounded", series.reasonsWithBucketsTooWide().toString());
-    line("%nAll the other queries");
+    line("%nQueries of series");
     pair("bounded share", share(series.boundedShare()));
     pair("  no member silenced", share(series.boundedShareUnaffected()));
     series.boundedShareByKind().forEach((kind, bounded) -> pair("  " + kind, share(bounded)));

@@ -23,8 +23,16 @@ public sealed interface Formula
         HistogramQuantile,
         Ranking {
 
-  /** The results of an expression's terms, in their order, at one instant. */
-  record Inputs(List<Vector> terms, long instantUs, WorkMeter meter) {
+  /**
+   * The results of an expression's terms, in their order, at one instant.
+   *
+   * @param wholeBuckets whether a histogram's quantile is taken to be anywhere in its bucket
+   */
+  record Inputs(List<Vector> terms, long instantUs, WorkMeter meter, boolean wholeBuckets) {
+    public Inputs(List<Vector> terms, long instantUs, WorkMeter meter) {
+      this(terms, instantUs, meter, false);
+    }
+
     public Inputs(List<Vector> terms, long instantUs) {
       this(terms, instantUs, WorkMeter.unlimited());
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.Schema;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -132,7 +133,7 @@ class FormulaTest {
   }
 
   @Property(tries = 2_000, seed = "18")
-  void aHistogramsIntervalHoldsTheQuantileOfItsObservations(@ForAll Random random) {
+  void aHistogramsBucketHoldsTheQuantileOfItsObservations(@ForAll Random random) {
     double[] observed = random.doubles(random.nextInt(1, 30), 0.01, 9).sorted().toArray();
     int index = random.nextInt(observed.length);
     double truth = observed[index];
@@ -159,7 +160,9 @@ class FormulaTest {
               double q = (index + 0.5) / observed.length;
               Formula quantile = new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)));
               for (Vector known : List.of(exact, blurred(exact, List.of(label), random))) {
-                Vector result = quantile.evaluate(new Formula.Inputs(List.of(known), 0));
+                Vector result =
+                    quantile.evaluate(
+                        new Formula.Inputs(List.of(known), 0, WorkMeter.unlimited(), true));
                 assertAllows(
                     result.get(Labels.NONE), Sample.certain(Range.exactly(truth)), known::toString);
               }

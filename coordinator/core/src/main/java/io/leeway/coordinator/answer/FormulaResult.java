@@ -45,7 +45,9 @@ final class FormulaResult {
   private final Coverage coverage;
   private final Vector overAll;
   private final Vector overReported;
-  private @Nullable FormulaResult sharpened;
+
+  /** The values over all members with each histogram's quantile anywhere in its bucket. */
+  private final Vector buckets;
 
   /**
    * Takes one operand for each term.
@@ -62,8 +64,11 @@ final class FormulaResult {
     // A part finds its labels by asking the parts inside it.
     meter.charge((long) parts.size() * parts.size() / 2);
     this.coverage = Coverage.ofTerms(operands, members, query.tolerance());
-    this.overAll = evaluate(Operand::overAll);
-    this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported);
+    this.overAll = evaluate(Operand::overAll, false);
+    this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported, false);
+    boolean hasBuckets =
+        !expression.isRanking() && parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+    this.buckets = hasBuckets ? evaluate(Operand::overAll, true) : Vector.EMPTY;
   }
 
   Evaluation evaluation() {
@@ -81,9 +86,9 @@ final class FormulaResult {
         listed.stream().map(this::valueOf).toList(), restBesides(Set.copyOf(listed)), withData);
   }
 
-  private Vector evaluate(Function<Operand, Vector> part) {
+  private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
     Formula.Inputs inputs =
-        new Formula.Inputs(operands.stream().map(part).toList(), instantUs, meter);
+        new Formula.Inputs(operands.stream().map(part).toList(), instantUs, meter, wholeBuckets);
     Vector result = expression.formula().evaluate(inputs);
     Alert alert = query.alert();
     return alert != null && alert.threshold() != null ? result.withoutNaN() : result;
@@ -134,8 +139,9 @@ final class FormulaResult {
   private Value valueOf(Labels labels) {
     meter.charge(PASSES_PER_VALUE * labels.stepsToRead() + parts.size());
     Result result = resultOf(labels);
-    if (result.reason() != null && isDueToBuckets(labels, result)) {
-      result = result.withReason(Reason.BUCKETS_TOO_WIDE);
+    Sample bucket = buckets.get(labels);
+    if (result.range() != null && bucket != null && !Range.ALL.equals(bucket.range())) {
+      result = result.withBucket(bucket.range());
     }
     Alert alert = query.alert();
     if (alert == null) {
@@ -218,20 +224,6 @@ final class FormulaResult {
 
   private boolean isAnyBlank() {
     return operands.stream().anyMatch(Operand::isBlank);
-  }
-
-  /** Whether it would miss its bound even if every bucket's count were known exactly. */
-  private boolean isDueToBuckets(Labels labels, Result result) {
-    if (!coverage.isComplete()
-        || result.range() == null
-        || parts.stream().noneMatch(HistogramQuantile.class::isInstance)) {
-      return false;
-    }
-    if (sharpened == null) {
-      List<Operand> exact = operands.stream().map(Operand::sharpened).toList();
-      sharpened = new FormulaResult(query, exact, coverage.members(), instantUs, meter);
-    }
-    return !sharpened.resultOf(labels).withinBound();
   }
 
   /** It is bounded if there is certainly no other group. */

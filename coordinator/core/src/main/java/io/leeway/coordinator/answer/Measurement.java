@@ -35,6 +35,7 @@ record Measurement(
         withinBound,
         actOn(bound),
         peak,
+        null,
         ranking,
         null);
   }

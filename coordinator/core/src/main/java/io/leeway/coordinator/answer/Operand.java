@@ -44,11 +44,6 @@ public record Operand(
     return members > 0 && missingMembers.count() == members;
   }
 
-  /** As it would be if every value were known exactly, and were in the middle of its range. */
-  Operand sharpened() {
-    return new Operand(overAll.atMiddles(), overReported.atMiddles(), members, missingMembers);
-  }
-
   private static Vector vectorOf(KeyedSummary summary, Term term) {
     Map<Labels, Sample> listed = new HashMap<>(2 * summary.listed().size());
     for (KeyedValue value : summary.listed()) {
@@ -65,7 +60,10 @@ public record Operand(
     return value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
   }
 
-  /** A bucket that some of a histogram's servers do not have lacks their observations. */
+  /**
+   * A bucket that some of a histogram's servers do not have lacks their observations, so it is in
+   * doubt.
+   */
   private static KeyedSummary allowForOtherBuckets(KeyedSummary buckets, Term term) {
     if (buckets.listed().stream()
         .allMatch(one -> one.surely() == buckets.listed().get(0).surely())) {
@@ -79,9 +77,9 @@ public record Operand(
     List<KeyedValue> widened = new ArrayList<>();
     for (KeyedValue bucket : buckets.listed()) {
       boolean isPartial = bucket.surely() < servers.getOrDefault(histogramOf(bucket, edge), 0);
-      double hi = isPartial ? Double.POSITIVE_INFINITY : bucket.hi();
+      int surely = isPartial ? 0 : bucket.surely();
       widened.add(
-          new KeyedValue(bucket.key(), bucket.lo(), hi, bucket.surely(), bucket.possibly()));
+          new KeyedValue(bucket.key(), bucket.lo(), bucket.hi(), surely, bucket.possibly()));
     }
     return new KeyedSummary(widened, buckets.unlisted());
   }

@@ -4,10 +4,11 @@ import io.leeway.protocol.expression.Unknown;
 
 /** Why an answer is not bounded. Where several apply, the last in this order is given. */
 public enum Reason {
-  /** Every member reported, but not sharply enough: clocks are too uncertain, or a probe failed. */
+  /**
+   * Every member reported, but not sharply enough: clocks are too uncertain, a probe failed, or
+   * histograms have different buckets.
+   */
   TOO_WIDE,
-  /** A histogram's buckets are wider than the bound allows, however exact their counts are. */
-  BUCKETS_TOO_WIDE,
 
   /** A divisor is zero, or too near it to tell; or a function or a quantile has no value. */
   DIVISION_BY_ZERO,

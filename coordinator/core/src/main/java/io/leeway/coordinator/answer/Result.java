@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     members are missing than the query tolerates
  * @param peak for a max, the highest value known to have been held since the last beat; for a min,
  *     the lowest
+ * @param bucket for a histogram's quantile, the edges between which the real quantile lies
  * @param ranking for topk and bottomk, the leading members in order; otherwise empty
  * @param alertDecision null unless the query is an alert
  */
@@ -35,6 +36,7 @@ public record Result(
     boolean withinBound,
     @Nullable Basis actOn,
     @Nullable Double peak,
+    @Nullable Range bucket,
     List<Ranked> ranking,
     @Nullable AlertDecision alertDecision) {
 
@@ -44,7 +46,18 @@ public record Result(
 
   static Result unavailable(Reason reason, Coverage coverage) {
     return new Result(
-        Status.UNAVAILABLE, null, 0, coverage, reason, null, false, null, null, List.of(), null);
+        Status.UNAVAILABLE,
+        null,
+        0,
+        coverage,
+        reason,
+        null,
+        false,
+        null,
+        null,
+        null,
+        List.of(),
+        null);
   }
 
   /** It has a status, or may be acted on, only if every group has or may. */
@@ -68,6 +81,7 @@ public record Result(
         null,
         groups.stream().allMatch(Result::withinBound),
         allUsable ? worst(groups.stream().map(Result::actOn)) : null,
+        null,
         null,
         List.of(),
         null);
@@ -93,6 +107,7 @@ public record Result(
         null,
         none,
         coverage.tolerated() && anyReported == Truth.FALSE ? basis : null,
+        null,
         null,
         List.of(),
         null);
@@ -129,6 +144,7 @@ public record Result(
         withinBound,
         actOn,
         peak,
+        bucket,
         ranking,
         alertDecision);
   }
@@ -145,6 +161,23 @@ public record Result(
         withinBound,
         actOn,
         peak,
+        bucket,
+        ranking,
+        alertDecision);
+  }
+
+  Result withBucket(@Nullable Range edges) {
+    return new Result(
+        status,
+        range,
+        allowedWidth,
+        coverage,
+        reason,
+        reported,
+        withinBound,
+        actOn,
+        peak,
+        edges,
         ranking,
         alertDecision);
   }
@@ -160,6 +193,7 @@ public record Result(
         withinBound,
         actOn,
         peak,
+        bucket,
         ranking,
         decision);
   }
@@ -181,6 +215,7 @@ public record Result(
         Reason.CATALOG_UNCONFIRMED,
         overReported,
         false,
+        null,
         null,
         null,
         ranking,

@@ -887,7 +887,7 @@ components:
     Reason:
       type: string
       description: Why an answer is not bounded.
-      enum: [too_wide, buckets_too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
+      enum: [too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
              warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, too_slow, catalog_unconfirmed,
@@ -916,6 +916,7 @@ components:
         peak:
           type: number
           description: For a max, the highest value known since the last beat; for a min, the lowest.
+        bucket: {$ref: "#/components/schemas/Bucket"}
         ranking: {$ref: "#/components/schemas/Ranking"}
         alert: {$ref: "#/components/schemas/Alert"}
         alert_on: {$ref: "#/components/schemas/AlertOn"}
@@ -940,9 +941,21 @@ components:
         missing_sources: {type: array, maxItems: 100, items: {type: string}}
         reported: {$ref: "#/components/schemas/Reported"}
         peak: {type: number}
+        bucket: {$ref: "#/components/schemas/Bucket"}
         ranking: {$ref: "#/components/schemas/Ranking"}
         alert: {$ref: "#/components/schemas/Alert"}
         alert_on: {$ref: "#/components/schemas/AlertOn"}
+
+    Bucket:
+      type: object
+      description: >-
+        Of a query with histogram_quantile, whose lo and hi hold the number that Prometheus
+        interpolates. The value with the real quantile in its place is between these. It is left
+        out if nothing is known of that, and of a ranking.
+      required: [lo, hi]
+      properties:
+        lo: {$ref: "#/components/schemas/End"}
+        hi: {$ref: "#/components/schemas/End"}
 
     Reported:
       type: object

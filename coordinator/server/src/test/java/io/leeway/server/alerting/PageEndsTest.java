@@ -236,6 +236,7 @@ class PageEndsTest {
         true,
         null,
         null,
+        null,
         ranking,
         decision);
   }

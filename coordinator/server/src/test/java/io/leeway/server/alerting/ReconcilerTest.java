@@ -312,6 +312,7 @@ class ReconcilerTest {
             true,
             Basis.ALL,
             null,
+            null,
             List.of(),
             decision);
     Answer.Group group = new Answer.Group(new TreeMap<>(Map.of("site", site)), result);

@@ -104,6 +104,7 @@ class AlertsAndRankingsTest {
         true,
         Basis.ALL,
         null,
+        null,
         ranking,
         null);
   }

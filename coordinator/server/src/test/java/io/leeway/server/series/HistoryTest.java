@@ -145,6 +145,7 @@ class HistoryTest {
             true,
             null,
             null,
+            null,
             List.of(leader),
             null);
 
@@ -290,6 +291,7 @@ class HistoryTest {
             null,
             status == Status.BOUNDED,
             status == Status.BOUNDED ? Basis.ALL : null,
+            null,
             null,
             List.of(),
             null),

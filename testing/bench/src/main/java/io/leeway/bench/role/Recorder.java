@@ -109,12 +109,14 @@ final class Recorder {
 
   private static AnswerDetails detailsOf(
       Result result, Map<String, String> labels, List<AnswerDetails> groups) {
+    Interval bucket = result.bucket();
     return new AnswerDetails(
         labels,
         AnswerRow.Status.valueOf(result.status().name()),
         result.lo(),
         result.hi(),
         reportedIn(result),
+        bucket == null ? null : new AnswerDetails.Bucket(bucket.lo(), bucket.hi()),
         result.reason(),
         Objects.toString(result.alert(), null),
         result.ranking().stream()

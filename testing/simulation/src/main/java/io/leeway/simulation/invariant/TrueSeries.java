@@ -67,6 +67,7 @@ final class TrueSeries {
     Map<Map<String, String>, Double> overAll = question.valueOver(pages);
     Map<List<String>, Map<Map<String, String>, Double>> byMissing = new HashMap<>();
     byMissing.put(List.of(), overAll);
+    Map<Map<String, String>, Range> buckets = question.bucketsOver(pages);
     List<String> complaints = new ArrayList<>();
     results.forEach(
         (labels, result) -> {
@@ -75,6 +76,9 @@ final class TrueSeries {
           }
           if (result.status() == Status.BOUNDED && !isNarrow(result, query)) {
             complaints.add("the interval of " + labels + " is too wide");
+          }
+          if (!hasBucket(result, buckets.get(labels))) {
+            complaints.add("the bucket of " + labels + " is not " + buckets.get(labels));
           }
           if (hasOneListOfMissing(query, result)) {
             Map<Map<String, String>, Double> overReported =
@@ -101,6 +105,15 @@ final class TrueSeries {
       complaints.add("it denies that there are such series");
     }
     return complaints.stream();
+  }
+
+  /** Only a result that is not bounded may leave its bucket out. */
+  private static boolean hasBucket(Result result, @Nullable Range actual) {
+    Range claimed = result.bucket();
+    return actual == null
+        || (claimed == null
+            ? result.status() != Status.BOUNDED
+            : claimed.hull(actual).equals(claimed));
   }
 
   private static List<Page> without(List<Page> pages, List<String> servers) {

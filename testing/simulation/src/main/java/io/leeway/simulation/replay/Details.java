@@ -34,12 +34,14 @@ final class Details {
   private static AnswerDetails of(
       Result result, Map<String, String> labels, List<AnswerDetails> groups) {
     Range range = result.range();
+    Range bucket = result.bucket();
     return new AnswerDetails(
         labels,
         AnswerRow.Status.valueOf(result.status().name()),
         range == null ? null : range.lo(),
         range == null ? null : range.hi(),
         reportedIn(result),
+        bucket == null ? null : new AnswerDetails.Bucket(bucket.lo(), bucket.hi()),
         wordFor(result.reason()),
         wordFor(result.alert()),
         result.ranking().stream().map(Details::leaderOf).toList(),

@@ -62,12 +62,7 @@ public final class ReplayText {
 
   private void addSeries(@Nullable SeriesFigures series) {
     if (series != null) {
-      add(
-          "buckets too wide: %,d of %,d queries of histograms, %s",
-          series.withBucketsTooWide(),
-          series.histogramQueries(),
-          series.reasonsWithBucketsTooWide());
-      addFigure("bounded_share_others", series.boundedShare());
+      addFigure("bounded_share_series", series.boundedShare());
       addFigure("  no member silenced", series.boundedShareUnaffected());
       series.boundedShareByKind().forEach((kind, share) -> addFigure("  " + kind, share));
       add("%-24s %s", "  not bounded", series.reasons());

@@ -3,6 +3,7 @@ package io.leeway.simulation.truth;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.Page.Line;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,7 +33,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     ERROR_SHARE(
         "sum(rate(requests_total{code=~\"5..\",SEL}[3s])) / sum(rate(requests_total{SEL}[3s])) * 100"
             + " within 5% or 0.01"),
-    LATENCY("histogram_quantile(0.9, sum by (le, site) (rate(latency_bucket{SEL}[3s]))) within 4"),
+    LATENCY("histogram_quantile(0.9, sum by (le, site) (rate(latency_bucket{SEL}[3s]))) within 5%"),
     TOP_CUSTOMERS("topk(2, sum by (customer) (sessions{SEL})) within 2%"),
     FULLEST_DISK("max(1 - disk_free{SEL} / disk_size{SEL}) by (site) within 0.01"),
     FULL_DISKS("count(disk_free{SEL} / disk_size{SEL} < 0.5) within 0"),
@@ -93,7 +95,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
               sum(pages, "requests_total", line -> line.labelValue().startsWith("5")),
               sum(pages, "requests_total", line -> true),
               (failed, all) -> failed / all * 100);
-      case LATENCY -> latencies(pages);
+      case LATENCY -> latencies(pages, SeriesQuestion::ninetieth);
       case TOP_CUSTOMERS -> reduce(pages, "sessions", SeriesQuestion::customer, Double::sum);
       case FULLEST_DISK -> fullestDisks(pages);
       case FULL_DISKS -> {
@@ -130,6 +132,11 @@ public record SeriesQuestion(Kind kind, String label, String value) {
               (page, line) -> Map.of("instance", page.server(), "mount", line.labelValue()),
               Math::max);
     };
+  }
+
+  /** Returns, for each group of a histogram's quantile, the edges of the bucket that it is in. */
+  public Map<Map<String, String>, Range> bucketsOver(List<Page> pages) {
+    return kind == Kind.LATENCY ? latencies(pages, SeriesQuestion::bucketOfNinetieth) : Map.of();
   }
 
   /** A label that few servers had when the query was put is left for each agent to test. */
@@ -205,8 +212,8 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     return bySite;
   }
 
-  /** Interpolated within its bucket, as Prometheus does. */
-  private static Map<Map<String, String>, Double> latencies(List<Page> pages) {
+  private static <T> Map<Map<String, String>, T> latencies(
+      List<Page> pages, Function<TreeMap<Double, Double>, T> ofBuckets) {
     Map<String, TreeMap<Double, Double>> bySite = new HashMap<>();
     for (Page page : pages) {
       for (Line bucket : page.of("latency_bucket").toList()) {
@@ -216,20 +223,29 @@ public record SeriesQuestion(Kind kind, String label, String value) {
             .merge(edge, bucket.value(), Double::sum);
       }
     }
-    Map<Map<String, String>, Double> quantiles = new HashMap<>();
-    bySite.forEach((site, buckets) -> quantiles.put(Map.of("site", site), ninetieth(buckets)));
+    Map<Map<String, String>, T> quantiles = new HashMap<>();
+    bySite.forEach(
+        (site, buckets) -> quantiles.put(Map.of("site", site), ofBuckets.apply(buckets)));
     return quantiles;
   }
 
+  /** Interpolates within the bucket, as Prometheus does. */
   private static double ninetieth(TreeMap<Double, Double> cumulative) {
+    Range bucket = bucketOfNinetieth(cumulative);
     double rank = 0.9 * cumulative.lastEntry().getValue();
-    Map.Entry<Double, Double> below = Map.entry(0.0, 0.0);
+    double below = cumulative.getOrDefault(bucket.lo(), 0.0);
+    double share = (rank - below) / (cumulative.getOrDefault(bucket.hi(), 0.0) - below);
+    return bucket.isOpen() ? bucket.lo() : bucket.lo() + share * (bucket.hi() - bucket.lo());
+  }
+
+  private static Range bucketOfNinetieth(TreeMap<Double, Double> cumulative) {
+    double rank = 0.9 * cumulative.lastEntry().getValue();
+    double lower = 0;
     for (Map.Entry<Double, Double> bucket : cumulative.entrySet()) {
       if (bucket.getValue() >= rank) {
-        double share = (rank - below.getValue()) / (bucket.getValue() - below.getValue());
-        return below.getKey() + share * (bucket.getKey() - below.getKey());
+        return new Range(lower, bucket.getKey());
       }
-      below = bucket;
+      lower = bucket.getKey();
     }
     throw new IllegalStateException("the last bucket holds all");
   }

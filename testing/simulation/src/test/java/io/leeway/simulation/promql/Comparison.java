@@ -76,6 +76,18 @@ final class Comparison {
     }
   }
 
+  /** Takes Prometheus's result over finer buckets of the same observations. */
+  void compareBucketsWith(Map<Map<String, String>, Double> finer) {
+    Map<Map<String, String>, Result> groups = groups();
+    eachAsListed(finer)
+        .forEach(
+            (labels, value) -> {
+              Result group = groups.get(labels);
+              require(
+                  group == null || holds(group.bucket(), value), labels + " is not in its bucket");
+            });
+  }
+
   private void compareGroup(Map<String, String> labels, Result group, @Nullable Double value) {
     if (value == null) {
       boolean isClaimed =

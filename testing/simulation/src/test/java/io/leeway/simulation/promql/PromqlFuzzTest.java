@@ -125,10 +125,10 @@ class PromqlFuzzTest {
     comparison.compareWith(
         result.get(), ranked == null ? Map.of() : prometheus.query(fleet, ranked).orElseThrow());
     if (ranked == null && question.text().contains(RandomFleet.HISTOGRAM)) {
-      // An interval must hold the true quantile, which finer buckets come closer to.
+      // A bucket must hold the real quantile, which finer buckets come closer to.
       prometheus
           .query(fleet, question.text().replace(RandomFleet.HISTOGRAM, RandomFleet.FINE_HISTOGRAM))
-          .ifPresent(finer -> comparison.compareWith(finer, Map.of()));
+          .ifPresent(comparison::compareBucketsWith);
     }
     if (!comparison.differences().isEmpty()) {
       String report =
@@ -168,7 +168,12 @@ class PromqlFuzzTest {
 
   private static String textOf(Result result) {
     return Stream.of(
-            result.status(), result.reason(), result.alert(), result.range(), result.ranking())
+            result.status(),
+            result.reason(),
+            result.alert(),
+            result.range(),
+            result.bucket(),
+            result.ranking())
         .map(String::valueOf)
         .filter(text -> !text.equals("null") && !text.equals("[]"))
         .collect(joining(" "));

@@ -51,6 +51,8 @@ final class Facts {
       case "reason" -> is(result.reason(), words[1]);
       case "holds" -> covers(result.range(), parseDouble(words[1]), parseDouble(words[1]));
       case "from" -> isAbout(result.range(), parseDouble(words[1]), parseDouble(words[3]));
+      case "near" -> isNear(result.range(), parseDouble(words[1]));
+      case "bucket" -> isAbout(result.bucket(), parseDouble(words[1]), parseDouble(words[3]));
       case "above" -> result.range() != null && result.range().lo() > parseDouble(words[1]);
       case "below" -> result.range() != null && result.range().hi() < parseDouble(words[1]);
       case "reported" -> covers(result.reported(), parseDouble(words[1]), parseDouble(words[1]));
@@ -71,6 +73,12 @@ final class Facts {
 
   private static boolean covers(@Nullable Range range, double lo, double hi) {
     return range != null && range.lo() <= lo && hi <= range.hi();
+  }
+
+  /** Whether it holds a number that the script can only give to twelve digits. */
+  private static boolean isNear(@Nullable Range range, double value) {
+    double rounding = 1e-11 * Math.abs(value);
+    return covers(range, value + rounding, value - rounding);
   }
 
   private static boolean isAbout(@Nullable Range range, double lo, double hi) {

@@ -27,7 +27,8 @@ public final class Judge {
     Containment containment = new Containment(history, truth, offences);
     SeriesFigures series = null;
     if (workload.exporters().isPresent()) {
-      series = SeriesFigures.of(history, SeriesContainment.check(history, truth, offences));
+      SeriesContainment.check(history, truth, offences);
+      series = SeriesFigures.of(history);
     } else {
       containment.checkAnswers();
     }

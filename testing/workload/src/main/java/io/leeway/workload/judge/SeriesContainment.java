@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** The promise that what is said about series is true. */
 final class SeriesContainment {
@@ -15,8 +14,7 @@ final class SeriesContainment {
 
   private SeriesContainment() {}
 
-  /** Checks every answer. Returns the queries whose histograms' buckets were too wide for them. */
-  static Set<QueryHistory> check(History history, Truth truth, Offences offences) {
+  static void check(History history, Truth truth, Offences offences) {
     long longestWindowUs =
         history.queries.values().stream().mapToLong(it -> it.question.windowUs()).max().orElse(0);
     SeriesTruth series = new SeriesTruth(history.workload, truth, longestWindowUs);
@@ -31,10 +29,6 @@ final class SeriesContainment {
               queries.parallelStream()
                   .forEach(it -> it.check(instantUs, claims.getOrDefault(it.query, List.of())));
             });
-    return queries.stream()
-        .filter(SeriesQuery::hasBucketsTooWide)
-        .map(it -> it.query)
-        .collect(Collectors.toSet());
   }
 
   /** It has every beat since before the start, since an alert speaks of earlier beats too. */

@@ -23,7 +23,6 @@ final class SeriesQuery {
   private final SeriesTruth truth;
   private final Offences offences;
   private final Map<Map<String, String>, Group> groups = new HashMap<>();
-  private boolean bucketsTooWide;
 
   /** The members that share the labels of {@code by}, and the truth about them. */
   private static final class Group {
@@ -53,11 +52,6 @@ final class SeriesQuery {
                 groups.put(labels, new Group(members.stream().mapToInt(it -> it).toArray())));
   }
 
-  /** Whether, at some measured instant, a true bucket by itself was wider than the bound. */
-  boolean hasBucketsTooWide() {
-    return bucketsTooWide;
-  }
-
   /** The truth must stand at the instant, and the answers be all that are stamped with it. */
   void check(long instantUs, List<ReceivedAnswer> answers) {
     if (answers.isEmpty() && !(question instanceof SeriesQuestion.MemoryAlert)) {
@@ -67,10 +61,6 @@ final class SeriesQuery {
       group.value = valueOver(group.members);
       if (question instanceof SeriesQuestion.MemoryAlert alert) {
         group.alert.note(instantUs, group.value, alert.threshold());
-      }
-      if (group.value instanceof TrueValue.Quantile quantile
-          && history.measured().holds(instantUs)) {
-        bucketsTooWide |= quantile.isWiderThan(bound);
       }
     }
     answers.forEach(this::check);
@@ -107,6 +97,8 @@ final class SeriesQuery {
       complain(Offence.NONSENSE, answer, part, "its interval is inverted");
     } else if (group.value != null && !agrees(group.value, interval, part.ranking())) {
       complain(Offence.CONTAINMENT, answer, part, "the truth was " + group.value);
+    } else if (group.value instanceof TrueValue.Quantile quantile && !hasBucketOf(quantile, part)) {
+      complain(Offence.CONTAINMENT, answer, part, "the bucket was one of " + quantile.buckets());
     } else if (part.status() == Status.WIDENED) {
       checkReported(answer, part, group, unheard);
     } else if (group.value == null) {
@@ -120,6 +112,14 @@ final class SeriesQuery {
         && !ranking.isCompleteWith(part.ranking(), interval)) {
       complain(Offence.CONTAINMENT, answer, part, "it leaves out one of " + ranking);
     }
+  }
+
+  /** Only an answer that is not bounded may leave its bucket out. */
+  private static boolean hasBucketOf(TrueValue.Quantile quantile, AnswerDetails part) {
+    AnswerDetails.Bucket bucket = part.bucket();
+    return bucket == null
+        ? part.status() != Status.BOUNDED
+        : quantile.allowsBucket(Range.of(bucket.lo(), bucket.hi()));
   }
 
   private static boolean agrees(TrueValue value, Range interval, List<Leader> leaders) {

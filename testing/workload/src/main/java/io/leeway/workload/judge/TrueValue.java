@@ -1,6 +1,5 @@
 package io.leeway.workload.judge;
 
-import io.leeway.workload.Bound;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.series.ClassicBucket;
 import io.leeway.workload.series.MetricName;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
@@ -51,24 +51,22 @@ sealed interface TrueValue {
   }
 
   /**
-   * A histogram's quantile, which may be anywhere in its bucket.
+   * A histogram's quantile.
    *
-   * @param buckets the one that it is in, or several if that is too close to call
+   * @param interpolated where Prometheus's number is
+   * @param buckets the one that the real quantile is in, or several if that is too close to call
    */
-  record Quantile(List<Range> buckets) implements TrueValue {
+  record Quantile(Range interpolated, List<Range> buckets) implements TrueValue {
     /** A bucket, and the observations in it and in all before it. */
     private record Cumulative(Range bucket, Range count) {}
 
     @Override
     public boolean allows(Range interval) {
-      return buckets.stream().anyMatch(interval::holds);
+      return interval.overlaps(interpolated);
     }
 
-    /** Whether no interval that covers the buckets can meet the bound. */
-    boolean isWiderThan(Bound bound) {
-      double lo = buckets.get(0).lo();
-      double hi = buckets.get(buckets.size() - 1).hi();
-      return hi - lo > bound.allowedWidth(lo, hi);
+    boolean allowsBucket(Range edges) {
+      return buckets.stream().anyMatch(edges::holds);
     }
 
     static Quantile ofClassic(double q, Map<String, Range> byEdge) {
@@ -77,7 +75,7 @@ sealed interface TrueValue {
         Range count = byEdge.getOrDefault(bucket.le(), new Range(0, 0));
         counts.add(new Cumulative(new Range(bucket.lower(), bucket.upper()), count));
       }
-      return of(q, counts);
+      return of(q, counts, Quantile::linear);
     }
 
     static Quantile ofExponential(double q, Map<String, Range> byEdges) {
@@ -93,11 +91,12 @@ sealed interface TrueValue {
         sum = new Range(sum.lo() + entry.getValue().lo(), sum.hi() + entry.getValue().hi());
         counts.add(new Cumulative(entry.getKey(), sum));
       }
-      return of(q, counts);
+      return of(q, counts, Quantile::logarithmic);
     }
 
     /** It is in the first bucket by whose end that share of the observations has been counted. */
-    private static Quantile of(double q, List<Cumulative> counts) {
+    private static Quantile of(
+        double q, List<Cumulative> counts, BiFunction<Range, Double, Double> along) {
       List<Range> possible = new ArrayList<>();
       Range total = counts.isEmpty() ? new Range(0, 0) : counts.get(counts.size() - 1).count();
       for (Cumulative cumulative : counts) {
@@ -108,7 +107,39 @@ sealed interface TrueValue {
           break;
         }
       }
-      return new Quantile(possible.isEmpty() ? List.of(Range.of(null, null)) : possible);
+      if (total.hi() == 0) {
+        return new Quantile(Range.of(null, null), List.of(Range.of(null, null)));
+      }
+      double least = interpolate(q * total.lo(), counts, Range::hi, along);
+      double most = interpolate(q * total.hi(), counts, Range::lo, along);
+      return new Quantile(new Range(least, most).allowingForRounding(), possible);
+    }
+
+    private static double interpolate(
+        double rank,
+        List<Cumulative> counts,
+        ToDoubleFunction<Range> end,
+        BiFunction<Range, Double, Double> along) {
+      double below = 0;
+      for (Cumulative cumulative : counts) {
+        double count = end.applyAsDouble(cumulative.count());
+        if (count >= rank && count > below) {
+          return along.apply(cumulative.bucket(), (rank - below) / (count - below));
+        }
+        below = count;
+      }
+      return along.apply(counts.get(counts.size() - 1).bucket(), 1.0);
+    }
+
+    /** The last bucket stands for its lower edge. */
+    private static double linear(Range bucket, double share) {
+      return Double.isInfinite(bucket.hi())
+          ? bucket.lo()
+          : bucket.lo() + share * (bucket.hi() - bucket.lo());
+    }
+
+    private static double logarithmic(Range bucket, double share) {
+      return Math.exp((1 - share) * Math.log(bucket.lo()) + share * Math.log(bucket.hi()));
     }
   }
 

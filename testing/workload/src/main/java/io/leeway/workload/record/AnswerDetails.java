@@ -20,10 +20,19 @@ public record AnswerDetails(
     @Nullable Double lo,
     @Nullable Double hi,
     @Nullable Reported reported,
+    @Nullable Bucket bucket,
     @Nullable String reason,
     @Nullable String alert,
     @JsonInclude(NON_EMPTY) List<Leader> ranking,
     @JsonInclude(NON_EMPTY) List<AnswerDetails> groups) {
+
+  /** The edges between which a histogram's real quantile is said to lie. */
+  public record Bucket(@Nullable Double lo, @Nullable Double hi) {
+    public Bucket {
+      lo = AnswerRow.unlessOpen(lo);
+      hi = AnswerRow.unlessOpen(hi);
+    }
+  }
 
   /** One entry of a ranking. */
   public record Leader(String name, double lo, double hi, int bestRank, int worstRank) {}

@@ -5,7 +5,6 @@ import static io.leeway.workload.judge.HandMadeSeriesRun.page;
 import static io.leeway.workload.judge.HandMadeSeriesRun.total;
 import static io.leeway.workload.record.AnswerRow.Status.BOUNDED;
 import static io.leeway.workload.record.AnswerRow.Status.WIDENED;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.workload.Bound;
@@ -98,7 +97,7 @@ class SeriesJudgeTest {
   }
 
   @Test
-  void aQuantileMustCoverItsWholeBucket() throws IOException {
+  void aQuantileMustHoldPrometheussNumberAndNameItsBucket() throws IOException {
     Rate buckets = rate(MetricName.REQUEST_DURATION);
     HandMadeSeriesRun run =
         new HandMadeSeriesRun(
@@ -108,13 +107,17 @@ class SeriesJudgeTest {
             .filter(it -> observationsUpTo(it.le()) >= 0.99 * observationsUpTo("+Inf"))
             .findFirst()
             .orElseThrow();
-    AnswerDetails right = interval(WIDENED, bucket.lower(), bucket.upper());
+    String before = ClassicBucket.ALL.get(ClassicBucket.ALL.indexOf(bucket) - 1).le();
+    double share =
+        (0.99 * observationsUpTo("+Inf") - observationsUpTo(before))
+            / (observationsUpTo(bucket.le()) - observationsUpTo(before));
+    double number = bucket.lower() + share * (bucket.upper() - bucket.lower());
 
-    passes(run, right);
-    commits(Offence.CONTAINMENT, run, interval(WIDENED, bucket.lower() * 1.01, bucket.upper()));
-    commits(Offence.CONTAINMENT, run, interval(WIDENED, 0, bucket.lower()));
-    assertThat(requireNonNull(run.judge(STAMP_S, right, folder).series()).withBucketsTooWide())
-        .isOne();
+    passes(run, quantile(number, bucket.lower(), bucket.upper()));
+    commits(Offence.CONTAINMENT, run, quantile(number * 1.001, bucket.lower(), bucket.upper()));
+    commits(Offence.CONTAINMENT, run, quantile(number, bucket.lower() * 1.01, bucket.upper()));
+    commits(Offence.CONTAINMENT, run, quantile(number, 0, bucket.lower()));
+    commits(Offence.CONTAINMENT, run, exactly(number));
   }
 
   @Test
@@ -227,12 +230,19 @@ class SeriesJudgeTest {
   }
 
   private static AnswerDetails interval(Status status, double lo, double hi) {
-    return new AnswerDetails(Map.of(), status, lo, hi, null, null, null, List.of(), List.of());
+    return new AnswerDetails(
+        Map.of(), status, lo, hi, null, null, null, null, List.of(), List.of());
+  }
+
+  private static AnswerDetails quantile(double value, double lower, double upper) {
+    AnswerDetails.Bucket bucket = new AnswerDetails.Bucket(lower, upper);
+    return new AnswerDetails(
+        Map.of(), BOUNDED, value, value, null, bucket, null, null, List.of(), List.of());
   }
 
   private static AnswerDetails ranking(double cutOff, Leader... leaders) {
     return new AnswerDetails(
-        Map.of(), BOUNDED, cutOff, cutOff, null, null, null, List.of(leaders), List.of());
+        Map.of(), BOUNDED, cutOff, cutOff, null, null, null, null, List.of(leaders), List.of());
   }
 
   private static AnswerDetails alert(String state) {
@@ -245,17 +255,17 @@ class SeriesJudgeTest {
 
   private static AnswerDetails open(@Nullable Reported reported, @Nullable String alert) {
     return new AnswerDetails(
-        Map.of(), WIDENED, null, null, reported, null, alert, List.of(), List.of());
+        Map.of(), WIDENED, null, null, reported, null, null, alert, List.of(), List.of());
   }
 
   private static AnswerDetails group(String site, double value) {
     return new AnswerDetails(
-        Map.of("site", site), BOUNDED, value, value, null, null, null, List.of(), List.of());
+        Map.of("site", site), BOUNDED, value, value, null, null, null, null, List.of(), List.of());
   }
 
   private static AnswerDetails groups(AnswerDetails... groups) {
     return new AnswerDetails(
-        Map.of(), BOUNDED, null, null, null, null, null, List.of(), List.of(groups));
+        Map.of(), BOUNDED, null, null, null, null, null, null, List.of(), List.of(groups));
   }
 
   private void passes(HandMadeSeriesRun run, AnswerDetails answer) throws IOException {

@@ -70,6 +70,7 @@ public record AnswerJson(
       @JsonInclude(Include.NON_EMPTY) List<String> missingSources,
       @Nullable RangeJson reported,
       @Nullable Double peak,
+      @Nullable RangeJson bucket,
       @JsonInclude(Include.NON_EMPTY) List<RankedJson> ranking) {
 
     static ResultJson of(Result result) {
@@ -91,6 +92,7 @@ public record AnswerJson(
           result.missingSources(),
           RangeJson.of(result.reported()),
           result.peak(),
+          RangeJson.of(result.bucket()),
           result.ranking().stream().map(RankedJson::of).toList());
     }
   }

@@ -4,13 +4,8 @@ const REASONS = {
   too_wide: {
     title: "Not sharp enough",
     meaning: "Every server reported, but not precisely enough to meet the bound.",
-    advice: "If it lasts, loosen the bound, or check that the servers' clocks are disciplined.",
-  },
-  buckets_too_wide: {
-    title: "Buckets too wide",
-    meaning:
-      "A histogram tells only which bucket holds the quantile, and that bucket is wider than the bound allows. Nothing is interpolated.",
-    advice: "Loosen the bound, or give the histogram finer buckets.",
+    advice:
+      "If it lasts, loosen the bound, or check that the servers' clocks are disciplined and their histograms have the same buckets.",
   },
   no_series: {
     title: "No such series",

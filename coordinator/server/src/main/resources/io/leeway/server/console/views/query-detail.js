@@ -92,6 +92,7 @@ function headline(query, answer, estimate, unit) {
     answer.ranking && "lo" in answer && fact("Cut-off", withUnit(span(answer), unit)),
     "allowed_width" in answer && fact("Allowed", `± ${brief(answer.allowed_width / 2)}`),
     "peak" in answer && fact("Known peak", brief(answer.peak, 4)),
+    answer.bucket && fact("Bucket", withUnit(span(answer.bucket), unit)),
     answer.members > 0 && fact("Coverage", coverageOf(answer)),
     fact("As of", timeOfDay(answer.timestamp_us)),
     estimate && fact("Estimate since", `about ${brief(estimate.value, 4)}`),

@@ -30,6 +30,7 @@ public final class Answers {
             true,
             Basis.ALL,
             null,
+            null,
             List.of(),
             null),
         List.of());

@@ -1,0 +1,184 @@
+package io.leeway.model.formula;
+
+import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * A histogram, as one quantile sees it. The <i>remainder</i> at an edge is the quantile's rank less
+ * the number of observations up to that edge. It falls from edge to edge, and the quantile is in
+ * the bucket where it reaches zero.
+ *
+ * @param buckets in order, and not overlapping
+ * @param remainders one more than the buckets: that before the first, and that after each
+ */
+record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
+  private static final double INFINITY = Double.POSITIVE_INFINITY;
+  private static final Range NONE = Range.exactly(0);
+
+  /**
+   * Takes cumulative counts by the text of their edges. Prometheus raises a count that falls to the
+   * highest before it, and each count here allows for that.
+   */
+  static Histogram ofClassic(double q, Map<String, Sample> counts) {
+    NavigableMap<Double, List<Sample>> byEdge = new TreeMap<>();
+    // Spellings of one edge, as 1 and 1.0, are added up.
+    counts.forEach(
+        (edge, count) -> byEdge.computeIfAbsent(parse(edge), it -> new ArrayList<>()).add(count));
+    byEdge.remove(Double.NaN);
+    if (byEdge.size() < 2 || !byEdge.containsKey(INFINITY)) {
+      return new Histogram(q, List.of(), List.of(NONE));
+    }
+    List<Bucket> buckets = new ArrayList<>();
+    List<Range> cumulative = new ArrayList<>();
+    // As in Prometheus, a first bucket that ends above zero begins at zero.
+    double lowerEdge = byEdge.firstKey() > 0 ? 0 : -INFINITY;
+    double most = -INFINITY;
+    for (Map.Entry<Double, List<Sample>> edge : byEdge.entrySet()) {
+      Range count = sumOf(edge.getValue());
+      most = Math.max(most, count.hi());
+      boolean isCertain = edge.getValue().stream().allMatch(it -> it.presence() == Truth.TRUE);
+      cumulative.add(isCertain ? new Range(count.lo(), most) : Range.ALL);
+      buckets.add(new Bucket(new Range(lowerEdge, edge.getKey()), Interpolation.LINEAR));
+      lowerEdge = edge.getKey();
+    }
+    return of(q, buckets, cumulative);
+  }
+
+  /** Takes the count of each bucket by the text of its span. */
+  static Histogram ofExponential(double q, Map<String, Sample> counts) {
+    List<Range> possible = new ArrayList<>();
+    List<Range> certain = new ArrayList<>();
+    NavigableMap<Double, List<Sample>> byUpperEdge = new TreeMap<>();
+    counts.forEach(
+        (text, count) -> {
+          Range span = parseSpan(text);
+          possible.add(span);
+          byUpperEdge.computeIfAbsent(span.hi(), it -> new ArrayList<>()).add(count);
+          if (count.presence() == Truth.TRUE) {
+            certain.add(span);
+          }
+        });
+    List<Bucket> buckets = ExponentialBuckets.merged(possible, certain);
+    List<Range> cumulative = new ArrayList<>();
+    Range sum = NONE;
+    double most = -INFINITY;
+    for (Bucket bucket : buckets) {
+      while (!byUpperEdge.isEmpty() && byUpperEdge.firstKey() <= bucket.span().hi()) {
+        sum = sum.plus(sumOf(byUpperEdge.pollFirstEntry().getValue()));
+      }
+      most = Math.max(most, sum.hi());
+      cumulative.add(new Range(sum.lo(), most));
+    }
+    return of(q, buckets, cumulative);
+  }
+
+  private static Histogram of(double q, List<Bucket> buckets, List<Range> cumulative) {
+    Range total = cumulative.isEmpty() ? NONE : cumulative.get(cumulative.size() - 1);
+    Range rank = total.times(Range.exactly(q));
+    List<Range> remainders = new ArrayList<>(List.of(rank));
+    cumulative.forEach(count -> remainders.add(rank.plus(count.negated())));
+    return new Histogram(q, buckets, remainders);
+  }
+
+  /** Whether it has a quantile. Prometheus's is NaN without observations, or without edges. */
+  Truth isDefined() {
+    Range first = remainders.get(0);
+    Range last = remainders.get(buckets.size());
+    if (first.equals(NONE) && last.equals(NONE)) {
+      return Truth.FALSE;
+    }
+    // Prometheus looks for the least of a classic histogram in its first bucket, even if empty.
+    boolean isLeast = q == 0 && isClassic();
+    boolean hasObservations = first.lo() > 0 || (isLeast ? remainders.get(1) : last).hi() < 0;
+    return hasObservations ? Truth.TRUE : Truth.UNKNOWN;
+  }
+
+  /** Returns the edges between which the quantile of the observations lies. */
+  Range bucket() {
+    return buckets.get(lowestBucket()).span().hull(buckets.get(highestBucket()).span());
+  }
+
+  /**
+   * Returns Prometheus's number. It rises with every remainder, so it is least when they all are,
+   * and greatest when they all are.
+   */
+  Range value() {
+    if (isClassic() && remainders.subList(1, buckets.size()).stream().allMatch(Range::isOpen)) {
+      // It may have no finite edge, and then the number is NaN.
+      return Range.ALL;
+    }
+    int low = lowestBucket();
+    int high = highestBucket();
+    double least = shareOf(remainders.get(low).lo(), -remainders.get(low + 1).lo());
+    double leastAfter = shareOf(-remainders.get(high + 1).hi(), remainders.get(high).hi());
+    double most = -Range.sumAtMost(leastAfter, -1);
+    Range lower = Range.exactly(buckets.get(low).valueAt(least).lo());
+    return lower.hull(Range.exactly(buckets.get(high).valueAt(most).hi()));
+  }
+
+  private int lowestBucket() {
+    int index = buckets.size() - 1;
+    while (index > 0 && remainders.get(index).lo() <= 0) {
+      index--;
+    }
+    return index;
+  }
+
+  /** If the rank is just at an edge, Prometheus may take the next exponential bucket in use. */
+  private int highestBucket() {
+    boolean stopsAtZero = q == 1 || (q > 0 && isClassic());
+    for (int index = 0; index < buckets.size() - 1; index++) {
+      double after = remainders.get(index + 1).hi();
+      if (after < 0 || (after == 0 && stopsAtZero)) {
+        return index;
+      }
+    }
+    return buckets.size() - 1;
+  }
+
+  private boolean isClassic() {
+    return !buckets.isEmpty() && buckets.get(0).interpolation() == Interpolation.LINEAR;
+  }
+
+  /** Returns at most {@code part / (part + rest)}, where neither is less than zero. */
+  private static double shareOf(double part, double rest) {
+    if (part <= 0) {
+      return 0;
+    }
+    double whole = -Range.sumAtMost(-part, -Math.max(0, rest));
+    return Math.max(0, Range.quotientAtMost(part, whole));
+  }
+
+  private static Range sumOf(Collection<Sample> counts) {
+    Range sum = NONE;
+    for (Sample count : counts) {
+      Range range = Objects.requireNonNullElse(count.range(), Range.ALL);
+      sum = sum.plus(count.presence() == Truth.TRUE ? range : range.hull(NONE));
+    }
+    return sum;
+  }
+
+  /** Observations in a bucket with any other label may be anywhere. */
+  private static Range parseSpan(String text) {
+    String[] edges = text.split(",", -1);
+    Range span = edges.length == 2 ? new Range(parse(edges[0]), parse(edges[1])) : Range.ALL;
+    return span.lo() <= span.hi() ? span : Range.ALL;
+  }
+
+  /** Returns NaN if the text is not a number. */
+  private static double parse(String edge) {
+    try {
+      // Adding zero turns -0.0 into 0.0.
+      return Double.parseDouble(edge.endsWith("Inf") ? edge + "inity" : edge) + 0.0;
+    } catch (NumberFormatException e) {
+      return Double.NaN;
+    }
+  }
+}

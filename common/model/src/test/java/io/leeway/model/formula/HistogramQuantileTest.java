@@ -1,0 +1,180 @@
+package io.leeway.model.formula;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.number.Range;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HistogramQuantileTest {
+  private static final double INFINITY = Double.POSITIVE_INFINITY;
+  private static final double ROUNDING = 1e-9;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          le     | 0.5  | 1=10 2=30 +Inf=40           | 1.5       | 1         | 2
+          le     | 0.5  | 1=10 2=10 2.0=20 +Inf=40    | 1.5       | 1         | 2
+          le     | 0.1  | 2=10 4=30 +Inf=40           | 0.8       | 0         | 2
+          le     | 0.1  | -2=10 4=30 +Inf=40          | -2        | -Infinity | -2
+          le     | 0.9  | 1=10 2=30 +Inf=40           | 2         | 2         | Infinity
+          le     | 0.5  | 1=5 2=5 3=10 +Inf=10        | 1         | 0         | 1
+          le     | 0    | 1=5 2=10 +Inf=10            | 0         | 0         | 1
+          le     | 1    | 1=5 2=10 3=10 +Inf=10       | 2         | 1         | 2
+          bucket | 0.5  | 1,2=1 2,4=2 4,8=1           | 2.8284271 | 2         | 4
+          bucket | 0.25 | -4,-2=2 0,0=1 4,8=1         | -2.828427 | -4        | -2
+          bucket | 0.5  | -4,-2=1 0,0=2 4,8=1         | 0         | 0         | 0
+          bucket | 0.5  | 1,2=1 2,4=3 16,64=2         | 2.8284271 | 1         | 4
+          bucket | 0    | 1,2=0 2,4=3                 | 2         | 1         | 4
+          """)
+  void exactCountsGivePrometheussNumberAndTheBucket(
+      String label, double q, String counts, double number, double lower, double upper) {
+    Vector buckets = parse(label, counts);
+
+    Range value = requireNonNull(quantile(q, label, buckets, false).range());
+
+    assertThat(value.hi()).isCloseTo(number, within(1e-6));
+    assertThat(q == 0 ? value.hi() : value.lo()).isCloseTo(number, within(1e-6));
+    assertThat(quantile(q, label, buckets, true).range()).isEqualTo(new Range(lower, upper));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1=0 +Inf=0", "+Inf=5", "1=2 2=5"})
+  void aHistogramWithoutObservationsOrEdgesIsNaN(String counts) {
+    assertThat(quantile(0.5, "le", parse("le", counts), false).isNaN()).isTrue();
+  }
+
+  @Property(tries = 5_000, seed = "18")
+  void classicCountsInDoubtHoldTheNumberEvenIfTheyFall(@ForAll Random random) {
+    TreeMap<Double, Double> counts = new TreeMap<>();
+    Map<Labels, Sample> known = new HashMap<>();
+    double count = 0;
+    for (double edge : new double[] {-1, 0.5, 1, 2.5, 5, INFINITY}) {
+      count = Math.max(0, count + random.nextInt(-2, 9) * random.nextInt(2));
+      boolean exists = edge == INFINITY || random.nextInt(5) > 0;
+      if (exists) {
+        counts.put(edge, count);
+      }
+      if (exists || random.nextBoolean()) {
+        known.put(labels("le", edge == INFINITY ? "+Inf" : "" + edge), blur(count, exists, random));
+      }
+    }
+    double q = random.nextInt(21) / 20.0;
+
+    assertHolds(quantile(q, "le", new Vector(known, null), false), interpolate(q, counts));
+  }
+
+  @Property(tries = 5_000, seed = "18")
+  void exponentialCountsOfAnyScalesHoldTheNumberAndTheRealQuantile(@ForAll Random random) {
+    double[] observed = random.doubles(random.nextInt(1, 30), 0.01, 9).sorted().toArray();
+    int finest = random.nextInt(-1, 4);
+    int coarsest = finest;
+    Map<String, Double> counts = new HashMap<>();
+    for (double value : observed) {
+      int scale = finest - (random.nextInt(20) == 0 ? random.nextInt(3) : 0);
+      coarsest = Math.min(coarsest, scale);
+      counts.merge(spanOf(value, scale), 1.0, Double::sum);
+    }
+    Map<Labels, Sample> known = new HashMap<>();
+    if (random.nextInt(4) == 0) {
+      known.put(labels("bucket", spanOf(random.nextDouble(), finest - 1)), blur(1, false, random));
+    }
+    counts.forEach((span, count) -> known.put(labels("bucket", span), blur(count, true, random)));
+    int index = random.nextInt(observed.length);
+    double q = (index + 0.5) / observed.length;
+    Vector buckets = new Vector(known, null);
+
+    assertHolds(quantile(q, "bucket", buckets, false), interpolate(index, observed, coarsest));
+    assertHolds(quantile(q, "bucket", buckets, true), observed[index]);
+  }
+
+  private static double interpolate(double q, TreeMap<Double, Double> counts) {
+    double total = counts.values().stream().reduce(0.0, Math::max);
+    if (counts.size() < 2 || total == 0) {
+      return Double.NaN;
+    }
+    double lower = Math.min(0, counts.firstKey());
+    double below = 0;
+    for (Map.Entry<Double, Double> bucket : counts.headMap(INFINITY).entrySet()) {
+      double upper = bucket.getKey();
+      double count = Math.max(below, bucket.getValue());
+      if (count >= q * total) {
+        return lower == upper
+            ? upper
+            : lower + (upper - lower) * (q * total - below) / (count - below);
+      }
+      lower = upper;
+      below = count;
+    }
+    return lower;
+  }
+
+  private static double interpolate(int index, double[] observed, int scale) {
+    double bucket = indexOf(observed[index], scale);
+    long below = Arrays.stream(observed).filter(it -> indexOf(it, scale) < bucket).count();
+    long inside = Arrays.stream(observed).filter(it -> indexOf(it, scale) == bucket).count();
+    return edge(bucket + (index + 0.5 - (double) below) / (double) inside, scale);
+  }
+
+  private static double indexOf(double value, int scale) {
+    return Math.floor(Math.scalb(Math.log(value) / Math.log(2), scale));
+  }
+
+  private static double edge(double index, int scale) {
+    return Math.pow(2, Math.scalb(index, -scale));
+  }
+
+  private static String spanOf(double value, int scale) {
+    return edge(indexOf(value, scale), scale) + "," + edge(indexOf(value, scale) + 1, scale);
+  }
+
+  private static Sample blur(double count, boolean exists, Random random) {
+    double width = random.nextInt(3) == 0 ? 2 : 0;
+    Range range =
+        new Range(count - width * random.nextDouble(), count + width * random.nextDouble());
+    return exists && random.nextInt(10) > 0 ? Sample.certain(range) : Sample.possible(range);
+  }
+
+  private static void assertHolds(Sample known, double truth) {
+    Range range = known.range();
+    if (known.isNaN()) {
+      assertThat(truth).isNaN();
+    } else if (range != null && !range.equals(Range.ALL)) {
+      assertThat(truth).isBetween(range.lo() - ROUNDING, range.hi() + ROUNDING);
+    }
+  }
+
+  private static Sample quantile(double q, String label, Vector buckets, boolean wholeBuckets) {
+    Formula formula = new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)));
+    Formula.Inputs inputs =
+        new Formula.Inputs(List.of(buckets), 0, WorkMeter.unlimited(), wholeBuckets);
+    return requireNonNull(formula.evaluate(inputs).get(Labels.NONE));
+  }
+
+  private static Vector parse(String label, String counts) {
+    Map<Labels, Sample> buckets = new HashMap<>();
+    for (String bucket : counts.split(" ", -1)) {
+      String[] parts = bucket.split("=", -1);
+      buckets.put(
+          labels(label, parts[0]), Sample.certain(Range.exactly(Double.parseDouble(parts[1]))));
+    }
+    return new Vector(buckets, null);
+  }
+
+  private static Labels labels(String label, String value) {
+    return Labels.of(List.of(label), List.of(value));
+  }
+}
