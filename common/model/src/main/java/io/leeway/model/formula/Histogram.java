@@ -32,9 +32,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
     counts.forEach(
         (edge, count) -> byEdge.computeIfAbsent(parse(edge), it -> new ArrayList<>()).add(count));
     byEdge.remove(Double.NaN);
-    if (byEdge.size() < 2 || !byEdge.containsKey(INFINITY)) {
-      return new Histogram(q, List.of(), List.of(NONE));
-    }
+    byEdge.putIfAbsent(INFINITY, List.of(Sample.possible(null)));
     List<Bucket> buckets = new ArrayList<>();
     List<Range> cumulative = new ArrayList<>();
     // As in Prometheus, a first bucket that ends above zero begins at zero.
@@ -53,19 +51,16 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
 
   /** Takes the count of each bucket by the text of its span. */
   static Histogram ofExponential(double q, Map<String, Sample> counts) {
-    List<Range> possible = new ArrayList<>();
-    List<Range> certain = new ArrayList<>();
+    List<Bucket> doubtful = new ArrayList<>();
+    List<Bucket> certain = new ArrayList<>();
     NavigableMap<Double, List<Sample>> byUpperEdge = new TreeMap<>();
     counts.forEach(
         (text, count) -> {
           Range span = parseSpan(text);
-          possible.add(span);
           byUpperEdge.computeIfAbsent(span.hi(), it -> new ArrayList<>()).add(count);
-          if (count.presence() == Truth.TRUE) {
-            certain.add(span);
-          }
+          (count.presence() == Truth.TRUE ? certain : doubtful).add(new Bucket(span, Interpolation.LOGARITHMIC));
         });
-    List<Bucket> buckets = ExponentialBuckets.merged(possible, certain);
+    List<Bucket> buckets = Buckets.merge(certain, doubtful);
     List<Range> cumulative = new ArrayList<>();
     Range sum = NONE;
     double most = -INFINITY;
@@ -81,6 +76,9 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
 
   private static Histogram of(double q, List<Bucket> buckets, List<Range> cumulative) {
     Range total = cumulative.isEmpty() ? NONE : cumulative.get(cumulative.size() - 1);
+    if (cumulative.stream().anyMatch(count -> count.hi() < 0)) {
+      total = Range.ALL;
+    }
     Range rank = total.times(Range.exactly(q));
     List<Range> remainders = new ArrayList<>(List.of(rank));
     cumulative.forEach(count -> remainders.add(rank.plus(count.negated())));
@@ -89,14 +87,14 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
 
   /** Whether it has a quantile. Prometheus's is NaN without observations, or without edges. */
   Truth isDefined() {
-    Range first = remainders.get(0);
-    Range last = remainders.get(buckets.size());
-    if (first.equals(NONE) && last.equals(NONE)) {
+    if (remainders.stream().allMatch(NONE::equals) || (isClassic() && buckets.size() < 2)) {
       return Truth.FALSE;
     }
     // Prometheus looks for the least of a classic histogram in its first bucket, even if empty.
-    boolean isLeast = q == 0 && isClassic();
-    boolean hasObservations = first.lo() > 0 || (isLeast ? remainders.get(1) : last).hi() < 0;
+    boolean hasObservations =
+        q == 0 && isClassic()
+            ? !buckets.get(0).isUnknown() && remainders.get(1).hi() < 0
+            : remainders.stream().anyMatch(it -> it.lo() > 0 || it.hi() < 0);
     return hasObservations ? Truth.TRUE : Truth.UNKNOWN;
   }
 
@@ -144,7 +142,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   }
 
   private boolean isClassic() {
-    return !buckets.isEmpty() && buckets.get(0).interpolation() == Interpolation.LINEAR;
+    return buckets.stream().anyMatch(bucket -> bucket.interpolation() == Interpolation.LINEAR);
   }
 
   /** Returns at most {@code part / (part + rest)}, where neither is less than zero. */
@@ -157,12 +155,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   }
 
   private static Range sumOf(Collection<Sample> counts) {
-    Range sum = NONE;
-    for (Sample count : counts) {
-      Range range = Objects.requireNonNullElse(count.range(), Range.ALL);
-      sum = sum.plus(count.presence() == Truth.TRUE ? range : range.hull(NONE));
-    }
-    return sum;
+    return counts.stream().map(Sample::orZero).reduce(NONE, Range::plus);
   }
 
   /** Observations in a bucket with any other label may be anywhere. */

@@ -57,6 +57,12 @@ public record Sample(@Nullable Range range, Truth exists, Truth passes, boolean 
     return exists.and(passes);
   }
 
+  /** Returns what the group adds to a sum, which is zero if it is not there. */
+  Range orZero() {
+    Range value = range == null ? Range.ALL : range;
+    return presence() == Truth.TRUE ? value : value.hull(Range.exactly(0));
+  }
+
   Sample withRange(@Nullable Range other) {
     return new Sample(other, exists, passes);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ class HistogramQuantileTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1=0 +Inf=0", "+Inf=5", "1=2 2=5"})
+  @CsvSource({"1=0 +Inf=0", "+Inf=5"})
   void aHistogramWithoutObservationsOrEdgesIsNaN(String counts) {
     assertThat(quantile(0.5, "le", parse("le", counts), false).isNaN()).isTrue();
   }
@@ -101,6 +102,88 @@ class HistogramQuantileTest {
     assertHolds(quantile(q, "bucket", buckets, true), observed[index]);
   }
 
+  @Property(tries = 5_000, seed = "18")
+  void theCellsOfClassicHistogramsAddUpWhateverTheirEdgesAndWindows(@ForAll Random random) {
+    double[] observed = random.doubles(random.nextInt(1, 30), 0.01, 9).toArray();
+    int index = random.nextInt(observed.length);
+    double q = (index + 0.5) / observed.length;
+    boolean areAlike = random.nextBoolean();
+    TreeMap<Double, Double> added = new TreeMap<>();
+    List<Histogram> groups = new ArrayList<>();
+    for (double[] some : divide(observed, random)) {
+      Map<String, Sample> counts = new HashMap<>();
+      for (double edge : new double[] {0.5, 1, 2.5, 5, 7, INFINITY}) {
+        if (areAlike || edge == INFINITY || random.nextInt(5) > 0) {
+          double count = (double) Arrays.stream(some).filter(value -> value <= edge).count();
+          counts.put(Double.toString(edge), Sample.certain(Range.exactly(count)));
+          added.merge(edge, count, Double::sum);
+        }
+      }
+      groups.add(Histogram.ofClassic(q, counts));
+    }
+    Arrays.sort(observed);
+
+    assertCellsHold(groups, interpolate(q, added), observed[index], areAlike, random);
+  }
+
+  @Property(tries = 5_000, seed = "18")
+  void theCellsOfExponentialHistogramsAddUpWhateverTheirScalesAndWindows(@ForAll Random random) {
+    double[] observed = random.doubles(random.nextInt(1, 30), 0.01, 9).toArray();
+    int index = random.nextInt(observed.length);
+    double q = (index + 0.5) / observed.length;
+    int coarsest = 3;
+    List<Histogram> groups = new ArrayList<>();
+    for (double[] some : divide(observed, random)) {
+      int scale = random.nextInt(4) == 0 ? 1 : 3;
+      coarsest = Math.min(coarsest, scale);
+      Map<String, Sample> counts = new HashMap<>();
+      Arrays.stream(some).forEach(value -> add(counts, spanOf(value, scale), Range.exactly(1)));
+      groups.add(Histogram.ofExponential(q, counts));
+    }
+    Arrays.sort(observed);
+
+    assertCellsHold(groups, interpolate(index, observed, coarsest), observed[index], true, random);
+  }
+
+  /** Any windows give a true result. It is exact if they all hold the quantile's bucket. */
+  private static void assertCellsHold(
+      List<Histogram> groups, double number, double real, boolean areAlike, Random random) {
+    boolean windowsHoldIt = random.nextBoolean();
+    Map<String, Sample> sums = new HashMap<>();
+    for (Histogram group : groups) {
+      double from = random.nextDouble(9);
+      Range window = new Range(from, from + random.nextDouble(2));
+      Range around = new Range(real / 1.5, real * 1.5);
+      HistogramCells.of(group, windowsHoldIt ? around.hull(window) : window)
+          .forEach((cell, remainder) -> add(sums, cell, remainder));
+    }
+    Histogram sum = HistogramCells.add(groups.get(0).q(), sums, WorkMeter.unlimited());
+
+    Truth isDefined = Double.isNaN(number) ? Truth.FALSE : Truth.TRUE;
+    assertThat(sum.isDefined()).isIn(isDefined, windowsHoldIt ? isDefined : Truth.UNKNOWN);
+    if (sum.isDefined() == Truth.TRUE) {
+      assertHolds(Sample.certain(sum.value()), number);
+      assertHolds(Sample.certain(sum.bucket()), real);
+      if (windowsHoldIt && areAlike) {
+        assertThat(sum.value().width()).isLessThan(ROUNDING);
+      }
+    }
+  }
+
+  private static void add(Map<String, Sample> sums, String key, Range value) {
+    Sample sum = sums.get(key);
+    sums.put(key, Sample.certain(sum == null ? value : value.plus(sum.orZero())));
+  }
+
+  private static List<double[]> divide(double[] observed, Random random) {
+    List<double[]> parts = new ArrayList<>();
+    for (int from = 0; from < observed.length; from += parts.get(parts.size() - 1).length) {
+      int until = Math.min(observed.length, from + random.nextInt(1, 12));
+      parts.add(Arrays.copyOfRange(observed, from, until));
+    }
+    return parts;
+  }
+
   private static double interpolate(double q, TreeMap<Double, Double> counts) {
     double total = counts.values().stream().reduce(0.0, Math::max);
     if (counts.size() < 2 || total == 0) {
@@ -134,7 +217,8 @@ class HistogramQuantileTest {
   }
 
   private static double edge(double index, int scale) {
-    return Math.pow(2, Math.scalb(index, -scale));
+    double power = Math.scalb(index, -scale);
+    return StrictMath.pow(2, power - Math.floor(power)) * Math.pow(2, Math.floor(power));
   }
 
   private static String spanOf(double value, int scale) {
