@@ -22,6 +22,14 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   private static final double INFINITY = Double.POSITIVE_INFINITY;
   private static final Range NONE = Range.exactly(0);
 
+  /** The search for a tolerance tries so many, between the greatest remainder and a millionth of it. */
+  private static final int TOLERANCES_TRIED = 10;
+
+  /** Takes the counts of the buckets, by their values of one of these labels. */
+  static Histogram of(double q, List<String> labels, Map<String, Sample> counts) {
+    return labels.contains(HistogramQuantile.EDGE) ? ofClassic(q, counts) : ofExponential(q, counts);
+  }
+
   /**
    * Takes cumulative counts by the text of their edges. Prometheus raises a count that falls to the
    * highest before it, and each count here allows for that.
@@ -121,6 +129,41 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
     return lower.hull(Range.exactly(buckets.get(high).valueAt(most).hi()));
   }
 
+  /**
+   * Returns how wide each remainder may be, for the number to be no wider than this. Those far from
+   * the quantile need only keep their signs. No answer relies on it.
+   */
+  double[] widthsOfRemainders(double width) {
+    double failing = remainders.stream().mapToDouble(Range::smallestMagnitude).max().orElse(0);
+    double passing = failing / 1e6;
+    double tolerance = 0;
+    for (int tried = 0; tried < TOLERANCES_TRIED; tried++) {
+      double trial = Math.sqrt(passing) * Math.sqrt(failing);
+      // A filter is not centred on the true value, so it can reach twice as far on one side.
+      Histogram furthest = blurred(2 * trial);
+      if (furthest.isDefined() == Truth.TRUE && !furthest.value().isOpen() && blurred(trial).value().width() <= width) {
+        passing = trial;
+        tolerance = trial;
+      } else {
+        failing = trial;
+      }
+    }
+    Histogram furthest = blurred(2 * tolerance);
+    int firstNear = furthest.lowestBucket();
+    int lastNear = furthest.highestBucket() + 1;
+    double[] widths = new double[remainders.size()];
+    for (int edge = 0; edge < widths.length && tolerance > 0; edge++) {
+      boolean isNear = firstNear <= edge && edge <= lastNear;
+      widths[edge] = Math.max(2 * tolerance, isNear ? 0 : remainders.get(edge).smallestMagnitude() / 2);
+    }
+    return widths;
+  }
+
+  private Histogram blurred(double reach) {
+    Range blur = new Range(-reach, reach);
+    return new Histogram(q, buckets, remainders.stream().map(blur::plus).toList());
+  }
+
   private int lowestBucket() {
     int index = buckets.size() - 1;
     while (index > 0 && remainders.get(index).lo() <= 0) {
@@ -166,7 +209,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   }
 
   /** Returns NaN if the text is not a number. */
-  private static double parse(String edge) {
+  static double parse(String edge) {
     try {
       // Adding zero turns -0.0 into 0.0.
       return Double.parseDouble(edge.endsWith("Inf") ? edge + "inity" : edge) + 0.0;

@@ -1,5 +1,13 @@
 package io.leeway.model.formula;
 
+import java.util.function.UnaryOperator;
+import java.util.function.BiConsumer;
+import io.leeway.model.work.WorkMeter;
+import java.util.HashMap;
+import java.util.ArrayList;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +16,10 @@ import java.util.TreeMap;
 /**
  * PromQL's {@code histogram_quantile}, which interpolates within the bucket that the quantile is
  * in. If the inputs ask for whole buckets, its value is that bucket, from edge to edge.
+ *
+ * @param isOfCells whether the operand has {@link HistogramCells} in place of its buckets' counts
  */
-public record HistogramQuantile(double q, Formula operand) implements Formula {
+public record HistogramQuantile(double q, Formula operand, boolean isOfCells) implements Formula {
   /** The label of a classic bucket, which counts all observations up to this edge. */
   public static final String EDGE = "le";
 
@@ -20,6 +30,40 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
     return label.equals(EDGE) || label.equals(SPAN);
   }
 
+  /**
+   * Puts in doubt each classic bucket that only some of its histogram's servers have, since it
+   * lacks the observations of the others. The summary must be exact, and its keys have these labels.
+   */
+  public static KeyedSummary doubtPartialBuckets(KeyedSummary buckets, List<String> labels) {
+    List<KeyedValue> listed = buckets.listed();
+    int edge = labels.indexOf(EDGE);
+    if (edge < 0 || listed.stream().allMatch(one -> one.surely() == listed.get(0).possibly())) {
+      return buckets;
+    }
+    // Spellings of one edge, as 1 and 1.0, are one bucket.
+    UnaryOperator<Key> bucketOf = key -> key.with(edge, Double.toString(Histogram.parse(key.values().get(edge))));
+    Map<Key, Integer> surely = new HashMap<>();
+    Map<Key, Integer> possibly = new HashMap<>();
+    for (KeyedValue bucket : listed) {
+      surely.merge(bucketOf.apply(bucket.key()), bucket.surely(), Integer::sum);
+      possibly.merge(bucketOf.apply(bucket.key()), bucket.possibly(), Integer::sum);
+    }
+    Map<Key, Integer> servers = new HashMap<>();
+    possibly.forEach((bucket, holders) -> servers.merge(bucket.with(edge, ""), holders, Math::max));
+    List<KeyedValue> doubted = new ArrayList<>();
+    for (KeyedValue bucket : listed) {
+      Key key = bucket.key();
+      boolean isPartial = surely.getOrDefault(bucketOf.apply(key), 0) < servers.getOrDefault(key.with(edge, ""), 0);
+      doubted.add(isPartial ? new KeyedValue(key, bucket.lo(), bucket.hi(), 0, bucket.possibly()) : bucket);
+    }
+    return new KeyedSummary(doubted, buckets.unlisted());
+  }
+
+  /** Returns the label that tells the buckets apart, among those of a histogram. */
+  static String bucketLabel(List<String> labels) {
+    return labels.contains(EDGE) ? EDGE : SPAN;
+  }
+
   @Override
   public Vector compute(Inputs inputs) {
     return operand.evaluate(inputs).reduceBy(labels(), buckets -> quantileOf(buckets, inputs));
@@ -27,7 +71,7 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
 
   @Override
   public List<String> labels() {
-    String ofBuckets = bucketLabel();
+    String ofBuckets = bucketLabel(operand.labels());
     return operand.labels().stream().filter(label -> !label.equals(ofBuckets)).toList();
   }
 
@@ -36,8 +80,23 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
     return List.of(operand);
   }
 
-  private String bucketLabel() {
-    return operand.labels().contains(EDGE) ? EDGE : SPAN;
+  /** Returns how wide each of the operand's cells may be, for the results to be no wider than this. */
+  Map<Labels, Double> widthsOfCells(Vector cells, Map<Labels, Double> allowed, WorkMeter meter) {
+    String label = bucketLabel(operand.labels());
+    Map<Labels, Double> widths = new HashMap<>();
+    cells.partition(labels()).forEach((group, part) -> {
+      Map<String, Double> byCell = HistogramCells.widths(q, byBucket(part), allowed.getOrDefault(group, 0.0), meter);
+      part.listed().keySet().forEach(cell -> widths.put(cell, byCell.getOrDefault(cell.get(label), 0.0)));
+    });
+    return widths;
+  }
+
+  private Map<String, Sample> byBucket(Vector buckets) {
+    String label = bucketLabel(operand.labels());
+    Map<String, Sample> counts = new TreeMap<>();
+    buckets.listed().forEach((labels, count) -> counts.put(labels.get(label), count));
+    counts.values().removeIf(count -> count.presence() == Truth.FALSE);
+    return counts;
   }
 
   private Sample quantileOf(Vector buckets, Inputs inputs) {
@@ -46,12 +105,10 @@ public record HistogramQuantile(double q, Formula operand) implements Formula {
       // There may be any other buckets, with any edges.
       return quantile.withRange(Range.ALL);
     }
-    String label = bucketLabel();
-    Map<String, Sample> counts = new TreeMap<>();
-    buckets.listed().forEach((labels, count) -> counts.put(labels.get(label), count));
-    counts.values().removeIf(count -> count.presence() == Truth.FALSE);
     Histogram histogram =
-        label.equals(EDGE) ? Histogram.ofClassic(q, counts) : Histogram.ofExponential(q, counts);
+        isOfCells
+            ? HistogramCells.add(q, byBucket(buckets), inputs.meter())
+            : Histogram.of(q, operand.labels(), byBucket(buckets));
     return switch (histogram.isDefined()) {
       case FALSE -> quantile.asNaN();
       case UNKNOWN -> quantile;

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
@@ -32,6 +33,11 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
     return expression instanceof SeriesSelector;
   }
 
+  /** Returns whether its keys are the cells of a histogram, and not its buckets. */
+  public boolean isOfHistogram() {
+    return reduction instanceof HistogramSum;
+  }
+
   /** The gauge's name, or else the expression's text. */
   public String metric() {
     return expression instanceof SeriesSelector gauge ? gauge.metric() : expression.text();
@@ -40,6 +46,11 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
   /** The labels in its expression's {@code by}, sorted. */
   public List<String> keys() {
     return expression instanceof Aggregation root ? root.by().labels() : List.of();
+  }
+
+  /** Whether its result may have other keys than the empty one. */
+  public boolean hasKeys() {
+    return !keys().isEmpty() || reduction instanceof TopK;
   }
 
   /** The labels of the group that has this key in the term's result. */

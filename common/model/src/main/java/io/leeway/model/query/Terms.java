@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
@@ -98,7 +100,9 @@ final class Terms {
     if (ofGauges) {
       Series gauge = (Series) gaugeIn(reduce);
       Term term = new Term(reductionOf(reduce), gauge.metric(), gauge.selector());
-      return leaf(term, use, List.of());
+      return reduce.aggregate().isRanking()
+          ? ranking(reduce, leaf(term, use, SERVER))
+          : leaf(term, use, List.of());
     }
     List<String> keys = keysAmong(reduce.by().labels());
     if (keys.stream().anyMatch(schema::isId)) {
@@ -111,12 +115,28 @@ final class Terms {
       case AVG ->
           new Arithmetic(
               Operator.DIVIDE,
-              leaf(part.term(reduction, Aggregation.Function.SUM, keys), use, keys),
-              leaf(part.term(reduction, Aggregation.Function.COUNT, keys), use, keys));
+              leaf(
+                  part.term(reduction, Aggregation.Function.SUM, keys),
+                  new Expression.Use(Aggregate.SUM, need),
+                  keys),
+              leaf(
+                  part.term(reduction, Aggregation.Function.COUNT, keys),
+                  new Expression.Use(Aggregate.SUM, need),
+                  keys));
       case QUANTILE -> leaf(part.termOfEachSeries(reduction), use, List.of());
       case TOPK, BOTTOMK -> ranking(reduce, leaf(part.termOfEachSeries(reduction), use, SERVER));
       default -> leaf(part.term(reduction, reduce.aggregate().onServer(), keys), use, keys);
     };
+  }
+
+  /** Returns a quantile of some buckets. If they are a plain sum, its term is changed to have cells that can be filtered. */
+  Formula quantileOf(double q, Formula buckets) {
+    if (buckets instanceof Formula.Leaf leaf && terms.get(leaf.term()).reduction() == Reduction.SUM) {
+      Term sum = terms.get(leaf.term());
+      terms.set(leaf.term(), new Term(new HistogramSum(q), sum.expression(), sum.selector()));
+      return new HistogramQuantile(q, buckets, true);
+    }
+    return new HistogramQuantile(q, buckets, false);
   }
 
   /** For an expression with no aggregate. Each series is a group, and the foremost are listed. */
