@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.model.formula.HistogramCells;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
@@ -34,8 +35,8 @@ public final class TrueTallies {
 
   private static final class Running {
     final Subject subject;
-    final Listing listing;
-    final Combiner combiner;
+    Listing listing;
+    Combiner combiner;
     @Nullable Map<Unknown, BitSet> unknown;
     double peak = Double.NaN;
     @Nullable Tally whole;
@@ -51,6 +52,14 @@ public final class TrueTallies {
         unknown = new EnumMap<>(Unknown.class);
       }
       unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
+    }
+
+    /** Replaces the sum of a histogram's buckets with its cells, which have only those of the listing's window. */
+    void makeCells(double q, List<String> labels) {
+      KeyedSummary buckets = combiner.summary(Listing.ALL);
+      combiner = new Combiner(subject.combination());
+      combiner.add(HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size()));
+      listing = Listing.ALL;
     }
 
     Tally whole() {
@@ -99,6 +108,7 @@ public final class TrueTallies {
       }
     }
     present.stream().forEach(this::addSource);
+    numbers().stream().forEach(this::finish);
     this.mostWeight =
         FairShare.of(
             Arrays.stream(bySubject)
@@ -143,6 +153,14 @@ public final class TrueTallies {
   /** Returns the sources that were present when the tallies were made. */
   BitSet present() {
     return present;
+  }
+
+  private void finish(int number) {
+    Running running = requireNonNull(bySubject[number]);
+    Double q = running.subject.question().histogramQuantile();
+    if (q != null) {
+      running.makeCells(q, columns.all().get(columns.columnOf(number)).keyLabels());
+    }
   }
 
   private void addSource(int source) {

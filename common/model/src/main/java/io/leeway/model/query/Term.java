@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
@@ -30,6 +31,11 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
 
   public boolean isOfGauge() {
     return expression instanceof SeriesSelector;
+  }
+
+  /** Returns whether its keys are the cells of a histogram, and not its buckets. */
+  public boolean isOfHistogram() {
+    return reduction instanceof HistogramSum;
   }
 
   /** The gauge's name, or else the expression's text. */

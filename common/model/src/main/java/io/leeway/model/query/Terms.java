@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.HistogramQuantile;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
@@ -125,6 +127,16 @@ final class Terms {
       case TOPK, BOTTOMK -> ranking(reduce, leaf(part.termOfEachSeries(reduction), use, SERVER));
       default -> leaf(part.term(reduction, reduce.aggregate().onServer(), keys), use, keys);
     };
+  }
+
+  /** Returns a quantile of some buckets. If they are a plain sum, its term is changed to have cells that can be filtered. */
+  Formula quantileOf(double q, Formula buckets) {
+    if (buckets instanceof Formula.Leaf leaf && terms.get(leaf.term()).reduction() == Reduction.SUM) {
+      Term sum = terms.get(leaf.term());
+      terms.set(leaf.term(), new Term(new HistogramSum(q), sum.expression(), sum.selector()));
+      return new HistogramQuantile(q, buckets, true);
+    }
+    return new HistogramQuantile(q, buckets, false);
   }
 
   /** For an expression with no aggregate. Each series is a group, and the foremost are listed. */

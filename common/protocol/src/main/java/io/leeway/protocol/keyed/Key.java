@@ -43,6 +43,13 @@ public final class Key implements Comparable<Key> {
     return values;
   }
 
+  /** Returns a key that has another value at one index. */
+  public Key with(int index, String value) {
+    String[] changed = values.toArray(String[]::new);
+    changed[index] = value;
+    return of(changed);
+  }
+
   /** Its characters, and one for each value. */
   public int length() {
     return length;

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.Comparator;
+import java.util.Objects;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -92,6 +95,10 @@ final class SumRules {
 
   /** Gives each subject its rule, once the cells have been granted their slacks. */
   void grant() {
+    if (term.reduction() instanceof HistogramSum histogram) {
+      grantToHistogram(HistogramWindows.listingOf(term, histogram.q(), latest));
+      return;
+    }
     double gapPerMember = gap() / members.members();
     Slack others = new Slack(term.term().hasKeys() ? unbudgeted() : HalfWidth.NONE, null);
     for (PlannedSubject subject : subjects) {
@@ -114,6 +121,17 @@ final class SumRules {
     term.statistics()
         .onListingChosen(
             watched == null ? null : listingAbove(gapPerMember * ownMembers(), watched));
+  }
+
+  /** A cell that a new window or a new bucket brings has the least slack of its subject's others. */
+  private void grantToHistogram(Listing listing) {
+    for (PlannedSubject subject : subjects) {
+      HalfWidth least =
+          budgets.keySet().stream().map(subject::cell).filter(Objects::nonNull).map(Cell::granted).min(Comparator.comparingDouble(HalfWidth::amount)).orElse(HalfWidth.NONE);
+      Slack others = new Slack(least, null);
+      subject.require(term, new Rule(Boolean.getBoolean("unnamed") ? Map.of() : namedOf(subject, budgets.keySet(), others), others, listing));
+    }
+    term.statistics().onListingChosen(listing);
   }
 
   private static Listing listingAbove(double floor, Set<Key> wanted) {

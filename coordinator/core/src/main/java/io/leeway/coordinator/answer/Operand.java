@@ -28,10 +28,10 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
       return new Operand(zero, zero, result);
     }
     boolean isHistogram =
-        term.keys().contains(HistogramQuantile.EDGE)
+        !term.isOfHistogram() && term.keys().contains(HistogramQuantile.EDGE)
             && expression.formula().parts().anyMatch(HistogramQuantile.class::isInstance);
     UnaryOperator<KeyedSummary> prepare =
-        summary -> isHistogram ? allowForOtherBuckets(summary, term) : summary;
+        summary -> isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary;
     boolean averages = aggregate == Aggregate.AVG;
     Vector overAll =
         vectorOf(prepare.apply(result.overAll()), term, averages ? result.members() : 1);
@@ -57,11 +57,6 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     return result.isBlank();
   }
 
-  /** As it would be if every value were known exactly, and were in the middle of its range. */
-  Operand sharpened() {
-    return new Operand(overAll.atMiddles(), overReported.atMiddles(), result);
-  }
-
   private static Vector vectorOf(KeyedSummary summary, Term term, int divisor) {
     if (!term.hasKeys()) {
       KeyedValue only = summary.get(Key.NONE);
@@ -78,32 +73,5 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   private static Sample sampleOf(KeyedValue value, int divisor) {
     Range range = divisor == 1 ? value.range() : value.range().dividedBy(divisor);
     return value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
-  }
-
-  /** A bucket that some of a histogram's servers do not have lacks their observations. */
-  private static KeyedSummary allowForOtherBuckets(KeyedSummary buckets, Term term) {
-    if (buckets.listed().stream()
-        .allMatch(one -> one.surely() == buckets.listed().get(0).possibly())) {
-      return buckets;
-    }
-    int edge = term.keys().indexOf(HistogramQuantile.EDGE);
-    Map<Key, Integer> servers = new HashMap<>();
-    for (KeyedValue bucket : buckets.listed()) {
-      servers.merge(histogramOf(bucket, edge), bucket.possibly(), Math::max);
-    }
-    List<KeyedValue> widened = new ArrayList<>();
-    for (KeyedValue bucket : buckets.listed()) {
-      boolean isPartial = bucket.surely() < servers.getOrDefault(histogramOf(bucket, edge), 0);
-      double hi = isPartial ? Double.POSITIVE_INFINITY : bucket.hi();
-      widened.add(
-          new KeyedValue(bucket.key(), bucket.lo(), hi, bucket.surely(), bucket.possibly()));
-    }
-    return new KeyedSummary(widened, buckets.unlisted());
-  }
-
-  private static Key histogramOf(KeyedValue bucket, int edge) {
-    List<String> labels = new ArrayList<>(bucket.key().values());
-    labels.remove(edge);
-    return new Key(labels);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
@@ -45,7 +46,7 @@ public class ResolvedTerm {
     this.reduction = term.reduction();
     this.membership = membership;
     ServerExpression contribution = reduction.contributionOf(term.expression());
-    this.question = new Question(EncodedExpression.of(contribution), reduction.combination());
+    this.question = new Question(EncodedExpression.of(contribution), reduction.combination(), reduction instanceof HistogramSum sum ? sum.q() : null);
     this.keys = new KeyValidator(contribution);
     this.name = term.metric();
     this.metricNames = contribution.metrics();

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.probe;
 
+import java.util.Objects;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -120,13 +121,15 @@ public final class ProbePlanner {
 
   /**
    * A quantile is counted finely where it has turned out to be. A ranked sum lists all its keys
-   * once the first few have failed.
+   * once the first few have failed. A histogram keeps its window, and so its cells, unless all that could help is wanted.
    */
   private Listing listingFor(LiveTerm term, Pass pass, double width) {
     if (term.reduction() instanceof Quantile) {
       Range window = pass.target().interval();
       int members = term.resolveMembers(own.roster()).members();
       return Listing.ofBins(window, Range.ALL, Distribution.bitsFor(window, width, members));
+    } else if (term.term().isOfHistogram()) {
+      return width == 0 ? Listing.ALL : Objects.requireNonNullElse(term.statistics().listing(), Listing.ALL);
     }
     return term.isCoarse() && pass.number() > 1 ? Listing.ALL : term.firstListing();
   }

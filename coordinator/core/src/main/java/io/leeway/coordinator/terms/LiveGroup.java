@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.formula.HistogramCells;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -91,7 +92,9 @@ public final class LiveGroup implements Certifier.Group {
   private Map<Key, HalfWidth> allowancesOf(
       LiveTerm term, TermResult latest, Sensitivity sensitivity) {
     Query asked = query.standing().query();
-    boolean isRelative = sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
+    boolean isOfHistogram = term.term().isOfHistogram();
+    Map<Key, Double> shares = isOfHistogram ? HistogramCells.sharesOf(latest.overReported(), term.term().keys()) : Map.of();
+    boolean isRelative = !isOfHistogram && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
     Map<Key, HalfWidth> allowances = new HashMap<>();
     for (KeyedValue value : latest.overReported().listed()) {
       Labels group = term.term().labelsOf(value.key().values());
@@ -109,7 +112,7 @@ public final class LiveGroup implements Certifier.Group {
       allowances.put(
           value.key(),
           HalfWidth.of(
-              strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
+              shares.getOrDefault(value.key(), 1.0) * strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
     }
     return allowances;
   }

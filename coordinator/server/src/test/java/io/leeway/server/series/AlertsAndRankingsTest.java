@@ -109,6 +109,7 @@ class AlertsAndRankingsTest {
         true,
         Basis.ALL,
         null,
+        null,
         ranking,
         null);
   }
