@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which subjects each digest of one instant speaks for. A subject is covered once each of
- * its members has reported or is no longer waited for, and again if another reports late or it is
- * probed. At a beat every subject is wanted, and between beats only those that a poll names.
+ * its members has reported or is unlikely to, and again if another reports late or it is probed. At
+ * a beat every subject is wanted, and between beats only those that a poll names.
  */
 final class InstantDigests {
   private record Request(Subject subject, Listing listing) {}
@@ -75,8 +75,14 @@ final class InstantDigests {
         && plan.sinceUs() <= reports.instantUs();
   }
 
-  Digest next(BitSet twins, boolean complete, long nowUs) {
-    Presence presence = reports.presence(twins, complete);
+  /**
+   * Returns the next digest.
+   *
+   * @param likely the sources whose reports are probably on their way
+   */
+  Digest next(Presence presence, BitSet likely, long nowUs) {
+    BitSet unsettled = (BitSet) likely.clone();
+    unsettled.or(presence.unasked());
     BitSet arrived = (BitSet) presence.present().clone();
     arrived.andNot(present);
     present = presence.present();
@@ -86,7 +92,7 @@ final class InstantDigests {
     for (int number = 0; number < listings.length; number++) {
       Subject subject = layout.subject(number);
       if (subject != null) {
-        listings[number] = choose(number, subject, presence, arrived);
+        listings[number] = choose(number, subject, unsettled, arrived);
         probed.set(number, requestedListing(number) != null);
       }
     }
@@ -101,11 +107,12 @@ final class InstantDigests {
    * Returns the listing with which to cover a subject now, or null if this digest is to leave it
    * out.
    */
-  private @Nullable Listing choose(int number, Subject subject, Presence presence, BitSet arrived) {
+  private @Nullable Listing choose(int number, Subject subject, BitSet unsettled, BitSet arrived) {
     if (covered[number] == subject && subject.sources().anyIn(arrived)) {
       covered[number] = null;
     }
-    if (covered[number] == subject || !presence.hasSettled(subject.sources())) {
+    if (covered[number] == subject
+        || (!unsettled.isEmpty() && subject.sources().anyIn(unsettled))) {
       return null;
     }
     Listing listing = requestedListing(number);

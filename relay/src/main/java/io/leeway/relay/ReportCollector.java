@@ -345,7 +345,13 @@ final class ReportCollector {
         .filter(position -> sourceAt(position).isTwinned(nowUs))
         .forEach(twins::set);
     boolean complete = awaited.isEmpty();
-    uplink.accept(digests().next(twins, complete, nowUs));
+    // A relay that has just taken over waits for every source, but one that has not said hello may
+    // be dead.
+    BitSet likely = new BitSet();
+    awaited.stream()
+        .filter(position -> sourceAt(position).incarnation() != null)
+        .forEach(likely::set);
+    uplink.accept(digests().next(filed.presence(twins, complete), likely, nowUs));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

@@ -13,8 +13,6 @@ import java.util.List;
  * random walk's reports add up to its variance times the time, whatever made it report.
  */
 final class Cell {
-  /** A cell's noise is taken to be this share of its value until it has been seen to move. */
-  private static final double ASSUMED_NOISE_SHARE = 0.02;
 
   /** The weight of a move falls by a factor of e in this time. */
   private static final double MEMORY_US = 90e6;
@@ -28,10 +26,10 @@ final class Cell {
   private static final double TOLERANCE = 1.05;
 
   /**
-   * A whole number gets no more than this multiple of its noise, so that a count which stays put is
-   * exact.
+   * A cell gets no more than this multiple of its noise. More would save almost nothing, and one
+   * that stays put is then exact.
    */
-  private static final double MOST_NOISES_IF_WHOLE = 20;
+  private static final double MOST_NOISES = 20;
 
   /** The slack of a whole number is rounded down to a whole number while it is under this. */
   private static final double ROUNDED_BELOW = 16;
@@ -76,8 +74,8 @@ final class Cell {
     magnitude = Math.abs(centre.range().middle());
     relative = true;
     double silentUs = (double) Math.max(0, nowUs - reportedAtUs);
-    double assumed = ASSUMED_NOISE_SHARE * magnitude;
-    double perUs = observedUs == 0 ? assumed * assumed / beatUs : squaredMoves / observedUs;
+
+    double perUs = observedUs == 0 ? 0 : squaredMoves / observedUs;
     // A silent cell has moved by less than its slack.
     double unseen = Math.min(perUs * silentUs, Math.pow(granted.at(magnitude) / 2, 2));
     double decay = Math.exp(-silentUs / MEMORY_US);
@@ -92,7 +90,7 @@ final class Cell {
 
   /** Puts the slack that it has been given into effect, and ends its part in the plan. */
   void grant() {
-    double wanted = isWhole ? Math.min(slack, MOST_NOISES_IF_WHOLE * noise) : slack;
+    double wanted = Math.min(slack, MOST_NOISES * noise);
     double held = granted.at(magnitude);
     if (isWhole && wanted < ROUNDED_BELOW) {
       granted = new HalfWidth((float) Math.floor(wanted), false);

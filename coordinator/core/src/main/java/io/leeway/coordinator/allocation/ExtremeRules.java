@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * is far behind needs only a ceiling.
  *
  * <p>The ceiling is set by the lowest that the result has lately been, and not by where it is. So
- * when a leader spikes and falls back, the ceiling is still in place.
+ * when a leader spikes and falls back, the ceiling is still in place. A result that has never moved
+ * is kept exact, which costs nothing.
  */
 final class ExtremeRules {
   /** A close filter has this share of the allowance. */
@@ -42,13 +43,13 @@ final class ExtremeRules {
   private ExtremeRules() {}
 
   static Rule of(LiveTerm term, Roster roster) {
-    HalfWidth allowed = term.statistics().allowance().strictest();
+    HalfWidth allowed = term.allowance().strictest();
     HalfWidth close =
         new HalfWidth(
             (float) WIDTHS.valueAt(WIDTHS.floor(CLOSE * allowed.amount())), allowed.relative());
     boolean isAlone = !term.term().hasKeys() && term.resolveMembers(roster).slices().size() == 1;
     Slack.Band band = isAlone ? null : bandOf(term, close, term.usualRange(roster));
-    Slack slack = new Slack(close, band);
+    Slack slack = new Slack(term.statistics().hasMoved() ? close : HalfWidth.NONE, band);
     return band == null || term.term().hasKeys()
         ? new Rule(Map.of(), slack, term.firstListing())
         : new Rule(Map.of(Key.NONE, slack), Slack.NONE, Listing.ALL);
@@ -75,7 +76,7 @@ final class ExtremeRules {
       return null;
     }
     Range centres = new Range(floor, behind);
-    Range filter = new Range(floor, level + CEILING * width);
+    Range filter = new Range(floor, level + (term.statistics().hasMoved() ? CEILING * width : 0));
     return direction > 0
         ? new Slack.Band(centres, filter)
         : new Slack.Band(centres.negated(), filter.negated());

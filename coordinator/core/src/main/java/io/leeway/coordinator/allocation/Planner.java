@@ -103,7 +103,7 @@ public final class Planner {
     if (latest == null || subjects.isEmpty()) {
       return;
     }
-    term.statistics().onPlanned(term.findAllowance());
+    term.beginPlan();
     if (term.question().combination() == Combination.SUM) {
       sums.add(new SumRules(term, subjects, term.resolveMembers(roster), latest));
     } else {

@@ -34,6 +34,8 @@ public final class QuantileRules {
    */
   private static final double HYSTERESIS = 3;
 
+  private static final double SHARE_BESIDE_MISSING = 0.125;
+
   private QuantileRules() {}
 
   static Rule of(LiveTerm term, Roster roster) {
@@ -43,8 +45,7 @@ public final class QuantileRules {
     if (latest == null || recent == null) {
       return Rule.exact(term.firstListing());
     }
-    double allowed =
-        statistics.allowance().widthOf(KeyedValue.of(Key.NONE, recent.lo(), recent.hi()));
+    double allowed = term.allowance().widthOf(KeyedValue.of(Key.NONE, recent.lo(), recent.hi()));
     double margin = MARGIN * recent.width() + allowed / 2;
     Range needed = withMissing(recent, latest);
     Range window = widened(needed, margin);
@@ -52,12 +53,19 @@ public final class QuantileRules {
         Listing.ofBins(
             window,
             term.usualRange(roster),
-            Distribution.bitsFor(window, allowed, latest.members()));
+            Distribution.bitsFor(window, shareForBins(latest) * allowed, latest.members()));
     Listing held = statistics.listing();
     if (held == null || !serves(held, listing, widened(needed, margin / HYSTERESIS))) {
       statistics.onListingChosen(listing);
     }
     return Rule.exact(term.listing());
+  }
+
+  /**
+   * Returns the share of the allowed width that the bins may take. Missing members need the rest.
+   */
+  public static double shareForBins(TermResult result) {
+    return result.missing() == 0 ? 1 : SHARE_BESIDE_MISSING;
   }
 
   /**

@@ -140,10 +140,10 @@ final class EarlyProbes {
     TermResult last = term.statistics().latest();
     Range part = term.pivotOf(own);
     if (last != null && part != null && term.pivotOf(last.overReported()) != null) {
-      double allowed =
-          term.statistics().allowance().widthOf(term.foremostFirst(last.overReported()).get(0));
-      if (allowed > 0 && part.width() > allowed) {
-        noteTooWide(term, part.width() / allowed);
+      double allowed = term.allowance().widthOf(term.foremostFirst(last.overReported()).get(0));
+      double width = term.leadersOf(own).stream().mapToDouble(Range::width).max().orElse(0);
+      if (allowed > 0 && width > allowed) {
+        noteTooWide(term, width / allowed);
         // The other parts are not known yet, so this one is made as narrow as it can be.
         planner.narrow(term, new ProbeTarget(Key.NONE, part, 0), pacing);
       }
@@ -151,7 +151,7 @@ final class EarlyProbes {
   }
 
   private boolean isTooWide(LiveTerm term, KeyedSummary values) {
-    double share = term.statistics().allowance().shareUsedBy(values);
+    double share = term.allowance().shareUsedBy(values);
     if (share > 1) {
       noteTooWide(term, share);
     }

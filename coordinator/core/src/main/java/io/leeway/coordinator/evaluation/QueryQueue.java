@@ -4,7 +4,8 @@ import io.leeway.coordinator.admission.TimeBudget;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.model.query.Term;
+import io.leeway.model.formula.Formula;
+import io.leeway.model.query.Expression;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,8 +26,10 @@ final class QueryQueue {
   /** A turn ends early once its queries have taken this many steps. */
   static final long STEPS_PER_TURN = 75_000;
 
-  /** A term that has keys takes as long as this many queries that have none. */
-  private static final int COST_OF_A_KEYED_TERM = 5;
+  /**
+   * A term with keys, or in a formula, takes as long as this many queries of one plain aggregate.
+   */
+  private static final int COST_OF_A_TERM = 5;
 
   private final BitSet waiting = new BitSet();
   private final BitSet watched = new BitSet();
@@ -140,9 +143,10 @@ final class QueryQueue {
   }
 
   private static int costOf(LiveQuery query) {
-    boolean hasKeys =
-        query.standing().query().expression().terms().stream().anyMatch(Term::hasKeys);
-    return hasKeys ? COST_OF_A_KEYED_TERM * query.terms().size() : 1;
+    Expression expression = query.standing().query().expression();
+    boolean isPlain =
+        expression.formula() instanceof Formula.Leaf && !expression.terms().get(0).hasKeys();
+    return isPlain ? 1 : COST_OF_A_TERM * query.terms().size();
   }
 
   /** Removes the candidates that wait for others, and returns the rank of the rest. */

@@ -65,7 +65,7 @@ record Shortfall(Kind kind, double share) {
 
   /** Returns what it asks of the probes of one of the group's terms. */
   ProbeTarget target(LiveTerm term, TermResult result) {
-    Allowance allowance = term.statistics().allowance();
+    Allowance allowance = term.allowance();
     KeyedValue widest =
         term.term().hasKeys()
             ? allowance.widestOf(result.overReported())
@@ -80,7 +80,9 @@ record Shortfall(Kind kind, double share) {
       return new ProbeTarget(
           Key.NONE,
           window,
-          kind == Kind.UNDECIDED ? 0 : Math.max(width, allowance.widthOf(widest)));
+          kind == Kind.UNDECIDED
+              ? 0
+              : QuantileRules.shareForBins(result) * allowance.widthOf(widest));
     }
     return new ProbeTarget(widest.key(), widest.range(), width);
   }

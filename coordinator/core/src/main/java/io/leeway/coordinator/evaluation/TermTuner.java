@@ -157,8 +157,7 @@ final class TermTuner {
   private void measureWidth(LiveTerm term, TermResult result, AnswerBuilder builder) {
     if (context.answered().areAll() || context.answered().isHomeOf(term)) {
       double share =
-          term.statistics().allowance().shareUsedBy(result.overReported())
-              / term.shareBesideMissing();
+          term.allowance().shareUsedBy(result.overReported()) / term.shareBesideMissing();
       boolean asPlanned = result.missing() == 0 ? !builder.isTooWide(term) : !(share > 1);
       term.statistics().onWidth(queries.instantUs(), asPlanned, share);
     }
@@ -168,7 +167,7 @@ final class TermTuner {
     if (tooWide.isEmpty()) {
       return;
     }
-    Allowance allowance = term.statistics().allowance();
+    Allowance allowance = term.allowance();
     KeyedValue widest =
         requireNonNullElse(allowance.widestOf(result.overReported()), KeyedValue.absent(Key.NONE));
     if (probePlanner.isBeyondProbes(

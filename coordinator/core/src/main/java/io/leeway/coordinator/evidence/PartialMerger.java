@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
@@ -117,10 +118,12 @@ public final class PartialMerger {
     return members;
   }
 
-  /** Whether a partial covers some of these members, and does not mention their term. */
+  /**
+   * Whether a partial covers some of these members, and has no word of their term from its relays.
+   */
   public boolean lacksSummary(ResolvedTerm term, MemberSet members) {
     return Arrays.stream(countedPartials)
-        .anyMatch(one -> !one.entries.containsKey(term.key()) && members.touches(one.zones));
+        .anyMatch(one -> members.touches(one.zones) && isUnsummarised(one.entries.get(term.key())));
   }
 
   /** Whether any of a term's members is known to be missing. Cheaper than merging. */
@@ -186,5 +189,11 @@ public final class PartialMerger {
       peerPartial.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));
     }
     return silent;
+  }
+
+  private static boolean isUnsummarised(@Nullable Entry entry) {
+    return entry == null
+        || entry.summary().absences().stream()
+            .anyMatch(absence -> absence.awaited() && absence.reason() == Reason.WARMING_UP);
   }
 }

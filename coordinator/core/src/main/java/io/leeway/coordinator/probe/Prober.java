@@ -27,6 +27,9 @@ final class Prober {
   /** It aims a little below the width, since a probed value still has some width. */
   private static final double AIM = 0.95;
 
+  /** Rounding may give a value this share of itself as its width, at any instant alike. */
+  private static final double ROUNDING = 0x1p-26;
+
   /**
    * A tally, and what it says of the key that is too wide. The value is null if none of its sources
    * has the key.
@@ -34,6 +37,12 @@ final class Prober {
   record Part(RelaySession session, Tally tally, @Nullable KeyedValue value) {
     double width() {
       return value == null ? 0 : value.hi() - value.lo();
+    }
+
+    double widthBeyondRounding() {
+      return value == null
+          ? 0
+          : Math.max(0, width() - ROUNDING * value.range().smallestMagnitude());
     }
   }
 
@@ -75,8 +84,8 @@ final class Prober {
   double leastWidth() {
     Stream<Part> sharp = parts.stream().filter(part -> part.tally().isSharp());
     return term.question().combination().adds()
-        ? sharp.mapToDouble(Part::width).sum()
-        : sharp.filter(this::isAtAnEnd).mapToDouble(Part::width).max().orElse(0);
+        ? sharp.mapToDouble(Part::widthBeyondRounding).sum()
+        : sharp.filter(this::isAtAnEnd).mapToDouble(Part::widthBeyondRounding).max().orElse(0);
   }
 
   /**

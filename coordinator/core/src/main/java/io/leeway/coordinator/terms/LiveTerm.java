@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A term that at least one standing query needs. */
@@ -97,10 +98,26 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Keeps a result for planning. */
   public void remember(TermResult result) {
+    TermResult last = statistics.latest();
+    if (last != null
+        && !statistics.hasMoved()
+        && last.summary().reporting() == result.summary().reporting()
+        && differ(leadersOf(last.overReported()), leadersOf(result.overReported()))) {
+      statistics.onMoved();
+    }
     TermSummary kept = trim(result.summary());
     statistics.remember(
         kept.values() == result.summary().values() ? result : result.withOnly(kept),
         pivotOf(result.overReported()));
+  }
+
+  /** Returns whether the true values behind two lists of ranges are certain to differ. */
+  private static boolean differ(List<Range> one, List<Range> other) {
+    return IntStream.range(0, Math.min(one.size(), other.size()))
+        .anyMatch(
+            rank ->
+                one.get(rank).hi() < other.get(rank).lo()
+                    || other.get(rank).hi() < one.get(rank).lo());
   }
 
   /**
@@ -110,7 +127,9 @@ public final class LiveTerm extends ResolvedTerm {
   public TermSummary trim(TermSummary summary) {
     int k = leadersNeeded();
     int leaders = k == 0 ? KEYS_PLANNED : 2 * k + 2;
-    if (summary.values().listed().size() <= leaders || reduction() instanceof Quantile || term().isOfHistogram()) {
+    if (summary.values().listed().size() <= leaders
+        || reduction() instanceof Quantile
+        || term().isOfHistogram()) {
       return summary;
     }
     Listing listing = Listing.of(leaders, listing().wanted(), Range.ALL);
@@ -125,6 +144,15 @@ public final class LiveTerm extends ResolvedTerm {
     int k = term().hasKeys() ? leadersNeeded() : 1;
     List<KeyedValue> leaders = k == 0 ? List.of() : foremostFirst(values);
     return k == 0 || leaders.size() < k ? null : leaders.get(k - 1).range();
+  }
+
+  /** Returns where the values are that its answers show: a ranking's leaders, or else all. */
+  public List<Range> leadersOf(KeyedSummary values) {
+    int k = leadersNeeded();
+    return foremostFirst(values).stream()
+        .limit(k == 0 ? KEYS_PLANNED : k)
+        .map(KeyedValue::range)
+        .toList();
   }
 
   /** Returns the listed values that certainly exist, in the order of a ranking. */
@@ -168,8 +196,26 @@ public final class LiveTerm extends ResolvedTerm {
     return formula instanceof Formula.Leaf;
   }
 
+  /** Returns what its queries allow it, as of the last plan or the last change to them. */
+  public Allowance allowance() {
+    Allowance allowance = statistics.allowance();
+    if (allowance == null) {
+      allowance = findAllowance();
+      if (statistics.latest() != null) {
+        statistics.setAllowance(allowance);
+      }
+    }
+    return allowance;
+  }
+
+  /** Works out its allowance anew, for a plan that is about to be made. */
+  public void beginPlan() {
+    statistics.setAllowance(findAllowance());
+    statistics.onPlanned();
+  }
+
   /** Returns what the strictest of its queries allows each of its latest values. */
-  public Allowance findAllowance() {
+  private Allowance findAllowance() {
     TermResult latest = statistics.latest();
     if (latest == null || groups.isEmpty()) {
       return Allowance.NONE;
@@ -199,8 +245,7 @@ public final class LiveTerm extends ResolvedTerm {
     if (whole == null || reported == null || reduction().combination() != Combination.SUM) {
       return 1;
     }
-    double allowed =
-        statistics.allowance().widthOf(KeyedValue.of(Key.NONE, reported.lo(), reported.hi()));
+    double allowed = allowance().widthOf(KeyedValue.of(Key.NONE, reported.lo(), reported.hi()));
     double left = 1 - (whole.width() - reported.width()) / allowed;
     return left >= 0 ? Math.max(LEAST_SHARE_BESIDE_MISSING, Math.min(1, left)) : 1;
   }

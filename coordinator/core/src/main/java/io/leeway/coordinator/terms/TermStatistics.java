@@ -40,7 +40,8 @@ public final class TermStatistics {
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
-  private Allowance allowance = Allowance.NONE;
+  private @Nullable Allowance allowance;
+  private boolean hasMoved;
   private @Nullable Listing listing;
 
   private double ownDemand;
@@ -92,13 +93,27 @@ public final class TermStatistics {
     latest = result;
   }
 
-  /** Returns what the last plan was made to meet. */
-  public Allowance allowance() {
+  /**
+   * Returns what the last plan was made to meet, or null if the term's queries have changed since.
+   */
+  @Nullable Allowance allowance() {
     return allowance;
   }
 
-  public void onPlanned(Allowance planned) {
-    allowance = planned;
+  void setAllowance(Allowance found) {
+    allowance = found;
+  }
+
+  /** Returns whether its leading values have ever differed from one beat to the next. */
+  public boolean hasMoved() {
+    return hasMoved;
+  }
+
+  void onMoved() {
+    hasMoved = true;
+  }
+
+  void onPlanned() {
     plans = Math.min(plans + 1, FIRST_PLANS);
   }
 
@@ -112,6 +127,7 @@ public final class TermStatistics {
 
   /** One of its queries has come, gone or changed its bound. */
   void onQueriesChanged() {
+    allowance = null;
     plans = Math.min(plans, FIRST_PLANS - 1);
   }
 

@@ -24,7 +24,7 @@ class GreedyQueryTest implements Wiretap {
   @Test
   void aBoundThatCannotBeMetCostsOneReportABeatAndWidensNoOtherAnswer() {
     ScenarioCluster scene = new ScenarioCluster();
-    scene.put("greedy", "sum(load) within 1e-9");
+    scene.put("greedy", "sum(load) within 1e-18");
     scene.run(BEAT_US);
     scene.world.network().tap(this);
 

@@ -117,7 +117,7 @@ class SeriesPathTest {
     scene.run(BEAT_US);
 
     assertThat(sentOf(Report.class)).isNotEmpty().allMatch(report -> report.expressions() == null);
-    assertThat(sentOf(Digest.class)).allMatch(digest -> digest.reports() == 0);
+    assertThat(sentOf(Digest.class)).allMatch(digest -> digest.covered().cardinality() <= 2);
   }
 
   @Test
