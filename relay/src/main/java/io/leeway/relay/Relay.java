@@ -6,7 +6,6 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
-import io.leeway.link.MovePlan;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Plan;
@@ -316,8 +315,8 @@ public final class Relay implements StateMachine, Link.Listener {
       current.checker().follow(plan);
       requireNonNull(expressions).follow(current.checker().columns(), clock.monotonicUs());
       collectors.onPlan(plan);
-    } else if (frame instanceof MovePlan plan) {
-      for (int position : requireNonNull(moves).follow(plan, clock.monotonicUs())) {
+      for (int position :
+          requireNonNull(moves).follow(plan, current.checker().layout(), clock.monotonicUs())) {
         SourceState source = current.roster().get(position);
         if (now != null && source.isAwaited(now.monotonicUs())) {
           order(source, current.assignment(), now);

@@ -24,7 +24,6 @@ public interface Frame extends MessageCodec.Message {
         .with(11, Poll.class, Poll::read)
         .with(12, Probe.class, Probe::read)
         .with(17, ShortAssignment.class, ShortAssignment::read)
-        .with(18, MovePlan.class, MovePlan::read)
         .with(19, Moves.class, Moves::read)
         .with(45, RelayKeys.class, RelayKeys::read)
         .with(20, PeerHello.class, PeerHello::read);

@@ -1,5 +1,8 @@
 package io.leeway.link;
 
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -23,6 +26,8 @@ public record Moves(
     List<OfSource> sources,
     List<OfZone> zone)
     implements Frame {
+  /** Each move costs a coordinator a look at every subject of its gauge. */
+  private static final int MOST_READ = 10_000;
 
   /**
    * One source's move.
@@ -58,6 +63,24 @@ public record Moves(
     static OfZone read(WireReader in) {
       return new OfZone(in.index(), in.float32());
     }
+  }
+
+  /**
+   * Returns as many of the moves as a coordinator will read. It refuses any of a source or a metric
+   * that the session does not have.
+   */
+  public Moves checked(int sourceCount, int metricCount) {
+    for (OfSource move : sources) {
+      require(move.position() < sourceCount && move.metric() < metricCount, "an unknown gauge");
+    }
+    zone.forEach(move -> require(move.metric() < metricCount, "an unknown metric"));
+    return new Moves(
+        session,
+        beatUs,
+        movesHeard,
+        othersHeard,
+        sources.stream().limit(MOST_READ).toList(),
+        zone.stream().limit(Roster.MAX_METRICS).toList());
   }
 
   @Override

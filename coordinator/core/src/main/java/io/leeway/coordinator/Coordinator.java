@@ -11,7 +11,9 @@ import io.leeway.coordinator.admission.Admission;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
+import io.leeway.coordinator.allocation.MovePlanner;
 import io.leeway.coordinator.allocation.Planner;
+import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.cluster.Decisions;
@@ -43,7 +45,6 @@ import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
-import io.leeway.link.Spike;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -92,6 +93,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final SpikeGate spikeGate;
   private final CatalogConfirmations confirmations;
   private final Planner planner;
+  private final MovePlanner movePlanner;
   private final ZonePlans plans;
   private final Estimator estimator;
   private final StatisticsRequests statisticsRequests;
@@ -135,7 +137,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     QueryBudget budget = new QueryBudget(capacity(), replica.scanner(), busyHeartbeats);
     this.timeBudget = budget.time();
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
-    this.estimator = new Estimator(wiring, registry, answerListener);
+    this.plans = new ZonePlans(registry, wiring);
+    this.estimator = new Estimator(wiring, registry, plans, answerListener);
     LatestAnswers latestAnswers = new LatestAnswers(estimator, clock);
     this.sharing =
         new Sharing(
@@ -159,8 +162,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             health,
             clock,
             failures);
-    this.plans = new ZonePlans(registry, wiring);
-    this.planner = new Planner(config.allocator(), registry, plans, failures);
+    this.movePlanner = new MovePlanner(registry, plans, estimator::onPlanned);
+    this.planner = new Planner(config.allocator(), registry, plans, movePlanner, failures);
     this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
     this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
     this.peerFrames =
@@ -243,8 +246,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));
     nextUs = Math.min(nextUs, plans.poll(now.monotonicUs()));
-    nextUs = Math.min(nextUs, planner.poll(now, timetable(), roster));
-    nextUs = Math.min(nextUs, estimator.poll(now, roster));
+    nextUs = Math.min(nextUs, planner.poll(now, replica.catalog().settings(), roster));
+    nextUs = Math.min(nextUs, estimator.poll(now));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
     if (health.trustsClock()) {
       nextUs = Math.min(nextUs, maintenanceTimer.poll(now));
@@ -342,18 +345,18 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public void onSpikes(List<Spike> spikes) {
-      spikeGate.onSpikes(spikes, estimator::onNoticed);
-    }
-
-    @Override
     public long longestPeerRoundTripUs() {
       return peers.longestRoundTripUs(clock.monotonicUs());
     }
 
     @Override
-    public void onMoves(RelaySession relaySession, Moves moves) {
-      estimator.onMoves(relaySession, moves);
+    public void onMoves(RelaySession relaySession, Moves moves, List<Moves.OfSource> spikes) {
+      ZonePlan zone = plans.planOf(relaySession);
+      if (zone != null) {
+        spikeGate.onSpikes(zone, spikes, estimator::onNoticed);
+        movePlanner.count(moves);
+        estimator.onMoves(zone, moves);
+      }
     }
 
     @Override

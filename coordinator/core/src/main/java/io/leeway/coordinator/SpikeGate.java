@@ -1,12 +1,17 @@
 package io.leeway.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.Spike;
 import io.leeway.coordinator.notice.CatalogConfirmations;
-import io.leeway.coordinator.notice.NoticedSpike;
 import io.leeway.coordinator.notice.SpikeNotifier;
-import io.leeway.link.Spike;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.Moves;
+import io.leeway.model.reduction.Extreme;
 import io.leeway.protocol.time.Clock;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,8 +44,13 @@ final class SpikeGate {
     this.failures = failures;
   }
 
+  /** Takes spikes from the relay of one of this coordinator's zones. */
+  void onSpikes(ZonePlan zone, List<Moves.OfSource> spikes, Consumer<List<Spike>> noticed) {
+    onSpikes(spikes.stream().map(move -> spikeOf(move, zone)).toList(), noticed);
+  }
+
   /** Calls back with those that became notices, unless the catalog does not answer. */
-  void onSpikes(List<Spike> spikes, Consumer<List<NoticedSpike>> noticed) {
+  void onSpikes(List<Spike> spikes, Consumer<List<Spike>> noticed) {
     spikes.stream()
         .mapToLong(spike -> spike.when().latestUs())
         .max()
@@ -49,7 +59,18 @@ final class SpikeGate {
                 confirmations.onceRosterIsKnown(instantUs, () -> noticed.accept(notice(spikes))));
   }
 
-  private List<NoticedSpike> notice(List<Spike> spikes) {
+  private static Spike spikeOf(Moves.OfSource move, ZonePlan zone) {
+    List<Long> terms =
+        zone.subjectsOf(move.metric(), move.position()).stream()
+            .flatMap(subject -> subject.terms().stream())
+            .filter(term -> term.reduction() instanceof Extreme)
+            .map(LiveTerm::key)
+            .toList();
+    String source = zone.session().zone().members().get(move.position()).id();
+    return new Spike(source, move.value(), requireNonNull(move.spikeAt()), terms);
+  }
+
+  private List<Spike> notice(List<Spike> spikes) {
     try {
       return health.isHealthy()
           ? notifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())

@@ -1,9 +1,9 @@
 package io.leeway.relay.estimate;
 
-import io.leeway.link.MovePlan;
-import io.leeway.link.MovePlan.Kind;
 import io.leeway.link.Moves;
+import io.leeway.model.keyed.Combination;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -47,11 +47,11 @@ final class CommonMove {
         IntStream.range(0, size).mapToObj(i -> values.get(i * values.size() / size)).toList();
   }
 
-  void follow(MovePlan plan) {
+  void follow(Collection<GroupFilter> groups) {
     tolerance = Double.POSITIVE_INFINITY;
-    for (MovePlan.Group group : plan.groups()) {
-      if (group.kind() == Kind.SUM && group.members().metric() == metric) {
-        tolerance = Math.min(tolerance, group.bound() / group.level());
+    for (GroupFilter group : groups) {
+      if (group.kind() == Combination.SUM && group.metric() == metric) {
+        tolerance = Math.min(tolerance, group.target().bound() / group.target().level());
       }
     }
   }
@@ -74,7 +74,7 @@ final class CommonMove {
       return Double.POSITIVE_INFINITY;
     }
     double bound = tolerance * value.heard();
-    double widened = SAMPLE_WEIGHT * noiseMultiple * value.noise(Kind.SUM, bound);
+    double widened = SAMPLE_WEIGHT * noiseMultiple * value.noise(Combination.SUM, bound);
     return Math.max(Math.max(bound, widened), SIGNIFICANT * scatter * value.heard());
   }
 

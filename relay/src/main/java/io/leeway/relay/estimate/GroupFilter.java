@@ -1,7 +1,7 @@
 package io.leeway.relay.estimate;
 
-import io.leeway.link.MovePlan;
-import io.leeway.link.MovePlan.Kind;
+import io.leeway.link.evidence.Target;
+import io.leeway.model.keyed.Combination;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,29 +16,44 @@ final class GroupFilter {
 
   private static final double EXTREME_TOLERANCE = 0.8;
 
+  private final Combination kind;
   private final List<TrackedValue> members;
-  private MovePlan.Group group;
-  private double noiseMultiple;
+  private Target target;
 
-  GroupFilter(MovePlan.Group group, List<TrackedValue> members, double noiseMultiple) {
-    this.group = group;
+  GroupFilter(Combination kind, List<TrackedValue> members, Target target) {
+    this.kind = kind;
     this.members = members;
-    this.noiseMultiple = noiseMultiple;
+    this.target = target;
+    members.forEach(member -> member.groups().add(this));
   }
 
-  /** Takes a later plan for the same members. */
-  void follow(MovePlan.Group next, double nextNoiseMultiple) {
-    group = next;
-    noiseMultiple = nextNoiseMultiple;
+  void aimAt(Target next) {
+    target = next;
   }
 
-  MovePlan.Group group() {
-    return group;
+  /** Takes it out of its members' groups. */
+  void close() {
+    members.forEach(member -> member.groups().remove(this));
+  }
+
+  Combination kind() {
+    return kind;
+  }
+
+  int metric() {
+    return members.get(0).metric();
+  }
+
+  Target target() {
+    return target;
   }
 
   /** The member to pass on next, or null if the value that the coordinator has is near enough. */
-  @Nullable TrackedValue nextToPassOn(long beatUs) {
-    return group.kind() == Kind.SUM ? largestChange(beatUs) : staleLeader();
+  @Nullable TrackedValue nextToPassOn(long beatUs, double noiseMultiple) {
+    if (!target.hasEstimates()) {
+      return null;
+    }
+    return kind == Combination.SUM ? largestChange(beatUs) : staleLeader(noiseMultiple);
   }
 
   private @Nullable TrackedValue largestChange(long beatUs) {
@@ -46,7 +61,7 @@ final class GroupFilter {
     for (TrackedValue member : members) {
       error += member.changeWithheld(beatUs);
     }
-    if (!(Math.abs(error) > SUM_TOLERANCE * group.bound())) {
+    if (!(Math.abs(error) > SUM_TOLERANCE * target.bound())) {
       return null;
     }
     TrackedValue largest = null;
@@ -62,28 +77,28 @@ final class GroupFilter {
   }
 
   /** Values under the group's floor cannot be its query's max, and are all alike. */
-  private @Nullable TrackedValue staleLeader() {
+  private @Nullable TrackedValue staleLeader(double noiseMultiple) {
     TrackedValue leader = null;
     TrackedValue believedLeader = null;
-    double highest = group.floor();
-    double highestBelieved = group.floor();
+    double highest = target.floor();
+    double highestBelieved = target.floor();
     for (TrackedValue member : members) {
-      if (group.kind().oriented(member.heard()) > highest) {
+      if (kind.direction() * member.heard() > highest) {
         leader = member;
-        highest = group.kind().oriented(member.heard());
+        highest = kind.direction() * member.heard();
       }
-      if (group.kind().oriented(member.passedOn()) > highestBelieved) {
+      if (kind.direction() * member.passedOn() > highestBelieved) {
         believedLeader = member;
-        highestBelieved = group.kind().oriented(member.passedOn());
+        highestBelieved = kind.direction() * member.passedOn();
       }
     }
     TrackedValue stale = highest > highestBelieved ? leader : believedLeader;
-    boolean tooFar = Math.abs(highest - highestBelieved) > EXTREME_TOLERANCE * group.bound();
-    return stale != null && tooFar && !isMereNoise(stale) ? stale : null;
+    boolean tooFar = Math.abs(highest - highestBelieved) > EXTREME_TOLERANCE * target.bound();
+    return stale != null && tooFar && !isMereNoise(stale, noiseMultiple) ? stale : null;
   }
 
-  private boolean isMereNoise(TrackedValue member) {
+  private boolean isMereNoise(TrackedValue member, double noiseMultiple) {
     return Math.abs(member.heard() - member.passedOn())
-        <= noiseMultiple * member.noise(group.kind(), group.bound());
+        <= noiseMultiple * member.noise(kind, target.bound());
   }
 }

@@ -1,7 +1,7 @@
 package io.leeway.relay.estimate;
 
-import io.leeway.link.MovePlan;
-import io.leeway.link.MovePlan.Kind;
+import io.leeway.link.evidence.Target;
+import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.MoveRule.Tail;
 
@@ -31,15 +31,16 @@ final class MoveRules {
   static MoveRule wanted(TrackedValue value, CommonMove commonMove, double noiseMultiple) {
     double bound = Double.POSITIVE_INFINITY;
     for (GroupFilter filter : value.groups()) {
-      if (filter.group().kind() == Kind.SUM) {
-        bound = Math.min(bound, filter.group().bound());
+      if (filter.kind() == Combination.SUM) {
+        bound = Math.min(bound, filter.target().bound());
       }
     }
-    double forSums = Math.max(SUM_DEADBAND * bound, noiseMultiple * value.noise(Kind.SUM, bound));
+    double forSums =
+        Math.max(SUM_DEADBAND * bound, noiseMultiple * value.noise(Combination.SUM, bound));
     return new MoveRule(
         (float) Math.min(forSums, commonMove.deadband(value, noiseMultiple)),
-        tail(value, Kind.MAX, noiseMultiple),
-        tail(value, Kind.MIN, noiseMultiple));
+        tail(value, Combination.MAX, noiseMultiple),
+        tail(value, Combination.MIN, noiseMultiple));
   }
 
   /**
@@ -76,16 +77,16 @@ final class MoveRules {
     return one == other ? 0 : 1 - Math.min(one, other) / Math.max(one, other);
   }
 
-  private static Tail tail(TrackedValue value, Kind kind, double noiseMultiple) {
+  private static Tail tail(TrackedValue value, Combination kind, double noiseMultiple) {
     double threshold = Double.POSITIVE_INFINITY;
     double bound = Double.POSITIVE_INFINITY;
     double noticeBound = Double.POSITIVE_INFINITY;
     for (GroupFilter filter : value.groups()) {
-      MovePlan.Group group = filter.group();
-      if (group.kind() == kind) {
-        threshold = Math.min(threshold, group.level() + THRESHOLD * group.noticeBound());
-        bound = Math.min(bound, group.bound());
-        noticeBound = Math.min(noticeBound, group.noticeBound());
+      Target target = filter.target();
+      if (filter.kind() == kind) {
+        threshold = Math.min(threshold, target.level() + THRESHOLD * target.noticeBound());
+        bound = Math.min(bound, target.bound());
+        noticeBound = Math.min(noticeBound, target.noticeBound());
       }
     }
     double deadband = Math.max(EXTREME_DEADBAND * bound, noiseMultiple * value.noise(kind, bound));

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
  * roster costs no orders, and no gauge's noise need be learned again.
  */
 public final class TrackedSource {
+  /** A smaller {@link MoveRules#difference} is not worth an order to a source that is quiet. */
+  private static final double WORTH_AN_ORDER = 0.5;
+
   private final Map<String, TrackedValue> values = new HashMap<>();
 
   /** By metric. It is null until this relay has had a plan for the source. */
   private @Nullable Map<String, MoveRule> rules;
 
   private int rulesHash;
+  private int movesSincePlan;
 
   /** Returns a rule for each of an agent's gauges, or none if its own are to stand. */
   public List<MoveRule> rules(List<String> gauges) {
@@ -51,9 +55,19 @@ public final class TrackedSource {
     return values.values();
   }
 
-  /** Replaces the rules if any is far from what is wanted, and returns whether it did. */
+  void countMove() {
+    movesSincePlan++;
+  }
+
+  /**
+   * Replaces the rules if any is far from what is wanted, and returns whether it did. A source that
+   * sends many moves has its rules replaced sooner, since those are what keep the budget.
+   */
   boolean review(Function<TrackedValue, MoveRule> wanted) {
-    if (rules != null && values().stream().allMatch(value -> value.fits(wanted.apply(value)))) {
+    double tolerance = WORTH_AN_ORDER / (1 + movesSincePlan);
+    movesSincePlan = 0;
+    if (rules != null
+        && values().stream().allMatch(value -> value.fits(wanted.apply(value), tolerance))) {
       return false;
     }
     Map<String, MoveRule> next = new HashMap<>();

@@ -1,7 +1,7 @@
 package io.leeway.relay.estimate;
 
-import io.leeway.link.MovePlan.Kind;
 import io.leeway.link.Moves;
+import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.time.TimeInterval;
@@ -21,9 +21,6 @@ final class TrackedValue {
 
   /** A max that is not followed goes wrong far more often than a sum, so sums are widened first. */
   private static final double EXTREME_WEIGHT = 0.06;
-
-  /** A smaller {@link MoveRules#difference} is not worth an order. */
-  private static final double WORTH_AN_ORDER = 0.5;
 
   private final List<GroupFilter> groups = new ArrayList<>();
 
@@ -58,8 +55,8 @@ final class TrackedValue {
   }
 
   /** Whether the rule in force is near enough to this one. */
-  boolean fits(MoveRule wanted) {
-    return Double.isNaN(heard) || MoveRules.difference(rule, wanted, heard) <= WORTH_AN_ORDER;
+  boolean fits(MoveRule wanted, double tolerance) {
+    return Double.isNaN(heard) || MoveRules.difference(rule, wanted, heard) <= tolerance;
   }
 
   MoveRule obey(MoveRule newRule) {
@@ -91,8 +88,8 @@ final class TrackedValue {
   }
 
   /** How far it usually moves from one beat to the next, weighted for a kind of group. */
-  double noise(Kind kind, double bound) {
-    return (kind == Kind.SUM ? 1 : EXTREME_WEIGHT) * (meanMove + LEAST_NOISE * bound);
+  double noise(Combination kind, double bound) {
+    return (kind == Combination.SUM ? 1 : EXTREME_WEIGHT) * (meanMove + LEAST_NOISE * bound);
   }
 
   /** The ratio of the value to what it was at a beat; NaN if there is none. */

@@ -2,13 +2,18 @@ package io.leeway.relay.estimate;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
-import io.leeway.link.MovePlan;
 import io.leeway.link.Moves;
+import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.MovePlan;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Target;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.time.EstimateTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
@@ -19,9 +24,12 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a zone's gauges between beats for one session. It sizes the sources' filters from the
@@ -41,7 +49,10 @@ public final class TrackedZone {
   private final List<TrackedSource> sources;
   private final List<String> metrics;
   private final List<CommonMove> commonMoves = new ArrayList<>();
-  private final List<GroupFilter> groups = new ArrayList<>();
+  private final List<EncodedExpression> expressions;
+
+  /** The subjects that have targets, by number. */
+  private final Map<Integer, GroupFilter> groups = new TreeMap<>();
 
   private final List<Moves.OfSource> ofSources = new ArrayList<>();
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
@@ -63,6 +74,7 @@ public final class TrackedZone {
     this.assignment = assignment;
     this.sources = sources;
     this.metrics = assignment.metrics().stream().map(Metric::name).toList();
+    this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
     this.limiter = new MoveLimiter(sources.size());
     for (int position = 0; position < sources.size(); position++) {
       sources.get(position).place(position, metrics);
@@ -76,23 +88,23 @@ public final class TrackedZone {
     return isPlanned;
   }
 
-  /** Returns the positions of the sources whose rules have changed. */
-  public List<Integer> follow(MovePlan plan, long nowUs) {
-    isPlanned = true;
-    noiseMultiple = plan.noiseMultiple();
-    limiter.setShare(plan.budget(), nowUs);
-    double perSecond = MOST_OF_BUDGET * plan.budget() + SPARE_MOVES;
-    allowance = new TokenBucket(perSecond, perSecond, nowUs);
-    commonMoves.forEach(commonMove -> commonMove.follow(plan));
-    if (hasSameGroups(plan)) {
-      for (int i = 0; i < groups.size(); i++) {
-        groups.get(i).follow(plan.groups().get(i), noiseMultiple);
-      }
-    } else {
-      groups.clear();
-      sources.forEach(source -> source.values().forEach(value -> value.groups().clear()));
-      plan.groups().forEach(this::add);
+  /**
+   * Takes a plan that the layout has applied, and returns the positions of the sources whose rules
+   * have changed.
+   */
+  public List<Integer> follow(Plan plan, Layout layout, long nowUs) {
+    plan.removed().stream().forEach(number -> aim(number, null, layout));
+    MovePlan moves = plan.moves();
+    if (moves == null) {
+      return List.of();
     }
+    isPlanned = true;
+    noiseMultiple = moves.noiseMultiple();
+    limiter.setShare(moves.budget(), nowUs);
+    double perSecond = MOST_OF_BUDGET * moves.budget() + SPARE_MOVES;
+    allowance = new TokenBucket(perSecond, perSecond, nowUs);
+    moves.targets().forEach(next -> aim(next.number(), next.target(), layout));
+    commonMoves.forEach(commonMove -> commonMove.follow(groups.values()));
     List<Integer> changed = new ArrayList<>();
     for (int position = 0; position < sources.size(); position++) {
       if (sources.get(position).review(this::wantedRule)) {
@@ -144,6 +156,7 @@ public final class TrackedZone {
       othersHeard++;
       return IntStream.empty();
     }
+    source.countMove();
     movesHeard++;
     return limiter.onMove(beatUs, now.monotonicUs()) ? unsampledSources() : IntStream.empty();
   }
@@ -172,7 +185,7 @@ public final class TrackedZone {
       source.values().forEach(value -> value.forgetIfSilentSince(previousBeatUs));
     }
     commonMoves.forEach(this::passOn);
-    passOnFor(groups, nowUs);
+    passOnFor(groups.values(), nowUs);
   }
 
   /** Moves that change no group still count against the budget, and so are told of at last. */
@@ -217,7 +230,7 @@ public final class TrackedZone {
   private void passOnFor(Collection<GroupFilter> suspects, long nowUs) {
     Deque<GroupFilter> unchecked = new ArrayDeque<>(suspects);
     while (!unchecked.isEmpty()) {
-      TrackedValue value = unchecked.remove().nextToPassOn(beatUs);
+      TrackedValue value = unchecked.remove().nextToPassOn(beatUs, noiseMultiple);
       if (value != null) {
         if (!allowance.tryTake(nowUs)) {
           return;
@@ -228,22 +241,23 @@ public final class TrackedZone {
     }
   }
 
-  /** Most plans change only the groups' bounds and levels. */
-  private boolean hasSameGroups(MovePlan plan) {
-    return plan.groups().size() == groups.size()
-        && IntStream.range(0, groups.size())
-            .allMatch(i -> groups.get(i).group().members().equals(plan.groups().get(i).members()));
+  private void aim(int number, @Nullable Target target, Layout layout) {
+    GroupFilter group = groups.get(number);
+    if (group != null && target != null) {
+      group.aimAt(target);
+    } else if (group != null) {
+      groups.remove(number);
+      group.close();
+    } else if (target != null) {
+      groups.put(number, groupOf(layout.subject(number), target));
+    }
   }
 
-  private void add(MovePlan.Group group) {
-    WireReader.require(
-        group.members().fits(sources.size(), commonMoves.size()), "an unknown group");
-    Positions positions = group.members().sources();
-    List<TrackedValue> members =
-        values(group.members().metric(), IntStream.range(0, positions.size()).map(positions::get));
-    GroupFilter filter = new GroupFilter(group, members, noiseMultiple);
-    groups.add(filter);
-    members.forEach(member -> member.groups().add(filter));
+  private GroupFilter groupOf(@Nullable Subject subject, Target target) {
+    int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
+    WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
+    IntStream members = Objects.requireNonNull(subject).sources().stream();
+    return new GroupFilter(subject.combination(), values(metric, members), target);
   }
 
   private List<TrackedValue> values(int metric, IntStream positions) {

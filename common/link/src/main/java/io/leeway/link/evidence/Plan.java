@@ -5,6 +5,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change to a session's {@link Layout}, which starts empty. Its parts are applied in this order.
@@ -12,8 +13,14 @@ import java.util.List;
  * @param removed the numbers of the subjects that are no longer wanted
  * @param added the oldest first. A source that is asked too many questions is given the oldest
  * @param sinceUs the first instant for which the added subjects are wanted
+ * @param moves what to follow between beats, if that has been planned again
  */
-public record Plan(BitSet removed, List<Addition> added, long sinceUs, List<NewRule> rules)
+public record Plan(
+    BitSet removed,
+    List<Addition> added,
+    long sinceUs,
+    List<NewRule> rules,
+    @Nullable MovePlan moves)
     implements Frame {
   /** A subject, and a number that no other subject has. */
   public record Addition(int number, Subject subject) {
@@ -44,9 +51,15 @@ public record Plan(BitSet removed, List<Addition> added, long sinceUs, List<NewR
   @Override
   public void write(WireWriter out) {
     out.bits(removed).list(added, Addition::write).signed(sinceUs).list(rules, NewRule::write);
+    out.optional(moves, MovePlan::write);
   }
 
   public static Plan read(WireReader in) {
-    return new Plan(in.bits(), in.list(Addition::read), in.signed(), in.list(NewRule::read));
+    return new Plan(
+        in.bits(),
+        in.list(Addition::read),
+        in.signed(),
+        in.list(NewRule::read),
+        in.optional(MovePlan::read));
   }
 }

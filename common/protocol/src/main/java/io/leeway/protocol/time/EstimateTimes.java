@@ -9,14 +9,13 @@ public final class EstimateTimes {
   public static final long REVIEW_LULL_US = 20_000;
 
   /**
-   * While a coordinator is giving answers, it puts off plans and the estimates of sums by this long
-   * at a time.
+   * While a coordinator is giving answers, it puts off the estimates of sums by this long at a
+   * time.
    */
   public static final long ANSWERS_FIRST_US = 1_000;
 
   private static final long SHARING_GAP_PER_COORDINATOR_US = 10_000;
   private static final long SHARING_GAP_PER_PART_US = 100;
-  private static final int BEATS_PER_PLAN = 2;
 
   private EstimateTimes() {}
 
@@ -29,16 +28,5 @@ public final class EstimateTimes {
     return SHARING_GAP_PER_COORDINATOR_US * coordinators
         + SHARING_GAP_PER_PART_US * parts
         + roundTripUs / 2;
-  }
-
-  /**
-   * When the next plan is due: in every second beat, when its answers are surely out. One that has
-   * only just been missed is still due, until it could hold up the next beat.
-   */
-  public static long planDueUs(Timetable timetable, long nowUs) {
-    long periodUs = BEATS_PER_PLAN * timetable.beatUs();
-    long beatUs = nowUs - Math.floorMod(nowUs, periodUs);
-    boolean tooLate = nowUs >= beatUs + timetable.beatUs() - PlanningTimes.LAST_PLAN_US;
-    return beatUs + AnswerTimes.LATEST_DEADLINE_US + (tooLate ? periodUs : 0);
   }
 }

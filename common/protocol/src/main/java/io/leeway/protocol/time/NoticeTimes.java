@@ -4,19 +4,15 @@ import static io.leeway.protocol.time.Inequality.require;
 
 /** The pacing of a spike on its way from an agent's alarm to a client's notice. */
 public final class NoticeTimes {
-  /** An agent raises at most one alarm for a gauge in this time. */
+  /** An agent raises at most one alarm in this time. */
   public static final long ALARM_GAP_US = 1_000_000;
 
   /** Within this long of a notice, only a more extreme spike makes another for the same term. */
   public static final long REPEAT_US = 150_000;
 
-  /** While queries keep changing, the index of max and min terms is rebuilt at most this often. */
-  public static final long REINDEX_US = 900_000;
-
   private NoticeTimes() {}
 
-  static void check(long beatUs) {
+  static void check() {
     require(2 * EstimateTimes.BATCH_US, REPEAT_US, "a surge's next batch does not repeat a notice");
-    require(REINDEX_US, beatUs, "a new query gets notices within a beat");
   }
 }

@@ -13,7 +13,7 @@ public final class PlanningTimes {
   private static final long PLANNING_US = 150_000;
 
   /** A plan is begun at least this long before the next beat. */
-  public static final long LAST_PLAN_US = PLANNING_US + LONGEST_ONE_WAY_US;
+  private static final long LAST_PLAN_US = PLANNING_US + LONGEST_ONE_WAY_US;
 
   /** No move is proposed later than this after a beat, as by a coordinator that has stalled. */
   public static final long LAST_MOVE_US = Timetable.PREVIOUS_EXPIRY_US;

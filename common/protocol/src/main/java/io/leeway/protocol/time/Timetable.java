@@ -63,7 +63,7 @@ public record Timetable(long leaseUs) {
     LivenessTimes.check();
     ClockTimes.check(beatUs);
     CatalogTimes.check(beatUs);
-    NoticeTimes.check(beatUs);
+    NoticeTimes.check();
     SharingTimes.check();
   }
 

@@ -3,31 +3,38 @@ package io.leeway.coordinator.allocation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A subject of a zone's layout, with the rule that each of its terms needs. The relay is given one
  * that serves them all.
  */
-final class PlannedSubject {
+public final class PlannedSubject {
   private final ZonePlan zone;
   private final int number;
   private final Subject subject;
+  private final int metric;
   private final Map<LiveTerm, Rule> rules = new LinkedHashMap<>(2);
   private Map<Key, Cell> cells = Map.of();
   private Rule sent = Rule.exact(Listing.ALL);
+  private @Nullable Target sentTarget;
 
-  PlannedSubject(ZonePlan zone, int number, Subject subject) {
+  PlannedSubject(ZonePlan zone, int number, Subject subject, int metric) {
+    this.metric = metric;
     this.zone = zone;
     this.number = number;
     this.subject = subject;
@@ -37,12 +44,21 @@ final class PlannedSubject {
     return number;
   }
 
-  Subject subject() {
+  public Subject subject() {
     return subject;
   }
 
+  /** Returns the session's number for its gauge, or a negative number if it is of no gauge. */
+  public int metric() {
+    return metric;
+  }
+
+  public Collection<LiveTerm> terms() {
+    return rules.keySet();
+  }
+
   /** Returns the values last reported of it. */
-  List<KeyedValue> centres() {
+  public List<KeyedValue> centres() {
     return zone.session().centresOf(subject);
   }
 
@@ -109,5 +125,21 @@ final class PlannedSubject {
       cells.keySet().retainAll(wanted.named().keySet());
     }
     return wanted;
+  }
+
+  /** Returns the target that serves all its terms, or null if the relay already has it. */
+  MovePlan.@Nullable NewTarget takeNewTarget() {
+    Target wanted = null;
+    for (LiveTerm term : terms()) {
+      Target target = term.statistics().target();
+      if (target != null) {
+        wanted = wanted == null ? target : wanted.and(target);
+      }
+    }
+    if (Objects.equals(wanted, sentTarget)) {
+      return null;
+    }
+    sentTarget = wanted;
+    return new MovePlan.NewTarget(number, wanted);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -9,7 +10,6 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,13 +27,14 @@ public final class Planner {
   /** After a zone has come without rules, so many plans in a row are full ones. */
   private static final int FULL_PLANS_AT_FIRST = 3;
 
-  private static final int TERMS_PER_TASK = 200;
+  static final int TERMS_PER_TASK = 200;
   private static final int CELLS_PER_TASK = 20_000;
-  private static final int ZONES_PER_TASK = 16;
+  static final int ZONES_PER_TASK = 16;
 
   private final Allocator allocator;
   private final TermRegistry registry;
   private final ZonePlans plans;
+  private final MovePlanner moves;
   private final TaskQueue tasks;
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
@@ -42,10 +43,15 @@ public final class Planner {
   private long sweptVersion;
 
   public Planner(
-      Allocator allocator, TermRegistry registry, ZonePlans plans, FailureListener failures) {
+      Allocator allocator,
+      TermRegistry registry,
+      ZonePlans plans,
+      MovePlanner moves,
+      FailureListener failures) {
     this.allocator = allocator;
     this.registry = registry;
     this.plans = plans;
+    this.moves = moves;
     this.tasks = new TaskQueue(failures);
   }
 
@@ -55,17 +61,17 @@ public final class Planner {
   }
 
   /** Plans if it is time to, and returns when to be called again. */
-  public long poll(TimeFix now, Timetable timetable, Roster roster) {
+  public long poll(TimeFix now, Settings settings, Roster roster) {
     if (!tasks.isEmpty()) {
       tasks.doNext();
     } else if (plannedBeatUs != closedBeatUs) {
       plannedBeatUs = closedBeatUs;
-      plan(roster, timetable.beatUs());
+      plan(roster, settings);
     }
     return tasks.isEmpty() ? Long.MAX_VALUE : now.monotonicUs() + 1;
   }
 
-  private void plan(Roster roster, long beatUs) {
+  private void plan(Roster roster, Settings settings) {
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
     boolean isFull =
@@ -85,7 +91,8 @@ public final class Planner {
             plan(term, roster, sums);
           }
         });
-    tasks.then(() -> share(sums, beatUs));
+    tasks.then(() -> share(sums, settings.timetable().beatUs()));
+    moves.plan(tasks, roster, settings);
     tasks.forEach(plans.all(), ZONES_PER_TASK, plans::send);
   }
 

@@ -5,32 +5,43 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One session's layout as the planner wants it, and the changes that the relay has yet to be sent.
  */
-final class ZonePlan {
+public final class ZonePlan {
   private final RelaySession session;
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
 
+  /** The subjects of each gauge, by the session's number for it. */
+  private final Map<Integer, Set<PlannedSubject>> byMetric = new HashMap<>();
+
   private BitSet removed = new BitSet();
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
+  private @Nullable MovePlan moves;
+  private boolean hasPlannedMoves;
 
   /** A relay waits for a first plan, even if it is empty. */
   private boolean hasSentAny;
@@ -40,13 +51,24 @@ final class ZonePlan {
     session.listen(this::onRecentred);
   }
 
-  RelaySession session() {
+  public RelaySession session() {
     return session;
   }
 
   /** Returns null if the term has no members here. */
-  @Nullable PlannedSubject subjectOf(LiveTerm term) {
+  public @Nullable PlannedSubject subjectOf(LiveTerm term) {
     return byTerm.get(term);
+  }
+
+  public Collection<PlannedSubject> subjectsOf(int metric) {
+    return byMetric.getOrDefault(metric, Set.of());
+  }
+
+  /** Returns the subjects that one source's gauge is in. */
+  public List<PlannedSubject> subjectsOf(int metric, int source) {
+    return subjectsOf(metric).stream()
+        .filter(planned -> planned.subject().sources().contains(source))
+        .toList();
   }
 
   /** Returns a negative number if the layout has no such subject. */
@@ -81,7 +103,10 @@ final class ZonePlan {
     PlannedSubject planned = subjects.get(subject);
     int number = numbers.nextClearBit(0);
     if (planned == null && sources.size() > 0 && number < Layout.MAX_SUBJECTS) {
-      planned = new PlannedSubject(this, number, subject);
+      planned = new PlannedSubject(this, number, subject, metricOf(term));
+      if (planned.metric() >= 0) {
+        byMetric.computeIfAbsent(planned.metric(), first -> new LinkedHashSet<>()).add(planned);
+      }
       subjects.put(subject, planned);
       numbers.set(number);
       if (number == byNumber.size()) {
@@ -101,11 +126,32 @@ final class ZonePlan {
       PlannedSubject planned = byNumber.get(number);
       if (planned != null && !planned.dropUnusedTerms()) {
         subjects.remove(planned.subject());
+        byMetric.values().forEach(ofMetric -> ofMetric.remove(planned));
         byNumber.set(number, null);
         numbers.clear(number);
         withNewRules.clear(number);
         removed.set(number);
       }
+    }
+  }
+
+  /**
+   * Adds to the next plan the targets that have changed. It is sent even if none has, since the
+   * relay then compares its sources' filters with their noise.
+   *
+   * @param budget the messages a second that each source may send
+   */
+  void planMoves(double noiseMultiple, double budget) {
+    if (!hasPlannedMoves || !byMetric.isEmpty()) {
+      hasPlannedMoves = true;
+      List<MovePlan.NewTarget> targets =
+          byMetric.values().stream()
+              .flatMap(Set::stream)
+              .map(PlannedSubject::takeNewTarget)
+              .filter(Objects::nonNull)
+              .toList();
+      moves =
+          new MovePlan((float) noiseMultiple, (float) (budget * session.zone().size()), targets);
     }
   }
 
@@ -128,16 +174,23 @@ final class ZonePlan {
               }
             });
     withNewRules.clear();
-    if (hasSentAny && removed.isEmpty() && added.isEmpty() && rules.isEmpty()) {
+    if (hasSentAny && removed.isEmpty() && added.isEmpty() && rules.isEmpty() && moves == null) {
       return null;
     }
-    Plan plan = new Plan(removed, added, addedSinceUs, rules);
+    Plan plan = new Plan(removed, added, addedSinceUs, rules, moves);
+    moves = null;
     removed = new BitSet();
     added = new ArrayList<>();
     addedSinceUs = Long.MAX_VALUE;
     hasSentAny = true;
     session.record(plan);
     return plan;
+  }
+
+  private int metricOf(LiveTerm term) {
+    return term.term().isOfGauge()
+        ? session.metrics().stream().map(Metric::name).toList().indexOf(term.term().metric())
+        : -1;
   }
 
   private void onRecentred(int number, List<KeyedValue> centres, List<KeyedValue> values) {

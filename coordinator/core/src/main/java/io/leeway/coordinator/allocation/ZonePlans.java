@@ -104,7 +104,7 @@ public final class ZonePlans {
     }
   }
 
-  List<ZonePlan> all() {
+  public List<ZonePlan> all() {
     return List.copyOf(byZone.values());
   }
 
@@ -126,7 +126,8 @@ public final class ZonePlans {
     return subjects;
   }
 
-  private @Nullable ZonePlan planOf(RelaySession session) {
+  /** Returns null if the session has not been sent a layout, or has ended. */
+  public @Nullable ZonePlan planOf(RelaySession session) {
     ZonePlan zone = byZone.get(session.zone().number());
     return zone != null && zone.session() == session ? zone : null;
   }

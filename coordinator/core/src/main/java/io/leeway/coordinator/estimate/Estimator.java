@@ -1,17 +1,18 @@
 package io.leeway.coordinator.estimate;
 
+import io.leeway.coordinator.allocation.ZonePlan;
+import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
-import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.PeerMoves;
-import io.leeway.coordinator.notice.NoticedSpike;
+import io.leeway.coordinator.frame.Spike;
 import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Moves;
 import io.leeway.model.query.Aggregate;
-import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.EstimateTimes;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the moves that relays pass on into estimates for clients.
@@ -38,9 +40,10 @@ public final class Estimator implements AnswerListener {
   private final EstimateContext context;
   private final TermRegistry registry;
   private final AnswerListener clients;
-  private final MovePlanner planner;
+  private final ZonePlans plans;
   private final PeerBatches sharing;
-  private final EarlyParts early;
+  private final Map<LiveTerm, TermEstimate> terms = new LinkedHashMap<>();
+  private final Map<ZonePlan, ZoneMoves> zones = new LinkedHashMap<>();
   private final ShownValues shown = new ShownValues();
   private final List<Answer> newAnswers = new ArrayList<>();
 
@@ -55,51 +58,71 @@ public final class Estimator implements AnswerListener {
   /** Whether answers were given since the last poll, so that more are probably about to be. */
   private boolean isAnswering;
 
-  public Estimator(EstimateContext context, TermRegistry registry, AnswerListener clients) {
+  public Estimator(
+      EstimateContext context, TermRegistry registry, ZonePlans plans, AnswerListener clients) {
     this.context = context;
     this.registry = registry;
     this.clients = clients;
-    this.planner = new MovePlanner(context, registry, this::onPlanned);
-    this.early = new EarlyParts(registry);
+    this.plans = plans;
     this.sharing = new PeerBatches(context);
   }
 
-  public void onMoves(RelaySession session, Moves moves) {
-    ZoneMoves zone = planner.zone(session.zone().number());
-    if (zone != null && zone.session() == session) {
-      planner.count(moves);
-      zone.apply(moves, moved);
+  public void onMoves(ZonePlan zone, Moves moves) {
+    zones.computeIfAbsent(zone, first -> new ZoneMoves(zone, this::onMoved)).apply(moves);
+  }
+
+  /**
+   * Follows the terms that now have targets, and forgets the terms and sessions that have ended.
+   */
+  public void onPlanned() {
+    terms.keySet().removeIf(term -> term.groups().isEmpty());
+    if (zones.keySet().retainAll(new HashSet<>(plans.all()))) {
+      Set<ZoneMoves> current = new HashSet<>(zones.values());
+      terms.values().stream().filter(term -> term.retainZones(current)).forEach(moved::add);
     }
+    for (LiveTerm term : registry.terms()) {
+      if (term.statistics().target() != null) {
+        terms.computeIfAbsent(term, TermEstimate::new);
+      }
+    }
+    for (TermEstimate term : terms.values()) {
+      if (term.aim() && !term.isSum()) {
+        zones.values().forEach(zone -> zone.catchUp(term));
+        moved.add(term);
+      }
+    }
+    sharing.onPlanned(terms.values());
   }
 
   /** Tells the other coordinators of the spikes that made a notice here. */
-  public void onNoticed(List<NoticedSpike> spikes) {
+  public void onNoticed(List<Spike> spikes) {
     sharing.addSpikes(spikes);
   }
 
   /** A peer has subscribed to the terms with these keys. */
   public void onSubscribed(List<Long> keys) {
-    keys.stream().map(planner::term).filter(Objects::nonNull).forEach(sharing::repeat);
+    keys.stream()
+        .map(registry::withKey)
+        .map(terms::get)
+        .filter(Objects::nonNull)
+        .forEach(sharing::repeat);
   }
 
   public void onPeerMoves(String sender, PeerMoves moves, TimeFix now) {
     for (PeerMoves.Part part : moves.parts()) {
-      TermEstimate term = planner.term(part.term());
-      if (term == null) {
-        early.keep(sender, part, now.time().latestUs());
-      } else if (term.put(sender, part, now.time().latestUs())) {
+      LiveTerm live = registry.withKey(part.term());
+      TermEstimate term = live == null ? null : terms.computeIfAbsent(live, TermEstimate::new);
+      if (term != null && term.put(sender, part, now.time().latestUs())) {
         changed.add(term);
       }
     }
   }
 
-  /** Gives out estimates, plans and shares as is due, and returns when to be called again. */
-  public long poll(TimeFix now, Roster roster) {
+  /** Gives out estimates and shares parts as is due, and returns when to be called again. */
+  public long poll(TimeFix now) {
     try {
       long nextUs =
-          isAnswering
-              ? now.monotonicUs() + EstimateTimes.ANSWERS_FIRST_US
-              : planner.poll(now, roster);
+          isAnswering ? now.monotonicUs() + EstimateTimes.ANSWERS_FIRST_US : Long.MAX_VALUE;
       tellClients(now.time().latestUs());
       return Math.min(nextUs, sharing.poll(now.monotonicUs()));
     } catch (RuntimeException e) {
@@ -118,7 +141,7 @@ public final class Estimator implements AnswerListener {
   @Override
   public void onAnswers(List<Answer> answers) {
     clients.onAnswers(answers);
-    if (!planner.isIdle()) {
+    if (!terms.isEmpty()) {
       newAnswers.addAll(answers);
       isAnswering = true;
     }
@@ -147,17 +170,25 @@ public final class Estimator implements AnswerListener {
     clients.onDeleted(query);
   }
 
-  private void onPlanned(List<TermEstimate> terms) {
-    terms.stream().filter(term -> !term.isSum()).forEach(moved::add);
-    sharing.onPlanned(terms);
-    early.onPlanned(terms);
-    if (terms.isEmpty()) {
-      shown.forgetAll();
+  /** Returns null unless the term has estimates. */
+  private @Nullable TermEstimate estimateOf(LiveTerm term) {
+    TermEstimate estimate = terms.get(term);
+    return estimate != null && estimate.isEstimated() ? estimate : null;
+  }
+
+  private @Nullable TermEstimate onMoved(LiveTerm term) {
+    TermEstimate estimate = estimateOf(term);
+    if (estimate != null) {
+      moved.add(estimate);
     }
+    return estimate;
   }
 
   private void tellClients(long nowUs) {
     for (TermEstimate term : moved) {
+      if (!term.isSum()) {
+        term.findOwnExtreme();
+      }
       sharing.onChanged(term);
       if (term.put(context.self(), term.own(), nowUs)) {
         changed.add(term);
@@ -178,7 +209,9 @@ public final class Estimator implements AnswerListener {
       putOff.values().forEach(answer -> note(answer, nowUs));
       putOff.clear();
     }
-    changed.forEach(term -> shown.onChanged(term, nowUs));
+    changed.stream()
+        .filter(TermEstimate::isEstimated)
+        .forEach(term -> shown.onChanged(term, nowUs));
     List<Estimate> news = shown.takeNews();
     if (!news.isEmpty()) {
       clients.onEstimates(news);
@@ -204,7 +237,7 @@ public final class Estimator implements AnswerListener {
       shown.forget(answer.query());
     } else {
       long beatUs = context.catalog().settings().timetable().beatAtOrBefore(answer.timestampUs());
-      shown.onAnswer(query, answer, beatUs, planner::term, nowUs);
+      shown.onAnswer(query, answer, beatUs, this::estimateOf, nowUs);
     }
   }
 }

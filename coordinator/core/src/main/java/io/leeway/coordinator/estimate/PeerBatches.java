@@ -2,9 +2,10 @@ package io.leeway.coordinator.estimate;
 
 import io.leeway.coordinator.frame.PeerMoves;
 import io.leeway.coordinator.frame.PeerMoves.Part;
-import io.leeway.coordinator.notice.NoticedSpike;
+import io.leeway.coordinator.frame.Spike;
 import io.leeway.protocol.time.EstimateTimes;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +21,7 @@ final class PeerBatches {
 
   private final EstimateContext context;
   private final Set<TermEstimate> waiting = new LinkedHashSet<>();
-  private final List<NoticedSpike> spikes = new ArrayList<>();
+  private final List<Spike> spikes = new ArrayList<>();
   private long sendAtUs = Long.MIN_VALUE;
   private long plans;
 
@@ -28,7 +29,7 @@ final class PeerBatches {
     this.context = context;
   }
 
-  void addSpikes(List<NoticedSpike> noticed) {
+  void addSpikes(List<Spike> noticed) {
     spikes.addAll(noticed);
   }
 
@@ -38,7 +39,7 @@ final class PeerBatches {
     }
   }
 
-  void onPlanned(List<TermEstimate> terms) {
+  void onPlanned(Collection<TermEstimate> terms) {
     plans++;
     terms.stream()
         .filter(term -> Math.floorMod(term.term().key() + plans, PLANS_PER_REPEAT) == 0)
@@ -73,7 +74,6 @@ final class PeerBatches {
         new PeerMoves(
             spikes.stream()
                 .filter(noticed -> noticed.terms().stream().anyMatch(wanted::test))
-                .map(NoticedSpike::spike)
                 .toList(),
             parts.stream().filter(part -> wanted.test(part.term())).toList());
     if (!moves.spikes().isEmpty() || !moves.parts().isEmpty()) {

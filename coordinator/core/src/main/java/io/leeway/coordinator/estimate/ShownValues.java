@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.function.LongFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class ShownValues {
       LiveQuery query,
       Answer answer,
       long beatUs,
-      LongFunction<@Nullable TermEstimate> terms,
+      Function<LiveTerm, @Nullable TermEstimate> terms,
       long nowUs) {
     Map<SortedMap<String, String>, Result> results = new HashMap<>();
     answer.groups().forEach(group -> results.put(group.labels(), group.result()));
@@ -38,8 +38,8 @@ final class ShownValues {
     for (LiveGroup group : query.groups()) {
       Result result = group.labels().isEmpty() ? answer.result() : results.get(group.labels());
       Range range = result != null && result.status() == Status.BOUNDED ? result.range() : null;
-      TermEstimate term = terms.apply(group.terms().get(0).key());
-      if (result != null && range != null && term != null && term.isEstimated()) {
+      TermEstimate term = terms.apply(group.terms().get(0));
+      if (result != null && range != null && term != null) {
         ShownValue value = new ShownValue(group, answer, result, range, beatUs, term);
         values.put(group, value);
         update(value, term, nowUs);

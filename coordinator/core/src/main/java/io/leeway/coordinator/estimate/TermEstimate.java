@@ -1,12 +1,16 @@
 package io.leeway.coordinator.estimate;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.frame.PeerMoves.Part;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.link.MovePlan.Kind;
+import io.leeway.link.evidence.Target;
+import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.number.Range;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What every coordinator's zones have told of one term between beats. */
 final class TermEstimate {
@@ -17,44 +21,39 @@ final class TermEstimate {
 
   private final LiveTerm term;
   private final Map<String, Held> byCoordinator = new HashMap<>();
-  private Target target;
-  private List<ZoneGroup> ownGroups = List.of();
+
+  /** Of a max, or of a min with signs turned, each own zone's extreme. */
+  private final Map<ZoneMoves, Double> byZone = new HashMap<>();
+
+  private @Nullable Target target;
   private Part own;
   private Part shared;
 
-  TermEstimate(LiveTerm term, Target target) {
+  TermEstimate(LiveTerm term) {
     this.term = term;
-    this.target = target;
     this.own = new Part(term.key(), 0, isSum() ? 0 : Double.NEGATIVE_INFINITY);
     this.shared = own;
-  }
-
-  Target target() {
-    return target;
   }
 
   LiveTerm term() {
     return term;
   }
 
-  /** A max or a min without estimates is followed only for its notices. */
+  /** A term that is not estimated only keeps what peers send, in case it is estimated soon. */
   boolean isEstimated() {
-    return Double.isFinite(target.bound());
+    return target != null;
   }
 
   boolean isSum() {
-    return target.kind() == Kind.SUM;
+    return term.question().combination() == Combination.SUM;
   }
 
-  void aimAt(Target newTarget) {
-    target = newTarget;
-  }
-
-  void follow(List<ZoneGroup> newGroups) {
-    ownGroups = newGroups;
-    if (!isSum()) {
-      findOwnExtreme();
-    }
+  /** Takes the term's latest target, and returns whether it has just begun to be estimated. */
+  boolean aim() {
+    boolean wasEstimated = isEstimated();
+    Target planned = term.statistics().target();
+    target = planned != null && planned.hasEstimates() ? planned : null;
+    return isEstimated() && !wasEstimated;
   }
 
   /** A zone that is still counting from an earlier beat than the others is ignored. */
@@ -64,10 +63,20 @@ final class TermEstimate {
     }
   }
 
+  void setExtreme(ZoneMoves zone, double extreme) {
+    byZone.put(zone, extreme);
+  }
+
+  /** Forgets the zones whose sessions have ended, and returns whether it had any. */
+  boolean retainZones(Set<ZoneMoves> current) {
+    return byZone.keySet().retainAll(current);
+  }
+
+  /** Works out its own part again, after its zones' extremes have changed. */
   void findOwnExtreme() {
     double extreme = Double.NEGATIVE_INFINITY;
-    for (ZoneGroup group : ownGroups) {
-      extreme = Math.max(extreme, group.extreme());
+    for (double ofZone : byZone.values()) {
+      extreme = Math.max(extreme, ofZone);
     }
     own = new Part(term.key(), 0, extreme);
   }
@@ -78,8 +87,11 @@ final class TermEstimate {
 
   /** Whether the other coordinators' copy of its own part is too far out. */
   boolean isWorthSharing() {
+    if (target == null) {
+      return false;
+    }
     double known = own.beatUs() == shared.beatUs() ? shared.value() : 0;
-    double floor = isSum() ? Double.NEGATIVE_INFINITY : target.floor() - target.bound();
+    double floor = target.floor() - target.bound();
     double difference = Math.max(floor, own.value()) - Math.max(floor, known);
     return Math.abs(difference) > WORTH_SHARING * target.bound();
   }
@@ -113,10 +125,10 @@ final class TermEstimate {
    * disagrees, such as that of a coordinator which has died.
    */
   double extremeAfter(Range answer, long answerUs) {
-    Kind kind = target.kind();
-    double middle = kind.oriented(answer.middle());
+    int direction = term.question().combination().direction();
+    double middle = direction * answer.middle();
     double reach = answer.width() / 2;
-    double extreme = Math.min(target.floor(), middle);
+    double extreme = Math.min(requireNonNull(target).floor(), middle);
     boolean changed = false;
     for (Held held : byCoordinator.values()) {
       boolean isNewer = held.changedAtUs() > answerUs;
@@ -124,6 +136,6 @@ final class TermEstimate {
       extreme = Math.max(extreme, isNewer || value <= middle + reach ? value : middle);
       changed |= isNewer;
     }
-    return kind.oriented(changed || extreme >= middle - reach ? extreme : middle);
+    return direction * (changed || extreme >= middle - reach ? extreme : middle);
   }
 }

@@ -1,109 +1,93 @@
 package io.leeway.coordinator.estimate;
 
-import io.leeway.coordinator.evidence.RelaySession;
-import io.leeway.link.MovePlan;
+import io.leeway.coordinator.allocation.PlannedSubject;
+import io.leeway.coordinator.allocation.ZonePlan;
+import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Moves;
-import io.leeway.link.evidence.Subject;
-import io.leeway.model.roster.Roster;
-import io.leeway.protocol.wire.WireReader;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.roster.Positions;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** The values that a relay has passed on between beats in one session, and the terms they move. */
+/** The values that a relay has passed on between beats in one session. */
 final class ZoneMoves {
-  /** Each move costs a look at every group, so the rest of a larger batch is ignored. */
-  private static final int MAX_MOVES_AT_ONCE = 10_000;
+  private final ZonePlan plan;
 
-  private final RelaySession session;
+  /** Returns the estimate of a term that a move has changed, or null if the term has none. */
+  private final Function<LiveTerm, @Nullable TermEstimate> moved;
 
   /** By metric and source; NaN where none has been passed on. */
   private final double[][] values;
 
-  private List<ZoneGroup> groups = List.of();
-
-  ZoneMoves(RelaySession session) {
-    this.session = session;
-    this.values = new double[session.metrics().size()][session.zone().size()];
+  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> moved) {
+    this.plan = plan;
+    this.moved = moved;
+    this.values = new double[plan.session().metrics().size()][plan.session().zone().size()];
     for (double[] ofMetric : values) {
       Arrays.fill(ofMetric, Double.NaN);
     }
   }
 
-  RelaySession session() {
-    return session;
-  }
-
-  boolean hasGroups() {
-    return !groups.isEmpty();
-  }
-
-  void follow(List<ZoneGroup> newGroups) {
-    groups = newGroups;
-    groups.stream().filter(group -> !group.isSum()).forEach(this::findExtreme);
-  }
-
-  List<MovePlan.Group> toPlan() {
-    return groups.stream().map(ZoneGroup::toPlan).toList();
-  }
-
-  /** Adds to {@code moved} the terms whose own parts may have changed. */
-  void apply(Moves moves, Set<TermEstimate> moved) {
-    apply(moves.sources().stream().limit(MAX_MOVES_AT_ONCE).toList(), moves.beatUs(), moved);
-    for (Moves.OfZone move : moves.zone().stream().limit(Roster.MAX_METRICS).toList()) {
-      for (ZoneGroup group : groups) {
-        if (group.isSum() && group.metric() == move.metric()) {
-          addToSums(group, moves.beatUs(), move.share() * usualTotal(group), moved);
-        }
-      }
-    }
-  }
-
-  private void apply(List<Moves.OfSource> moves, long beatUs, Set<TermEstimate> moved) {
-    for (Moves.OfSource move : moves) {
-      WireReader.require(
-          move.metric() < values.length && move.position() < session.zone().size(),
-          "a move of an unknown source");
+  void apply(Moves moves) {
+    for (Moves.OfSource move : moves.sources()) {
       values[move.metric()][move.position()] = move.value();
-    }
-    for (ZoneGroup group : groups) {
-      boolean extremeMayMove = false;
-      for (Moves.OfSource move : moves) {
-        if (group.metric() != move.metric() || !group.sources().contains(move.position())) {
-          continue;
-        }
-        if (group.isSum()) {
-          addToSums(group, beatUs, move.change(), moved);
+      for (PlannedSubject subject : plan.subjectsOf(move.metric(), move.position())) {
+        if (isSum(subject)) {
+          addToSums(subject, moves.beatUs(), move.change());
         } else {
-          extremeMayMove = true;
+          double extreme = extremeOf(subject);
+          forEachEstimate(subject, term -> term.setExtreme(this, extreme));
         }
       }
-      if (extremeMayMove && findExtreme(group)) {
-        group.terms().forEach(TermEstimate::findOwnExtreme);
-        moved.addAll(group.terms());
+    }
+    for (Moves.OfZone move : moves.zone()) {
+      for (PlannedSubject subject : plan.subjectsOf(move.metric())) {
+        if (isSum(subject) && !subject.centres().isEmpty()) {
+          double usualTotal = subject.centres().get(0).range().middle();
+          addToSums(subject, moves.beatUs(), move.share() * usualTotal);
+        }
       }
     }
   }
 
-  private static void addToSums(
-      ZoneGroup group, long beatUs, double change, Set<TermEstimate> moved) {
-    if (change != 0 && Double.isFinite(change)) {
-      group.terms().forEach(term -> term.addToOwnSum(beatUs, change));
-      moved.addAll(group.terms());
+  /** Gives a max or a min that has just begun to have estimates what was passed on before. */
+  void catchUp(TermEstimate term) {
+    PlannedSubject subject = plan.subjectOf(term.term());
+    if (subject != null && subject.metric() >= 0) {
+      term.setExtreme(this, extremeOf(subject));
     }
   }
 
-  /** Returns whether it has changed. */
-  private boolean findExtreme(ZoneGroup group) {
-    double before = group.extreme();
-    double[] ofMetric = values[group.metric()];
-    group.findExtreme(source -> ofMetric[source]);
-    return group.extreme() != before;
+  private void addToSums(PlannedSubject subject, long beatUs, double change) {
+    if (change != 0 && Double.isFinite(change)) {
+      forEachEstimate(subject, term -> term.addToOwnSum(beatUs, change));
+    }
   }
 
-  /** About what the group added up to at the last beat. */
-  private double usualTotal(ZoneGroup group) {
-    Subject subject = new Subject(group.terms().get(0).term().question(), group.sources());
-    return session.centresOf(subject).stream().mapToDouble(centre -> centre.range().middle()).sum();
+  private void forEachEstimate(PlannedSubject subject, Consumer<TermEstimate> change) {
+    for (LiveTerm term : subject.terms()) {
+      TermEstimate estimate = moved.apply(term);
+      if (estimate != null) {
+        change.accept(estimate);
+      }
+    }
+  }
+
+  /** Returns the max, or the min with its sign turned, of the values that are known. */
+  private double extremeOf(PlannedSubject subject) {
+    int direction = subject.subject().combination().direction();
+    Positions sources = subject.subject().sources();
+    double extreme = Double.NEGATIVE_INFINITY;
+    for (int member = 0; member < sources.size(); member++) {
+      double value = direction * values[subject.metric()][sources.get(member)];
+      extreme = value > extreme ? value : extreme;
+    }
+    return extreme;
+  }
+
+  private static boolean isSum(PlannedSubject subject) {
+    return subject.subject().combination() == Combination.SUM;
   }
 }

@@ -5,14 +5,13 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.frame.Spike;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.link.Spike;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Alert;
-import io.leeway.model.reduction.Extreme;
-import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
@@ -24,64 +23,70 @@ import java.util.Map;
 
 /** Turns spikes into notices for the max and min queries whose latest answer they go beyond. */
 public final class SpikeNotifier {
-
   private record Told(double value, long atUs) {}
 
   private final TermRegistry registry;
   private final AnswerListener answerListener;
 
-  private final Map<Integer, ExtremeTermIndex> byZone = new HashMap<>();
-
+  /** The latest notice of each term that has just had one. */
   private final Map<LiveTerm, Told> told = new HashMap<>();
-  private List<LiveTerm> extremes = List.of();
-  private long indexedVersion = -1;
-  private long indexedAtUs = Long.MIN_VALUE / 2;
 
   public SpikeNotifier(TermRegistry registry, AnswerListener answerListener) {
     this.registry = registry;
     this.answerListener = answerListener;
   }
 
-  /** Returns the spikes that made a notice. */
-  public List<NoticedSpike> onSpikes(List<Spike> spikes, RosterHistory rosters, long nowUs) {
-    List<NoticedSpike> noticed = new ArrayList<>();
+  /** Returns the spikes that made a notice, each with only the terms to which it was news. */
+  public List<Spike> onSpikes(List<Spike> spikes, RosterHistory rosters, long nowUs) {
+    told.values().removeIf(last -> nowUs - last.atUs() >= NoticeTimes.REPEAT_US);
+    List<Spike> noticed = new ArrayList<>();
     for (Spike spike : spikes) {
-      Roster roster = rosters.at(spike.when().earliestUs());
-      Zone home = rosters.zoneOf(spike.source());
-      Roster later = rosters.at(spike.when().latestUs());
-      if (roster == null || later == null || home == null || !counts(spike, roster)) {
-        continue;
-      }
-      // The source must have been a member throughout the span that the notice names.
-      Zone zone = roster.versionOf(home);
-      int position = zone.positionOf(spike.source());
-      if (position >= 0 && later.versionOf(home) == zone) {
-        List<Long> terms =
-            tell(spike, termIndex(zone, roster, nowUs).watching(spike.metric(), position), nowUs);
-        if (!terms.isEmpty()) {
-          noticed.add(new NoticedSpike(spike, terms));
+      List<Long> keys = new ArrayList<>();
+      for (long key : spike.terms()) {
+        LiveTerm term = registry.withKey(key);
+        if (term != null && isNews(term, spike.value()) && wasMember(spike, term, rosters)) {
+          keys.add(key);
+          told.put(term, new Told(spike.value(), nowUs));
+          term.groups().forEach(group -> tell(spike, group));
         }
+      }
+      if (!keys.isEmpty()) {
+        noticed.add(new Spike(spike.source(), spike.value(), spike.when(), keys));
       }
     }
     return noticed;
   }
 
-  /** The metric must have been declared when the spike happened. */
-  private static boolean counts(Spike spike, Roster roster) {
-    return roster.metricIndex(spike.metric()) >= 0 && Double.isFinite(spike.value());
+  private boolean isNews(LiveTerm term, double value) {
+    TermResult latest = term.statistics().latest();
+    Range known = latest == null ? null : latest.reportedValue();
+    if (known == null || !Double.isFinite(value)) {
+      return false;
+    }
+    Told last = told.get(term);
+    return term.question().combination().direction() > 0
+        ? value > known.hi() && (last == null || value > last.value())
+        : value < known.lo() && (last == null || value < last.value());
   }
 
-  /** Returns the keys of the terms to which it is news. */
-  private List<Long> tell(Spike spike, List<LiveTerm> watching, long nowUs) {
-    List<Long> keys = new ArrayList<>();
-    for (LiveTerm term : watching) {
-      if (isNews(term, spike, nowUs)) {
-        keys.add(term.key());
-        told.put(term, new Told(spike.value(), nowUs));
-        term.groups().forEach(group -> tell(spike, group));
-      }
+  /**
+   * The source must have been a member throughout the span that the notice names. The layout that
+   * found the term does not prove that, since it may be of another version of the zone.
+   */
+  private static boolean wasMember(Spike spike, LiveTerm term, RosterHistory rosters) {
+    Roster roster = rosters.at(spike.when().earliestUs());
+    Roster later = rosters.at(spike.when().latestUs());
+    Zone home = rosters.zoneOf(spike.source());
+    if (roster == null || later == null || home == null || !term.existsIn(roster)) {
+      return false;
     }
-    return keys;
+    Zone zone = roster.versionOf(home);
+    int position = zone.positionOf(spike.source());
+    if (position < 0 || later.versionOf(home) != zone) {
+      return false;
+    }
+    Slice members = term.resolveMembers(roster).slice(zone.number());
+    return members != null && members.positions().contains(position);
   }
 
   /** An alert is told only of a spike that makes it fire, and a formula of none. */
@@ -104,35 +109,5 @@ public final class SpikeNotifier {
               spike.value(),
               firing));
     }
-  }
-
-  private boolean isNews(LiveTerm term, Spike spike, long nowUs) {
-    TermResult latest = term.statistics().latest();
-    Range known = latest == null ? null : latest.reportedValue();
-    if (known == null) {
-      return false;
-    }
-    Told last = told.get(term);
-    boolean recent = last != null && nowUs - last.atUs() < NoticeTimes.REPEAT_US;
-    double toldValue = last != null && recent ? last.value() : Double.NaN;
-    return term.reduction() == Reduction.MAX
-        ? spike.value() > known.hi() && !(spike.value() <= toldValue)
-        : spike.value() < known.lo() && !(spike.value() >= toldValue);
-  }
-
-  private ExtremeTermIndex termIndex(Zone zone, Roster roster, long nowUs) {
-    if (registry.version() != indexedVersion && nowUs - indexedAtUs > NoticeTimes.REINDEX_US) {
-      indexedVersion = registry.version();
-      indexedAtUs = nowUs;
-      extremes =
-          registry.terms().stream().filter(term -> term.reduction() instanceof Extreme).toList();
-      told.keySet().removeIf(term -> term.groups().isEmpty());
-    }
-    ExtremeTermIndex termIndex =
-        byZone.compute(
-            zone.number(),
-            (number, old) -> old != null && old.isOf(zone) ? old : new ExtremeTermIndex(zone));
-    termIndex.catchUp(extremes, roster);
-    return termIndex;
   }
 }

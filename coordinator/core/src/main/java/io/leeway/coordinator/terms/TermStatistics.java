@@ -3,6 +3,7 @@ package io.leeway.coordinator.terms;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.number.Range;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ public final class TermStatistics {
   private double booked = MOST_TRUST;
   private Allowance allowance = Allowance.NONE;
   private @Nullable Listing listing;
+  private @Nullable Target target;
 
   private double ownDemand;
   private double othersDemand = Double.NaN;
@@ -90,6 +92,15 @@ public final class TermStatistics {
       ends[2 * slot + 1] = pivot.hi();
     }
     latest = result;
+  }
+
+  /** Returns how closely it is followed between beats, or null if it is not. */
+  public @Nullable Target target() {
+    return target;
+  }
+
+  public void onAimed(@Nullable Target aimed) {
+    target = aimed;
   }
 
   /** Returns what the last plan was made to meet. */

@@ -22,7 +22,6 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
-import io.leeway.link.Spike;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -51,9 +50,8 @@ public final class RelayManager {
 
     void onDigest(Claims claims);
 
-    void onSpikes(List<Spike> spikes);
-
-    void onMoves(RelaySession relaySession, Moves moves);
+    /** The spikes are those of the moves that may make notices. */
+    void onMoves(RelaySession relaySession, Moves moves, List<Moves.OfSource> spikes);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -276,18 +274,12 @@ public final class RelayManager {
     } else if (frame instanceof Moves moves) {
       RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
       if (relaySession != null) {
-        listener.onMoves(relaySession, moves);
-        listener.onSpikes(
-            moves.sources().stream()
+        Moves checked = moves.checked(relaySession.zone().size(), relaySession.metrics().size());
+        List<Moves.OfSource> spikes =
+            checked.sources().stream()
                 .filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
-                .map(
-                    move ->
-                        new Spike(
-                            relaySession.zone().members().get(move.position()).id(),
-                            relaySession.metrics().get(move.metric()).name(),
-                            move.value(),
-                            java.util.Objects.requireNonNull(move.spikeAt())))
-                .toList());
+                .toList();
+        listener.onMoves(relaySession, checked, spikes);
       }
     }
   }

@@ -1,4 +1,4 @@
-package io.leeway.coordinator.estimate;
+package io.leeway.coordinator.allocation;
 
 import io.leeway.link.Moves;
 

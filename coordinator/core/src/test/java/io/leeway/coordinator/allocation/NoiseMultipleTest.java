@@ -1,4 +1,4 @@
-package io.leeway.coordinator.estimate;
+package io.leeway.coordinator.allocation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
