@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,7 +20,7 @@ class SourceTableTest {
   @Test
   void aRetiredSourceAppliesAgainOnlyIfItIsHeardAfterwards() {
     Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
-    sourceTable.assign(List.of(new Enrolled("s", run.fingerprint())), 0);
+    sourceTable.assign(List.of(new Enrolled("s", run.fingerprint(), Limits.NONE)), 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
     state.replaceIncarnation(run);
     state.onHeard(0, 10);
@@ -35,7 +36,7 @@ class SourceTableTest {
   @Test
   void onlyNewsOfTheRosterOrOfAnAddressNeedsABatch() {
     Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
-    List<Enrolled> roster = List.of(new Enrolled("s", run.fingerprint()));
+    List<Enrolled> roster = List.of(new Enrolled("s", run.fingerprint(), Limits.NONE));
     sourceTable.assign(roster, 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
     state.replaceIncarnation(run);
@@ -45,7 +46,8 @@ class SourceTableTest {
     sourceTable.takeUnsentAddresses();
     assertThat(sourceTable.isSettled()).isTrue();
     assertThat(state.agreesWith(roster)).isTrue();
-    assertThat(state.agreesWith(List.of(new Enrolled("s", run.fingerprint() + 1)))).isFalse();
+    assertThat(state.agreesWith(List.of(new Enrolled("s", run.fingerprint() + 1, Limits.NONE))))
+        .isFalse();
 
     state.noteLeaving(true);
     sourceTable.admit("newcomer", 0);

@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Timetable;
@@ -55,10 +56,9 @@ class ContainedFailureTest {
     rig.run(2 * BEAT_US);
     long beatUs = Timetable.DEFAULT.beatAfter(rig.wallUs());
     rig.run(beatUs - rig.wallUs());
-    // The summary of a max, which the code for a topk cannot read.
-    TermSummary wrongKind =
-        new TermSummary(1, new PartialAggregate.Peaked(Interval.ZERO, 0), List.of());
-    Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), wrongKind, 0);
+    // The summary counts more members than the term has.
+    TermSummary tooMany = new TermSummary(3, KeyedSummary.EMPTY, Double.NaN, true, List.of());
+    Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), tooMany, 0);
     long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
     Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));
 

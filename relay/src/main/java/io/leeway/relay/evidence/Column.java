@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.KeyValidator;
@@ -51,6 +52,11 @@ final class Column {
 
   @Nullable ServerExpression expression() {
     return expression;
+  }
+
+  /** Returns the labels whose values make up each of its keys, if it names them. */
+  List<String> keyLabels() {
+    return expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY ? root.by().labels() : List.of();
   }
 
   boolean isEvaluatedByAgents() {

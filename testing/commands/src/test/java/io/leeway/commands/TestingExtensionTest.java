@@ -3,7 +3,6 @@ package io.leeway.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.cli.Leeway;
-import io.leeway.coordinator.allocation.Allocator;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,15 +25,5 @@ class TestingExtensionTest {
               assertThat(command.getCommandSpec().usageMessage().description()).isNotEmpty();
               assertThat(command.getUsageMessage()).contains("--help");
             });
-  }
-
-  @Test
-  void addsTheRivalAllocators() {
-    Allocator chosen =
-        leeway
-            .parseArgs("replay", "--workload", "w", "--allocator", "Olston")
-            .subcommand()
-            .matchedOptionValue("--allocator", Allocator.PRICED);
-    assertThat(chosen.id()).isEqualTo("olston");
   }
 }

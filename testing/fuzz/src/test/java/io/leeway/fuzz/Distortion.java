@@ -2,10 +2,12 @@ package io.leeway.fuzz;
 
 import io.leeway.coordinator.frame.CoordinatorFrames;
 import io.leeway.link.Frame;
-import io.leeway.model.formula.Sample;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Update;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -79,6 +81,10 @@ record Distortion(Choices choices) {
       return !flag;
     } else if (value instanceof String) {
       return choices.oneOf(TEXTS);
+    } else if (value instanceof Digest.Changes changes && choices.below(2) == 0) {
+      return distortUpdates(changes);
+    } else if (value instanceof Enum<?> constant) {
+      return choices.oneOf(List.of(constant.getDeclaringClass().getEnumConstants()));
     } else if (value instanceof Bytes bytes && bytes.length() > 0) {
       byte[] changed = bytes.toArray();
       changed[choices.below(changed.length)] = (byte) choices.below(256);
@@ -87,12 +93,6 @@ record Distortion(Choices choices) {
       return Key.of(choices.oneOf(TEXTS), choices.oneOf(TEXTS));
     } else if (value instanceof BitSet bits) {
       return flipOne((BitSet) bits.clone());
-    } else if (value instanceof Sample && choices.below(2) == 0) {
-      // Its fields must agree to be decoded, so they are all changed at once.
-      long one = choices.oneOf(LONGS);
-      long other = choices.oneOf(LONGS);
-      Interval all = new Interval(Math.min(one, other), Math.max(one, other));
-      return new Sample(all, all, one, 1, all);
     } else if (value instanceof Positions) {
       return Positions.of(flipOne(flipOne(new BitSet())));
     } else if (value instanceof SortedMap) {
@@ -103,6 +103,24 @@ record Distortion(Choices choices) {
       return items.isEmpty() ? items : distortList(new ArrayList<>(items));
     }
     return value instanceof Record record ? distortRecord(record) : value;
+  }
+
+  /** A digest's updates are encoded apart, and a changed byte would seldom leave them readable. */
+  private Digest.Changes distortUpdates(Digest.Changes changes) {
+    try {
+      List<Update> updates = new ArrayList<>();
+      for (Update update : Update.decode(changes.updates(), new KeyPool())) {
+        updates.add(choices.below(2) == 0 ? (Update) distort(update) : update);
+      }
+      return new Digest.Changes(
+          changes.plans(),
+          changes.factors(),
+          Update.encode(updates),
+          changes.recentres(),
+          changes.groups());
+    } catch (MalformedMessageException | IllegalArgumentException cannotBeEncoded) {
+      return changes;
+    }
   }
 
   private BitSet flipOne(BitSet bits) {

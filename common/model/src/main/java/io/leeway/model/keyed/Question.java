@@ -1,32 +1,38 @@
 package io.leeway.model.keyed;
 
+import java.util.Objects;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** What each of some servers is asked for, and how their values are combined. */
-public record Question(EncodedExpression expression, Combination combination) {
+/**
+ * What each of some servers is asked for, and how their values are combined.
+ *
+ * @param histogramQuantile if the values are a histogram's buckets, the quantile whose cells are
+ *     wanted in their place
+ */
+public record Question(EncodedExpression expression, Combination combination, @Nullable Double histogramQuantile) {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Question that
         && expression.id() == that.expression.id()
-        && combination == that.combination;
+        && combination == that.combination && Objects.equals(histogramQuantile, that.histogramQuantile);
   }
 
   /** An enum's own hash differs from run to run, which would make a simulation unrepeatable. */
   @Override
   public int hashCode() {
-    return 31 * expression.hashCode() + combination.ordinal();
+    return 31 * expression.hashCode() + combination.ordinal() + Objects.hashCode(histogramQuantile);
   }
 
   public void write(WireWriter out) {
-    out.shared(expression, EncodedExpression::write).choice(combination);
+    out.shared(expression, EncodedExpression::write).choice(combination).optional(histogramQuantile, (q, to) -> to.float64(q));
   }
 
   public static Question read(WireReader in) {
     return new Question(
         in.shared(EncodedExpression.class, EncodedExpression::read),
-        in.choice(Combination.values()));
+        in.choice(Combination.values()), in.optional(WireReader::float64));
   }
 }

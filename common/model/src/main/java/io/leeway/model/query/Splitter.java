@@ -224,11 +224,11 @@ final class Splitter {
     return new SetOperation(Operator.OR, single, new Formula.Fixed(Double.NaN), List.of());
   }
 
-  private static Formula histogramQuantile(Apply call, Formula buckets) {
+  private Formula histogramQuantile(Apply call, Formula buckets) {
     if (buckets.labels().stream().noneMatch(HistogramQuantile::isOfBuckets)) {
       throw call.refusal("write histogram_quantile(0.99, sum by (le) (rate(m_bucket[1m])))");
     }
-    return new HistogramQuantile(Constants.checkQuantile(call.operands().get(0)), buckets);
+    return terms.quantileOf(Constants.checkQuantile(call.operands().get(0)), buckets);
   }
 
   private static Formula relabel(Apply call, Formula operand) {

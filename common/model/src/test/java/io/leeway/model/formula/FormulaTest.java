@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.Schema;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
@@ -132,7 +133,7 @@ class FormulaTest {
   }
 
   @Property(tries = 2_000, seed = "18")
-  void aHistogramsIntervalHoldsTheQuantileOfItsObservations(@ForAll Random random) {
+  void aHistogramsBucketHoldsTheQuantileOfItsObservations(@ForAll Random random) {
     double[] observed = random.doubles(random.nextInt(1, 30), 0.01, 9).sorted().toArray();
     int index = random.nextInt(observed.length);
     double truth = observed[index];
@@ -157,9 +158,11 @@ class FormulaTest {
             (label, buckets) -> {
               Vector exact = new Vector(buckets, null);
               double q = (index + 0.5) / observed.length;
-              Formula quantile = new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)));
+              Formula quantile = new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)), false);
               for (Vector known : List.of(exact, blurred(exact, List.of(label), random))) {
-                Vector result = quantile.evaluate(new Formula.Inputs(List.of(known), 0));
+                Vector result =
+                    quantile.evaluate(
+                        new Formula.Inputs(List.of(known), 0, WorkMeter.unlimited(), true));
                 assertAllows(
                     result.get(Labels.NONE), Sample.certain(Range.exactly(truth)), known::toString);
               }
@@ -185,7 +188,9 @@ class FormulaTest {
             .map(value -> Vector.of(Sample.certain(Range.exactly(value))))
             .toList();
 
-    assertThat(Sensitivity.termWidths(formula, new Formula.Inputs(values, 0), width))
+    Sensitivity shares = new Sensitivity(formula, new Formula.Inputs(values, 0), any -> width);
+
+    assertThat(new double[] {shares.widthOf(0, Labels.NONE), shares.widthOf(1, Labels.NONE)})
         .containsExactly(new double[] {forFirst, forSecond}, within(1e-9));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
@@ -51,7 +52,8 @@ class DeepQueryTest {
 
     assertThat(query.expression().formula().evaluate(inputs)).isNotNull();
     assertThat(query.expression().formula().labels()).hasSizeLessThan(2);
-    assertThat(TermWidths.of(query.expression(), query.bound(), inputs)).isNotNull();
+    assertThat(new Sensitivity(query.expression().formula(), inputs, any -> 1).results())
+        .isNotNull();
   }
 
   @Test

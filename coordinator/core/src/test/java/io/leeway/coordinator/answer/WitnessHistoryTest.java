@@ -158,7 +158,7 @@ class WitnessHistoryTest {
   private static MissingMembers.Part silent(String server) {
     Member member = new Member(server, new TreeMap<>());
     Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
-    Assumption assumed = new Assumption.OfExpression("balance", Range.ALL);
+    Assumption assumed = new Assumption("balance", any -> Range.ALL);
     return new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed);
   }
 }

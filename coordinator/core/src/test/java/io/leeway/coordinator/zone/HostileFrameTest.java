@@ -8,6 +8,7 @@ import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ class HostileFrameTest {
             0,
             ReportTimes.SPREAD_US,
             () -> 1,
+            new KeyPool(),
             new Decisions("c1", new LoneReplica(Clock.SYSTEM).replica),
             0);
 

@@ -267,7 +267,7 @@ class ReconcilerTest {
   private static MissingMembers lacking(String server) {
     Member member = new Member(server, new TreeMap<>());
     Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
-    Assumption assumed = new Assumption.OfExpression("load", Range.ALL);
+    Assumption assumed = new Assumption("load", any -> Range.ALL);
     return new MissingMembers(
         1,
         List.of(new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed)));
@@ -311,6 +311,7 @@ class ReconcilerTest {
             null,
             true,
             Basis.ALL,
+            null,
             null,
             List.of(),
             decision);

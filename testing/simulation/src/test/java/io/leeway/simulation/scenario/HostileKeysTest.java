@@ -9,7 +9,8 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.evidence.Tally;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.keyed.EncodedReadings;
@@ -19,10 +20,8 @@ import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.simulation.truth.Page;
 import io.leeway.simulation.truth.Page.Line;
-import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.SourceHost;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -130,32 +129,45 @@ class HostileKeysTest {
         .toList();
   }
 
-  /** The relays replace each tally that has keys, and encode their digests afresh. */
+  /** The relays replace the values of each subject that has keys. */
   private void relaysReport(Key key) {
     KeyedSummary forged = new KeyedSummary(List.of(KeyedValue.of(key, 99, 99)), null);
-    UnaryOperator<Tally> forge =
-        tally ->
-            tally.summary().listed().stream().anyMatch(one -> one.key().equals(Key.NONE))
-                ? tally
-                : new Tally(tally.question(), forged, tally.unknown());
-    for (Host relay : scene.world.relaysOf("b")) {
-      TallyDecoder decoder = new TallyDecoder();
-      Map<Long, TallyEncoder> encoders = new HashMap<>();
-      Network.Lie lie =
-          sent -> {
-            if (!(sent instanceof ExpressionDigest digest)) {
-              return List.of(sent);
-            }
-            List<Group> groups = new ArrayList<>();
-            for (Group group : decoder.decode(digest, new KeyPool())) {
-              List<Tally> tallies = group.tallies().stream().map(forge).toList();
-              groups.add(new Group(group.sources(), group.absent(), tallies));
-            }
-            TallyEncoder encoder = encoders.computeIfAbsent(digest.session(), TallyEncoder::new);
-            return List.of(encoder.encode(digest.instantUs(), groups));
-          };
-      scene.world.network().corrupt(relay, lie);
-    }
+    UnaryOperator<Update> forge =
+        update ->
+            update.values().listed().stream().anyMatch(one -> one.key().equals(Key.NONE))
+                ? update
+                : new Update(
+                    update.number(),
+                    Update.Kind.WHOLE,
+                    forged,
+                    update.unknown(),
+                    update.peak(),
+                    update.bits());
+    Network.Lie lie =
+        sent -> List.of(sent instanceof Digest digest ? rewritten(digest, forge) : sent);
+    scene.world.relaysOf("b").forEach(relay -> scene.world.network().corrupt(relay, lie));
+  }
+
+  private static Digest rewritten(Digest digest, UnaryOperator<Update> rewrite) {
+    Digest.Changes honest = digest.changes();
+    List<Update> updates =
+        Update.decode(honest.updates(), new KeyPool()).stream().map(rewrite).toList();
+    Digest.Changes changes =
+        new Digest.Changes(
+            honest.plans(),
+            honest.factors(),
+            Update.encode(updates),
+            honest.recentres(),
+            honest.groups());
+    return new Digest(
+        digest.session(),
+        digest.sentAtUs(),
+        digest.instantUs(),
+        digest.first(),
+        digest.presence(),
+        digest.ranges(),
+        changes,
+        digest.covered());
   }
 
   /** The agent spells every key of its dictionary like this one. */

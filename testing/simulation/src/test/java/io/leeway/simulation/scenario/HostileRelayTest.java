@@ -12,9 +12,14 @@ import io.leeway.link.Frame;
 import io.leeway.link.Moves;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.Update;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.FilterRule;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -105,7 +110,7 @@ class HostileRelayTest {
     // So that it also speaks between a source's retirement and the end of the session.
     scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20% every 450ms");
     followEachDigestWith(
-        digest -> List.of(newListings(), manyRules(digest), manyMoves(digest), churn()));
+        digest -> List.of(newListings(), newKeys(digest), manyMoves(digest), churn()));
     assertBystanderIsAnswered();
     assertBystanderIsAnswered();
     long before = footprint();
@@ -143,20 +148,17 @@ class HostileRelayTest {
 
   private static Digest empty(Digest like, long instantUs) {
     BitSet none = new BitSet();
+    Digest.Changes nothing =
+        new Digest.Changes(like.changes().plans(), List.of(), Update.encode(List.of()), false, 0);
     return new Digest(
         like.session(),
         like.sentAtUs(),
         instantUs,
         true,
-        none,
-        none,
-        none,
-        true,
+        new Presence(none, none, none, true),
         List.of(),
-        List.of(),
-        0,
-        none,
-        List.of());
+        nothing,
+        none);
   }
 
   /** Enough to reach the limit on a zone's addresses before memory is first measured. */
@@ -168,10 +170,30 @@ class HostileRelayTest {
             .toList());
   }
 
-  private FilterRules manyRules(Digest digest) {
-    List<FilterRule> rules = Collections.nCopies(10_000, FilterRule.EXACT);
-    return new FilterRules(
-        digest.session(), List.of(new FilterRules.ForSource(lastSource(), rules)));
+  /** Gives the first subject a thousand keys that have never been seen. */
+  private Digest newKeys(Digest like) {
+    List<KeyedValue> values =
+        Stream.generate(() -> KeyedValue.of(Key.of("k" + serial++), 1, 1)).limit(1_000).toList();
+    Update update =
+        new Update(
+            Math.max(0, like.covered().nextSetBit(0)),
+            Update.Kind.WHOLE,
+            new KeyedSummary(values, null),
+            List.of(),
+            Double.NaN,
+            KeyedValueCodec.MOST_BITS);
+    Digest.Changes changes =
+        new Digest.Changes(
+            like.changes().plans(), List.of(), Update.encode(List.of(update)), true, 1);
+    return new Digest(
+        like.session(),
+        like.sentAtUs(),
+        like.instantUs(),
+        false,
+        like.presence(),
+        like.ranges(),
+        changes,
+        like.covered());
   }
 
   private Moves manyMoves(Digest digest) {
