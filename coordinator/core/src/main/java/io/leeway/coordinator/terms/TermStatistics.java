@@ -3,6 +3,7 @@ package io.leeway.coordinator.terms;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.number.Range;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ public final class TermStatistics {
   /** How sharp a beat's evidence was, as given to {@link #onWidth}. */
   public record Width(boolean fitted, double shareOfAllowed) {}
 
-  private static final int BEATS_KEPT = 6;
+  private static final int BEATS_KEPT = 16;
 
   /** A new term is planned at so many beats in a row, while its noise is learned. */
   private static final int FIRST_PLANS = 3;
@@ -43,6 +44,7 @@ public final class TermStatistics {
   private @Nullable Allowance allowance;
   private boolean hasMoved;
   private @Nullable Listing listing;
+  private @Nullable Target target;
 
   private double ownDemand;
   private double othersDemand = Double.NaN;
@@ -91,6 +93,15 @@ public final class TermStatistics {
       ends[2 * slot + 1] = pivot.hi();
     }
     latest = result;
+  }
+
+  /** Returns how closely it is followed between beats, or null if it is not. */
+  public @Nullable Target target() {
+    return target;
+  }
+
+  public void onAimed(@Nullable Target aimed) {
+    target = aimed;
   }
 
   /**

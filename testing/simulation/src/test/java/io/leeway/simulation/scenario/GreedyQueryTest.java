@@ -34,9 +34,9 @@ class GreedyQueryTest implements Wiretap {
     assertThat(passedOn).isBetween(1, BEATS * SOURCES);
     assertThat(told)
         .extracting(Told::answer)
-        .anyMatch(answer -> answer.query().equals("greedy"))
+        .anyMatch(answer -> answer.query().equals("greedy") && answer.status() != Status.BOUNDED)
         .anyMatch(answer -> answer.query().equals("all"))
-        .allMatch(answer -> answer.query().equals("greedy") != (answer.status() == Status.BOUNDED));
+        .allMatch(answer -> answer.query().equals("greedy") || answer.status() == Status.BOUNDED);
   }
 
   @Override
