@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
+import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
@@ -57,7 +58,8 @@ class ContainedFailureTest {
     long beatUs = Timetable.DEFAULT.beatAfter(rig.wallUs());
     rig.run(beatUs - rig.wallUs());
     // The summary counts more members than the term has.
-    TermSummary tooMany = new TermSummary(3, KeyedSummary.EMPTY, Double.NaN, true, List.of());
+    TermSummary tooMany =
+        new TermSummary(3, Combination.SUM, KeyedSummary.EMPTY, Double.NaN, true, List.of());
     Partial.Entry entry = new Partial.Entry(top.expression().terms().get(0).key(), tooMany, 0);
     long version = rig.coordinator.coordinatorApi().catalog().rosters().latest().version();
     Partial partial = new Partial(beatUs, version, true, List.of(), List.of(entry));

@@ -80,7 +80,7 @@ public record Update(
         kind.ordinal()
             | (unknown.isEmpty() ? 0 : HAS_UNKNOWN)
             | (Double.isNaN(peak) ? 0 : HAS_PEAK));
-    values.write(bits, keys, out);
+    values.write(KeyedValueCodec.COARSEST_BITS, bits, keys, out);
     if (!unknown.isEmpty()) {
       out.list(unknown, Tally.UnknownSources::write);
     }

@@ -2,7 +2,6 @@ package io.leeway.model.keyed;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.protocol.datagram.Floats;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -97,15 +96,10 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return unmatched.values().stream().allMatch(value -> value.contains(otherRest));
   }
 
-  /** Rounds outwards, to no more than so many bits. */
-  public void write(int bits, Dictionary<Key> keys, WireWriter out) {
-    KeyedValueCodec.write(listed, bits, keys, out);
-    out.optional(
-        unlisted,
-        (rest, to) ->
-            to.float32(Floats.atMost(rest.lo()))
-                .float32(Floats.atLeast(rest.hi()))
-                .unsigned(rest.possibly()));
+  /** Rounds outwards, as {@link KeyedValueCodec#write} does. */
+  public void write(int leastBits, int mostBits, Dictionary<Key> keys, WireWriter out) {
+    KeyedValueCodec.write(listed, leastBits, mostBits, keys, out);
+    out.optional(unlisted, (rest, to) -> to.range(rest.range()).unsigned(rest.possibly()));
   }
 
   public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
@@ -117,6 +111,6 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     WireReader.require(weight <= MAX_WEIGHT, "a summary lists too much");
     return new KeyedSummary(
         listed,
-        in.optional(from -> new KeyedValue(Key.NONE, in.float32(), in.float32(), 0, in.index())));
+        in.optional(from -> new KeyedValue(Key.NONE, in.float64(), in.float64(), 0, in.index())));
   }
 }

@@ -87,7 +87,7 @@ class CombinerTest {
     Key large = Key.of("x".repeat(1_000));
     WireWriter out = new WireWriter();
     new KeyedSummary(Collections.nCopies(1_000, KeyedValue.of(large, 1, 1)), null)
-        .write(KeyedValueCodec.MOST_BITS, new Dictionary<>(), out);
+        .write(KeyedValueCodec.COARSEST_BITS, KeyedValueCodec.MOST_BITS, new Dictionary<>(), out);
 
     assertThatThrownBy(
             () -> Bytes.of(out.toBytes()).decode(in -> KeyedSummary.read(in, List.of(large))))

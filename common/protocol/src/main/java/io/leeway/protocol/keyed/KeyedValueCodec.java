@@ -59,11 +59,14 @@ public final class KeyedValueCodec {
     this.point = grid.floor(1);
   }
 
-  /** Writes the values, with no more than so many bits of precision. */
+  /**
+   * Writes the values on a grid that is fine beside their widths, within these limits, unless a
+   * coarser one holds them exactly.
+   */
   public static void write(
-      List<KeyedValue> values, int mostBits, Dictionary<Key> keys, WireWriter out) {
+      List<KeyedValue> values, int leastBits, int mostBits, Dictionary<Key> keys, WireWriter out) {
     List<Key> names = new ArrayList<>(values.size());
-    int neededBits = COARSEST_BITS;
+    int neededBits = leastBits;
     int usedBits = 0;
     for (KeyedValue value : values) {
       names.add(value.key());

@@ -72,7 +72,11 @@ public final class ReadingsEncoder {
       body.octet(unknown == null ? 0 : 1 + unknown.ordinal());
       if (unknown == null) {
         KeyedValueCodec.write(
-            reading.values(), bitsFor(reading.values(), values, singles), keys, body);
+            reading.values(),
+            KeyedValueCodec.COARSEST_BITS,
+            bitsFor(reading.values(), values, singles),
+            keys,
+            body);
       }
     }
     return new EncodedReadings(

@@ -209,9 +209,8 @@ final class FormulaResult {
 
   /** Where each member has one value, a missing member can pass a leader only once. */
   private int worstRank(Ranking ranking, Vector contenders, Labels leader) {
-    int worst = ranking.worstRank(contenders, leader);
-    if (worst < Ranking.UNBOUNDED || !expression.isOfGauges()) {
-      return worst;
+    if (!expression.isOfGauges()) {
+      return ranking.worstRank(contenders, leader);
     }
     long amongReported = ranking.worstRank(overReported, leader);
     return (int) Math.min(coverage.members(), amongReported + coverage.missing().count());

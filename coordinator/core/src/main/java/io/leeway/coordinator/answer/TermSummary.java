@@ -17,13 +17,18 @@ import java.util.List;
  * counted as reporting is missing, whether listed as absent or not.
  *
  * @param reporting how many members have a known value
- * @param values the combination of their values
+ * @param values their values, as the combination has made them one
  * @param peak for a max or a min, a value that a member held since the last beat, or NaN
  * @param isSharp whether no probe could narrow the values
  * @param absences the other members in the same zones
  */
 public record TermSummary(
-    int reporting, KeyedSummary values, double peak, boolean isSharp, List<Absence> absences) {
+    int reporting,
+    Combination combination,
+    KeyedSummary values,
+    double peak,
+    boolean isSharp,
+    List<Absence> absences) {
   public static final TermSummary NOTHING = ofAbsent(List.of());
 
   /** A term with no more keys than this is paid for by its query's memory. */
@@ -31,6 +36,7 @@ public record TermSummary(
 
   private static final int IS_SHARP = 1;
   private static final int HAS_PEAK = 2;
+  private static final int FLAG_BITS = 2;
 
   /** Adds up the summaries of different members. */
   public static final class Builder {
@@ -65,12 +71,12 @@ public record TermSummary(
 
     public TermSummary build(Listing listing) {
       return new TermSummary(
-          reporting, combiner.summary(listing), peak, isSharp, List.copyOf(absences));
+          reporting, combination, combiner.summary(listing), peak, isSharp, List.copyOf(absences));
     }
   }
 
   public static TermSummary ofAbsent(List<Absence> absences) {
-    return new TermSummary(0, KeyedSummary.EMPTY, Double.NaN, true, absences);
+    return new TermSummary(0, Combination.SUM, KeyedSummary.EMPTY, Double.NaN, true, absences);
   }
 
   /** Returns how many keys a summary lists beyond the ordinary. */
@@ -87,16 +93,26 @@ public record TermSummary(
     return members;
   }
 
+  public TermSummary withAbsences(List<Absence> others) {
+    return new TermSummary(reporting, combination, values, peak, isSharp, others);
+  }
+
   public TermSummary withValues(KeyedSummary others) {
-    return new TermSummary(reporting, others, peak, isSharp, absences);
+    return new TermSummary(reporting, combination, others, peak, isSharp, absences);
   }
 
   public void write(WireWriter out) {
     Dictionary<Key> keys = new Dictionary<>();
     keys.numberOf(Key.NONE);
     WireWriter encoded = new WireWriter(out.version());
-    values.write(KeyedValueCodec.MOST_BITS, keys, encoded);
-    out.octet((isSharp ? IS_SHARP : 0) | (Double.isNaN(peak) ? 0 : HAS_PEAK)).unsigned(reporting);
+    // Only one end of a max may matter, however wide the value is, so both are kept as they are.
+    int leastBits = combination.adds() ? KeyedValueCodec.COARSEST_BITS : KeyedValueCodec.MOST_BITS;
+    values.write(leastBits, KeyedValueCodec.MOST_BITS, keys, encoded);
+    out.octet(
+            (isSharp ? IS_SHARP : 0)
+                | (Double.isNaN(peak) ? 0 : HAS_PEAK)
+                | combination.ordinal() << FLAG_BITS)
+        .unsigned(reporting);
     out.list(keys.from(1), Key::writeShared).append(encoded);
     if (!Double.isNaN(peak)) {
       out.float64(peak);
@@ -106,11 +122,13 @@ public record TermSummary(
 
   public static TermSummary read(WireReader in) {
     int flags = in.octet();
+    WireReader.require(flags >> FLAG_BITS < Combination.values().length, "an unknown combination");
     int reporting = in.index();
     List<Key> keys = new ArrayList<>(List.of(Key.NONE));
     keys.addAll(in.list(Key::readShared));
     return new TermSummary(
         reporting,
+        Combination.values()[flags >> FLAG_BITS],
         KeyedSummary.read(in, keys),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         (flags & IS_SHARP) != 0,

@@ -228,7 +228,7 @@ public final class LocalEvidence {
     }
     List<Absence> moved =
         part.absences().stream().map(absence -> inRoster(absence, inSession, inRoster)).toList();
-    return new TermSummary(part.reporting(), part.values(), part.peak(), part.isSharp(), moved);
+    return part.withAbsences(moved);
   }
 
   private static Absence inRoster(Absence absence, Zone inSession, Zone inRoster) {

@@ -114,7 +114,8 @@ public final class ZoneEvidence {
     for (int index = 0; index < absences.size(); index++) {
       reporting -= absences.get(index).sources().size();
     }
-    return new TermSummary(reporting, tally.summary(), tally.peak(), tally.isSharp(), absences);
+    return new TermSummary(
+        reporting, subject.combination(), tally.summary(), tally.peak(), tally.isSharp(), absences);
   }
 
   private void add(int number, Tally tally, BitSet present) {
