@@ -146,10 +146,9 @@ final class SumRules {
     term.statistics().onListingChosen(listing);
   }
 
-  private static Listing listingAbove(double floor, Set<Key> wanted) {
-    return Listing.of(
-        Integer.MAX_VALUE, wanted, floor > 0 ? new Range(floor, Range.ALL.hi()) : Range.ALL);
-  }
+private Listing listingAbove(double floor, Set<Key> wanted) {
+ return floor > 0 ? Listing.of(Integer.MAX_VALUE, wanted, new Range(floor, Range.ALL.hi())) : Listing.of(term.firstListing().leaders(), wanted, Range.ALL);
+}
 
   private Map<Key, Slack> namedOf(PlannedSubject subject, Set<Key> keys, Slack others) {
     Map<Key, Slack> named = new HashMap<>();

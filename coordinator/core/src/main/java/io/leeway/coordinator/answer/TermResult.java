@@ -51,10 +51,10 @@ public record TermResult(
     return onlyValueOf(overAll);
   }
 
-  /** Returns a copy for planning, whose values are only those of a summary with fewer keys. */
+  /** Returns a copy for planning, with only the reported values of a summary that has fewer keys. */
   public TermResult withOnly(TermSummary fewer) {
     return new TermResult(
-        instantUs, members, fewer, missingMembers, isSettled, KeyedSummary.EMPTY, fewer.values());
+        instantUs, members, fewer, missingMembers, isSettled, fewer.values(), fewer.values());
   }
 
   private static @Nullable Range onlyValueOf(KeyedSummary values) {

@@ -126,13 +126,14 @@ public final class LiveTerm extends ResolvedTerm {
    */
   public TermSummary trim(TermSummary summary) {
     int k = leadersNeeded();
-    int leaders = k == 0 ? KEYS_PLANNED : 2 * k + 2;
+    Set<Key> watched = listing().wanted();
+int leaders = k == 0 ? KEYS_PLANNED : Math.max(k / 2, 2 * k + 1 - watched.size()) + 1;
     if (summary.values().listed().size() <= leaders
         || reduction() instanceof Quantile
         || term().isOfHistogram()) {
       return summary;
     }
-    Listing listing = Listing.of(leaders, listing().wanted(), Range.ALL);
+    Listing listing = Listing.of(leaders, watched, Range.ALL);
     return summary.withValues(summary.values().cut(listing, reduction().combination()));
   }
 
