@@ -72,6 +72,7 @@ public final class Planner {
   }
 
   private void plan(Roster roster, Settings settings) {
+    plans.noteEndedSessions();
     plansSinceGain = plans.zonesGained() == zonesGained ? plansSinceGain + 1 : 0;
     zonesGained = plans.zonesGained();
     boolean isFull =

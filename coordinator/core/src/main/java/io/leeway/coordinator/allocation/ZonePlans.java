@@ -104,8 +104,17 @@ public final class ZonePlans {
     }
   }
 
+  /**
+   * Leaves the sessions that have ended out of plans. Their rules are kept, for the zone's next
+   * session to inherit.
+   */
+  void noteEndedSessions() {
+    Map<Integer, RelaySession> sessions = context.relaySessions();
+    byZone.forEach((number, zone) -> zones.set(number, sessions.get(number) == zone.session()));
+  }
+
   public List<ZonePlan> all() {
-    return List.copyOf(byZone.values());
+    return zones.stream().mapToObj(number -> requireNonNull(byZone.get(number))).toList();
   }
 
   /** Returns how many times a zone has come without any rules, as it does in a failover. */

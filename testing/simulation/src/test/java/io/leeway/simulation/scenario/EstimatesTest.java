@@ -120,6 +120,27 @@ class EstimatesTest {
   }
 
   @Test
+  void aZoneThatHasMovedAwayNoLongerHoldsUpItsOldOwnersPartOfAMax() {
+    List<String> sites = List.of("a", "b", "c", "d", "e", "f");
+    sites.subList(2, sites.size()).forEach(this::addSite);
+    passBeats(12);
+    sites.forEach(site -> set(site + 3, 900));
+    passBeats(1);
+    world.addCoordinator(1_000, Allocator.PRICED, this::listenTo).start();
+    passBeats(20);
+    sites.forEach(site -> set(site + 3, 100));
+    passBeats(12);
+
+    for (String site : sites) {
+      set(site + 4, 500);
+      pass(MOMENT_US);
+      assertThat(requireNonNull(estimates.get("max")).values()).containsOnly(500.0).hasSize(3);
+      set(site + 4, 100);
+      passBeats(1);
+    }
+  }
+
+  @Test
   void aMinFollowsADip() {
     set("a7", 40);
     expect("min", 40);
