@@ -3,6 +3,7 @@ package io.leeway.coordinator.terms;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.number.Range;
 import java.util.stream.IntStream;
@@ -43,6 +44,7 @@ public final class TermStatistics {
   private @Nullable Allowance allowance;
   private boolean hasMoved;
   private @Nullable Listing listing;
+  private @Nullable Target target;
 
   private double ownDemand;
   private double othersDemand = Double.NaN;
@@ -93,10 +95,24 @@ public final class TermStatistics {
     latest = result;
   }
 
+<<<<<<< HEAD
   /**
    * Returns what the last plan was made to meet, or null if the term's queries have changed since.
    */
   @Nullable Allowance allowance() {
+=======
+  /** Returns how closely it is followed between beats, or null if it is not. */
+  public @Nullable Target target() {
+    return target;
+  }
+
+  public void onAimed(@Nullable Target aimed) {
+    target = aimed;
+  }
+
+  /** Returns what the last plan was made to meet. */
+  public Allowance allowance() {
+>>>>>>> source
     return allowance;
   }
 
