@@ -95,7 +95,11 @@ final class Column {
     if (!reading.isKnown()) {
       return ExpressionReading.unknown(Unknown.INPUT_FAILED);
     }
-    Range value = new Range(reading.lo(), reading.hi());
+    // An agent keeps an infinite value as the largest double.
+    Range value =
+        new Range(
+            reading.lo() == -Double.MAX_VALUE ? Range.ALL.lo() : reading.lo(),
+            reading.hi() == Double.MAX_VALUE ? Range.ALL.hi() : reading.hi());
     if (expression instanceof Binary test && test.right() instanceof Constant level) {
       value = Truth.of(value, test.operator(), Range.exactly(level.value())).asNumber();
     }

@@ -41,7 +41,8 @@ public final class TermStatistics {
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
-  private Allowance allowance = Allowance.NONE;
+  private @Nullable Allowance allowance;
+  private boolean hasMoved;
   private @Nullable Listing listing;
   private @Nullable Target target;
 
@@ -94,6 +95,12 @@ public final class TermStatistics {
     latest = result;
   }
 
+<<<<<<< HEAD
+  /**
+   * Returns what the last plan was made to meet, or null if the term's queries have changed since.
+   */
+  @Nullable Allowance allowance() {
+=======
   /** Returns how closely it is followed between beats, or null if it is not. */
   public @Nullable Target target() {
     return target;
@@ -105,11 +112,24 @@ public final class TermStatistics {
 
   /** Returns what the last plan was made to meet. */
   public Allowance allowance() {
+>>>>>>> source
     return allowance;
   }
 
-  public void onPlanned(Allowance planned) {
-    allowance = planned;
+  void setAllowance(Allowance found) {
+    allowance = found;
+  }
+
+  /** Returns whether its leading values have ever differed from one beat to the next. */
+  public boolean hasMoved() {
+    return hasMoved;
+  }
+
+  void onMoved() {
+    hasMoved = true;
+  }
+
+  void onPlanned() {
     plans = Math.min(plans + 1, FIRST_PLANS);
   }
 
@@ -123,6 +143,7 @@ public final class TermStatistics {
 
   /** One of its queries has come, gone or changed its bound. */
   void onQueriesChanged() {
+    allowance = null;
     plans = Math.min(plans, FIRST_PLANS - 1);
   }
 
