@@ -22,6 +22,11 @@ public record Plan(
     List<NewRule> rules,
     @Nullable MovePlan moves)
     implements Frame {
+  /** Creates a plan that leaves as it is what is followed between beats. */
+  public Plan(BitSet removed, List<Addition> added, long sinceUs, List<NewRule> rules) {
+    this(removed, added, sinceUs, rules, null);
+  }
+
   /** A subject, and a number that no other subject has. */
   public record Addition(int number, Subject subject) {
     private void write(WireWriter out) {
