@@ -15,7 +15,7 @@ public final class TermStatistics {
   /** How sharp a beat's evidence was, as given to {@link #onWidth}. */
   public record Width(boolean fitted, double shareOfAllowed) {}
 
-  private static final int BEATS_KEPT = 6;
+  private static final int BEATS_KEPT = 16;
 
   /** A new term is planned at so many beats in a row, while its noise is learned. */
   private static final int FIRST_PLANS = 3;
@@ -95,12 +95,6 @@ public final class TermStatistics {
     latest = result;
   }
 
-<<<<<<< HEAD
-  /**
-   * Returns what the last plan was made to meet, or null if the term's queries have changed since.
-   */
-  @Nullable Allowance allowance() {
-=======
   /** Returns how closely it is followed between beats, or null if it is not. */
   public @Nullable Target target() {
     return target;
@@ -110,9 +104,10 @@ public final class TermStatistics {
     target = aimed;
   }
 
-  /** Returns what the last plan was made to meet. */
-  public Allowance allowance() {
->>>>>>> source
+  /**
+   * Returns what the last plan was made to meet, or null if the term's queries have changed since.
+   */
+  @Nullable Allowance allowance() {
     return allowance;
   }
 
