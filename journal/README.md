@@ -17,13 +17,14 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and pools need nothing more from agents. |
 | [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Its rejection of overbooking was later reversed.* |
 | [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. |
-| [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents.* |
+| [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents, and one-filter replaced the alarms.* |
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
 | [many-queries](many-queries.md) | Enrolment and confirmations no longer flood the catalog, and members are listed only when asked for. 240,000 sources with 50,000 queries still do not fit. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. *They were off by default until one-budget.* |
 | [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. |
+| [one-filter](one-filter.md) | A gauge has one filter at its source, which serves estimates and notices over the layout of cells. |
 | [one-budget](one-budget.md) | Moves, alarms and polls share one budget, a relay pauses a burst, and estimates are on by default. |
 | [slack-that-is-used](slack-that-is-used.md) | A pool is charged only for the slack that it is expected to use, and groups report their noise. |
 | [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. |

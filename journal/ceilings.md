@@ -2,7 +2,7 @@
 
 This describes filters in the agents. Since d10ce801 the relay keeps one filter for each group's max, and the agents' ceilings serve for alarms.
 
-Partly replaced by [group reports](group-reports.md).
+Partly replaced by [group reports](group-reports.md). The agents' ceilings and alarm margins were then replaced by [one filter](one-filter.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Following the truth between beats
 
-Estimates are now on by default, within [one budget](one-budget.md) that they share with alarms and polls.
+Estimates are now on by default, within [one budget](one-budget.md) that they share with alarms and polls. Alarms no longer have a path of their own: see [one filter](one-filter.md).
 
 ## The problem
 
