@@ -17,7 +17,7 @@ final class MoveRules {
   private static final double EXTREME_DEADBAND = 0.9;
 
   /** A member matters to a max once it is this share of the bound above the group's level. */
-  private static final double THRESHOLD = 1.3;
+  private static final double THRESHOLD = 1.5;
 
   private static final double SPIKE_MARGIN = 1.5;
 
