@@ -4,6 +4,7 @@ import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.time.Echo;
@@ -15,6 +16,7 @@ import io.leeway.relay.expression.AgentExpressions;
 import io.leeway.relay.expression.Reassembler;
 import io.leeway.relay.expression.RunningAgent;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -217,6 +219,11 @@ final class SourceState {
     if (incarnation == null || !canEcho) {
       return null;
     }
+    // A source that is not enrolled is in no query, so it need send nothing between beats.
+    List<MoveRule> rules =
+        position < 0
+            ? Collections.nCopies(incarnation.gauges().size(), MoveRule.OPEN)
+            : tracked.rules(incarnation.gauges());
     Echo echo = new Echo(agentClockUs, now.monotonicUs() - heardAtUs, now.time());
     return new Order(
         id,
@@ -226,6 +233,6 @@ final class SourceState {
         slots.offsetUs(id),
         position >= 0,
         orderId(assignment),
-        tracked.rules(incarnation.gauges()));
+        rules);
   }
 }

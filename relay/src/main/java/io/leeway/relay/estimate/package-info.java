@@ -1,5 +1,5 @@
 /**
- * The relay's part in estimates: it tells sources which moves to send between beats, and passes on
- * those that change a group. Nothing here is evidence, and no digest depends on it.
+ * The relay's part in estimates and notices: it sizes its sources' filters, and passes on every
+ * alarm and those moves that change a group. Nothing here is evidence, and no digest depends on it.
  */
 package io.leeway.relay.estimate;
