@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -22,12 +21,21 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   private static final double INFINITY = Double.POSITIVE_INFINITY;
   private static final Range NONE = Range.exactly(0);
 
-  /** The search for a tolerance tries so many, between the greatest remainder and a millionth of it. */
+  /**
+   * The search for a tolerance tries so many, between the greatest remainder and a millionth of it.
+   */
   private static final int TOLERANCES_TRIED = 10;
+
+  /**
+   * Each bucket that filters can reach needs a cell, so more slack would cost more than it saves.
+   */
+  private static final int MOST_BUCKETS_REACHED = Integer.getInteger("cap", 6);
 
   /** Takes the counts of the buckets, by their values of one of these labels. */
   static Histogram of(double q, List<String> labels, Map<String, Sample> counts) {
-    return labels.contains(HistogramQuantile.EDGE) ? ofClassic(q, counts) : ofExponential(q, counts);
+    return labels.contains(HistogramQuantile.EDGE)
+        ? ofClassic(q, counts)
+        : ofExponential(q, counts);
   }
 
   /**
@@ -66,7 +74,8 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
         (text, count) -> {
           Range span = parseSpan(text);
           byUpperEdge.computeIfAbsent(span.hi(), it -> new ArrayList<>()).add(count);
-          (count.presence() == Truth.TRUE ? certain : doubtful).add(new Bucket(span, Interpolation.LOGARITHMIC));
+          (count.presence() == Truth.TRUE ? certain : doubtful)
+              .add(new Bucket(span, Interpolation.LOGARITHMIC));
         });
     List<Bucket> buckets = Buckets.merge(certain, doubtful);
     List<Range> cumulative = new ArrayList<>();
@@ -130,33 +139,37 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   }
 
   /**
-   * Returns how wide each remainder may be, for the number to be no wider than this. Those far from
-   * the quantile need only keep their signs. No answer relies on it.
+   * Returns how far all the remainders may stray either way, for the number to be no wider than
+   * this. No answer relies on it.
    */
-  double[] widthsOfRemainders(double width) {
+  double toleranceFor(double width) {
+    if (isDefined() != Truth.TRUE) {
+      return 0;
+    }
     double failing = remainders.stream().mapToDouble(Range::smallestMagnitude).max().orElse(0);
     double passing = failing / 1e6;
     double tolerance = 0;
     for (int tried = 0; tried < TOLERANCES_TRIED; tried++) {
       double trial = Math.sqrt(passing) * Math.sqrt(failing);
-      // A filter is not centred on the true value, so it can reach twice as far on one side.
       Histogram furthest = blurred(2 * trial);
-      if (furthest.isDefined() == Truth.TRUE && !furthest.value().isOpen() && blurred(trial).value().width() <= width) {
+      boolean isLocal = furthest.highestBucket() - furthest.lowestBucket() < MOST_BUCKETS_REACHED;
+      if (isLocal && !reach(trial).isOpen() && blurred(trial).value().width() <= width) {
         passing = trial;
         tolerance = trial;
       } else {
         failing = trial;
       }
     }
-    Histogram furthest = blurred(2 * tolerance);
-    int firstNear = furthest.lowestBucket();
-    int lastNear = furthest.highestBucket() + 1;
-    double[] widths = new double[remainders.size()];
-    for (int edge = 0; edge < widths.length && tolerance > 0; edge++) {
-      boolean isNear = firstNear <= edge && edge <= lastNear;
-      widths[edge] = Math.max(2 * tolerance, isNear ? 0 : remainders.get(edge).smallestMagnitude() / 2);
-    }
-    return widths;
+    return tolerance;
+  }
+
+  /**
+   * Returns all that filters of this slack may make of the number. None is centred on the truth, so
+   * each reaches twice as far.
+   */
+  Range reach(double slack) {
+    Histogram furthest = blurred(2 * slack);
+    return furthest.isDefined() == Truth.TRUE ? furthest.value() : Range.ALL;
   }
 
   private Histogram blurred(double reach) {

@@ -63,6 +63,11 @@ public record Sample(@Nullable Range range, Truth exists, Truth passes, boolean 
     return presence() == Truth.TRUE ? value : value.hull(Range.exactly(0));
   }
 
+  /** Returns it as it would be if a closed range were known to be its middle. */
+  Sample atMiddle() {
+    return range == null || range.isOpen() ? this : withRange(Range.exactly(range.middle()));
+  }
+
   Sample withRange(@Nullable Range other) {
     return new Sample(other, exists, passes);
   }

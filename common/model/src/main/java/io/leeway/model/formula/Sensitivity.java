@@ -84,6 +84,7 @@ public final class Sensitivity {
     } else if (formula instanceof GroupAggregate aggregate) {
       share(aggregate.operand(), divide(aggregate, allowed));
     } else if (formula instanceof HistogramQuantile quantile && quantile.isOfCells()) {
+      allowed.replaceAll((group, width) -> MARGIN * width);
       Vector cells = resultOf(quantile.operand());
       share(quantile.operand(), quantile.widthsOfCells(cells, allowed, inputs.meter()));
     } else if (!(formula instanceof Formula.Absent)) {

@@ -1,6 +1,5 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,11 +41,7 @@ public record Vector(Map<Labels, Sample> listed, @Nullable Sample unlisted) {
 
   /** As it would be if each closed range were known to be its middle. */
   public Vector atMiddles() {
-    return map(
-        sample ->
-            sample.range() == null || sample.range().isOpen()
-                ? sample
-                : sample.withRange(Range.exactly(sample.range().middle())));
+    return map(Sample::atMiddle);
   }
 
   /** The groups that are NaN fail here, as they do a threshold, a ranking, a max and a min. */

@@ -1,15 +1,14 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Comparator;
-import java.util.Objects;
-import io.leeway.model.reduction.HistogramSum;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
@@ -17,12 +16,14 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class SumRules {
   private final MemberSet members;
   private final TermResult latest;
   private final Allowance allowance;
+  private final Map<Key, HalfWidth> allowedByBudget = new HashMap<>();
   private final Map<Key, WidthBudget> budgets = new LinkedHashMap<>();
 
   /** The keys that matter to a ranking, or null if every key matters. */
@@ -67,13 +69,14 @@ final class SumRules {
     this.latest = latest;
     this.allowance = term.statistics().allowance();
     this.watched = term.isCoarse() ? chooseWatched() : null;
+    allowance.byKey().forEach((key, allowed) -> allowedByBudget.put(budgetKeyOf(key), allowed));
   }
 
   /** Makes the budgets, and adds to a plan those of their cells that it does not have yet. */
   Collection<WidthBudget> findBudgets(List<Cell> cells, long nowUs, long beatUs) {
     for (PlannedSubject subject : subjects) {
-      for (KeyedValue centre : subject.centres()) {
-        HalfWidth allowed = allowance.byKey().getOrDefault(centre.key(), HalfWidth.NONE);
+      for (KeyedValue centre : budgetedCentres(subject)) {
+        HalfWidth allowed = allowedByBudget.getOrDefault(budgetKeyOf(centre.key()), HalfWidth.NONE);
         if (allowed.amount() > 0
             && centre.possibly() > 0
             && !centre.range().isOpen()
@@ -83,7 +86,8 @@ final class SumRules {
             cell.begin(centre, nowUs, beatUs);
             cells.add(cell);
           }
-          WidthBudget budget = budgets.computeIfAbsent(centre.key(), key -> new WidthBudget());
+          WidthBudget budget =
+              budgets.computeIfAbsent(budgetKeyOf(centre.key()), key -> new WidthBudget());
           budget.cells.add(cell);
           cell.join(budget, allowed.relative());
         }
@@ -96,7 +100,13 @@ final class SumRules {
   /** Gives each subject its rule, once the cells have been granted their slacks. */
   void grant() {
     if (term.reduction() instanceof HistogramSum histogram) {
-      grantToHistogram(HistogramWindows.listingOf(term, histogram.q(), latest));
+      Range needed =
+          HistogramCells.reachOfQuantiles(
+              latest.overReported(),
+              term.term().keys(),
+              histogram.q(),
+              key -> allowedByBudget.getOrDefault(key, HalfWidth.NONE).amount());
+      grantToHistograms(HistogramWindows.around(needed, term.statistics().listing()));
       return;
     }
     double gapPerMember = gap() / members.members();
@@ -123,13 +133,50 @@ final class SumRules {
             watched == null ? null : listingAbove(gapPerMember * ownMembers(), watched));
   }
 
-  /** A cell that a new window or a new bucket brings has the least slack of its subject's others. */
-  private void grantToHistogram(Listing listing) {
+  /**
+   * All the cells of a histogram have one slack, which is planned for the largest and so the
+   * noisiest.
+   */
+  private Collection<KeyedValue> budgetedCentres(PlannedSubject subject) {
+    if (!term.term().isOfHistogram()) {
+      return subject.centres();
+    }
+    Map<Key, KeyedValue> largest = new LinkedHashMap<>();
+    BinaryOperator<KeyedValue> larger =
+        BinaryOperator.maxBy(
+            Comparator.comparingDouble(centre -> centre.range().smallestMagnitude()));
+    subject.centres().forEach(centre -> largest.merge(budgetKeyOf(centre.key()), centre, larger));
+    return largest.values();
+  }
+
+  private Key budgetKeyOf(Key key) {
+    return term.term().isOfHistogram() ? HistogramCells.histogramOf(key, term.term().keys()) : key;
+  }
+
+  /** Only the cells of the looser histograms are named, so a term with one histogram names none. */
+  private void grantToHistograms(Listing listing) {
     for (PlannedSubject subject : subjects) {
+      Map<Key, HalfWidth> granted = new HashMap<>();
+      for (KeyedValue centre : budgetedCentres(subject)) {
+        Cell cell =
+            budgets.containsKey(budgetKeyOf(centre.key())) ? subject.cell(centre.key()) : null;
+        granted.put(budgetKeyOf(centre.key()), cell == null ? HalfWidth.NONE : cell.granted());
+      }
       HalfWidth least =
-          budgets.keySet().stream().map(subject::cell).filter(Objects::nonNull).map(Cell::granted).min(Comparator.comparingDouble(HalfWidth::amount)).orElse(HalfWidth.NONE);
+          granted.values().stream()
+              .min(Comparator.comparingDouble(HalfWidth::amount))
+              .orElse(HalfWidth.NONE);
+      Map<Key, Slack> named = new HashMap<>();
+      subject
+          .centres()
+          .forEach(
+              centre ->
+                  named.put(
+                      centre.key(),
+                      new Slack(granted.getOrDefault(budgetKeyOf(centre.key()), least), null)));
       Slack others = new Slack(least, null);
-      subject.require(term, new Rule(Boolean.getBoolean("unnamed") ? Map.of() : namedOf(subject, budgets.keySet(), others), others, listing));
+      named.values().removeIf(others::equals);
+      subject.require(term, new Rule(named, others, listing));
     }
     term.statistics().onListingChosen(listing);
   }
@@ -180,7 +227,7 @@ final class SumRules {
     }
     double share = booked * term.shareBesideMissing() * claimShare();
     for (KeyedValue value : latest.overReported().listed()) {
-      WidthBudget budget = budgets.get(value.key());
+      WidthBudget budget = budgets.get(budgetKeyOf(value.key()));
       if (budget != null) {
         budget.limit = share * allowance.widthOf(value) / 2;
       }

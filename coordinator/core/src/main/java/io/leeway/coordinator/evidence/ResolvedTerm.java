@@ -1,11 +1,11 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.MemberSet;
@@ -46,7 +46,11 @@ public class ResolvedTerm {
     this.reduction = term.reduction();
     this.membership = membership;
     ServerExpression contribution = reduction.contributionOf(term.expression());
-    this.question = new Question(EncodedExpression.of(contribution), reduction.combination(), reduction instanceof HistogramSum sum ? sum.q() : null);
+    this.question =
+        new Question(
+            EncodedExpression.of(contribution),
+            reduction.combination(),
+            reduction instanceof HistogramSum sum ? sum.q() : null);
     this.keys = new KeyValidator(contribution);
     this.name = term.metric();
     this.metricNames = contribution.metrics();

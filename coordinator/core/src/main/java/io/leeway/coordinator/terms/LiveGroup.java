@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.model.formula.HistogramCells;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -92,9 +91,9 @@ public final class LiveGroup implements Certifier.Group {
   private Map<Key, HalfWidth> allowancesOf(
       LiveTerm term, TermResult latest, Sensitivity sensitivity) {
     Query asked = query.standing().query();
-    boolean isOfHistogram = term.term().isOfHistogram();
-    Map<Key, Double> shares = isOfHistogram ? HistogramCells.sharesOf(latest.overReported(), term.term().keys()) : Map.of();
-    boolean isRelative = !isOfHistogram && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
+    boolean isRelative =
+        !term.term().isOfHistogram()
+            && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
     Map<Key, HalfWidth> allowances = new HashMap<>();
     for (KeyedValue value : latest.overReported().listed()) {
       Labels group = term.term().labelsOf(value.key().values());
@@ -112,7 +111,7 @@ public final class LiveGroup implements Certifier.Group {
       allowances.put(
           value.key(),
           HalfWidth.of(
-              shares.getOrDefault(value.key(), 1.0) * strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
+              strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
     }
     return allowances;
   }
