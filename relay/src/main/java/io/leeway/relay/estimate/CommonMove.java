@@ -1,9 +1,9 @@
 package io.leeway.relay.estimate;
 
-import io.leeway.link.MovePlan;
-import io.leeway.link.MovePlan.Kind;
 import io.leeway.link.Moves;
+import io.leeway.model.keyed.Combination;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -41,23 +41,27 @@ final class CommonMove {
   private double factor = 1;
 
   CommonMove(int metric, List<TrackedValue> values) {
-    int size = Math.min(SAMPLE_SIZE, values.size());
+    int size = values.size() < SMALLEST_SAMPLE ? 0 : Math.min(SAMPLE_SIZE, values.size());
     this.metric = metric;
     this.sample =
         IntStream.range(0, size).mapToObj(i -> values.get(i * values.size() / size)).toList();
   }
 
-  void follow(MovePlan plan) {
+  void follow(Collection<GroupFilter> groups) {
     tolerance = Double.POSITIVE_INFINITY;
-    for (MovePlan.Group group : plan.groups()) {
-      if (group.kind() == Kind.SUM && group.members().metric() == metric) {
-        tolerance = Math.min(tolerance, group.bound() / group.level());
+    for (GroupFilter group : groups) {
+      if (group.kind() == Combination.SUM && group.metric() == metric) {
+        tolerance = Math.min(tolerance, group.target().bound() / group.target().level());
       }
     }
   }
 
-  boolean isSampled(TrackedValue value) {
-    return sample.size() >= SMALLEST_SAMPLE && sample.contains(value);
+  List<TrackedValue> sample() {
+    return sample;
+  }
+
+  private boolean isSampled(TrackedValue value) {
+    return sample.contains(value);
   }
 
   double factor() {
@@ -70,7 +74,7 @@ final class CommonMove {
       return Double.POSITIVE_INFINITY;
     }
     double bound = tolerance * value.heard();
-    double widened = SAMPLE_WEIGHT * noiseMultiple * value.noise(Kind.SUM, bound);
+    double widened = SAMPLE_WEIGHT * noiseMultiple * value.noise(Combination.SUM, bound);
     return Math.max(Math.max(bound, widened), SIGNIFICANT * scatter * value.heard());
   }
 

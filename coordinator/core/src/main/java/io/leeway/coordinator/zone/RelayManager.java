@@ -6,7 +6,6 @@ import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Placement;
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
@@ -23,8 +22,6 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
-import io.leeway.link.Spike;
-import io.leeway.link.Spikes;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -53,9 +50,8 @@ public final class RelayManager {
 
     void onDigest(Claims claims);
 
-    void onSpikes(List<Spike> spikes);
-
-    void onMoves(RelaySession relaySession, Moves moves);
+    /** The spikes are those of the moves that may make notices. */
+    void onMoves(RelaySession relaySession, Moves moves, List<Moves.OfSource> spikes);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -278,17 +274,13 @@ public final class RelayManager {
     } else if (frame instanceof Moves moves) {
       RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
       if (relaySession != null) {
-        listener.onMoves(relaySession, moves);
+        Moves checked = moves.checked(relaySession.zone().size(), relaySession.metrics().size());
+        List<Moves.OfSource> spikes =
+            checked.sources().stream()
+                .filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
+                .toList();
+        listener.onMoves(relaySession, checked, spikes);
       }
-    } else if (frame instanceof Spikes spikes) {
-      RosterHistory rosters = replica.catalog().rosters();
-      Zone zone = rosters.zoneNamed(connection.hello().zone());
-      listener.onSpikes(
-          spikes.spikes().stream()
-              .filter(
-                  spike ->
-                      rosters.zoneOf(spike.source()) == zone && ownedZone.mayPassOnSpike(nowUs))
-              .toList());
     }
   }
 

@@ -104,7 +104,7 @@ class AlertDecidersTest {
   private static Result lacking(String server) {
     Member member = new Member(server, new TreeMap<>());
     Zone zone = Roster.EMPTY.withZone(1, 0, "ams", List.of(member)).zones().get(0);
-    Assumption assumed = new Assumption.OfExpression("load", Range.ALL);
+    Assumption assumed = new Assumption("load", any -> Range.ALL);
     MissingMembers.Part part =
         new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed);
     return Result.unavailable(

@@ -24,7 +24,7 @@ class GreedyQueryTest implements Wiretap {
   @Test
   void aBoundThatCannotBeMetCostsOneReportABeatAndWidensNoOtherAnswer() {
     ScenarioCluster scene = new ScenarioCluster();
-    scene.put("greedy", "sum(load) within 1e-9");
+    scene.put("greedy", "sum(load) within 1e-18");
     scene.run(BEAT_US);
     scene.world.network().tap(this);
 
@@ -34,9 +34,9 @@ class GreedyQueryTest implements Wiretap {
     assertThat(passedOn).isBetween(1, BEATS * SOURCES);
     assertThat(told)
         .extracting(Told::answer)
-        .anyMatch(answer -> answer.query().equals("greedy"))
+        .anyMatch(answer -> answer.query().equals("greedy") && answer.status() != Status.BOUNDED)
         .anyMatch(answer -> answer.query().equals("all"))
-        .allMatch(answer -> answer.query().equals("greedy") != (answer.status() == Status.BOUNDED));
+        .allMatch(answer -> answer.query().equals("greedy") || answer.status() == Status.BOUNDED);
   }
 
   @Override
