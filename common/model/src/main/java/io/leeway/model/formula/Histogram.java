@@ -26,6 +26,11 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
    */
   private static final int TOLERANCES_TRIED = 10;
 
+  /**
+   * Each bucket that filters can reach needs a cell, so more slack would cost more than it saves.
+   */
+  private static final int MOST_BUCKETS_REACHED = Integer.getInteger("cap", 6);
+
   /** Takes the counts of the buckets, by their values of one of these labels. */
   static Histogram of(double q, List<String> labels, Map<String, Sample> counts) {
     return labels.contains(HistogramQuantile.EDGE)
@@ -134,36 +139,37 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   }
 
   /**
-   * Returns how wide each remainder may be, for the number to be no wider than this. Those far from
-   * the quantile need only keep their signs. No answer relies on it.
+   * Returns how far all the remainders may stray either way, for the number to be no wider than
+   * this. No answer relies on it.
    */
-  double[] widthsOfRemainders(double width) {
+  double toleranceFor(double width) {
+    if (isDefined() != Truth.TRUE) {
+      return 0;
+    }
     double failing = remainders.stream().mapToDouble(Range::smallestMagnitude).max().orElse(0);
     double passing = failing / 1e6;
     double tolerance = 0;
     for (int tried = 0; tried < TOLERANCES_TRIED; tried++) {
       double trial = Math.sqrt(passing) * Math.sqrt(failing);
-      // A filter is not centred on the true value, so it can reach twice as far on one side.
       Histogram furthest = blurred(2 * trial);
-      if (furthest.isDefined() == Truth.TRUE
-          && !furthest.value().isOpen()
-          && blurred(trial).value().width() <= width) {
+      boolean isLocal = furthest.highestBucket() - furthest.lowestBucket() < MOST_BUCKETS_REACHED;
+      if (isLocal && !reach(trial).isOpen() && blurred(trial).value().width() <= width) {
         passing = trial;
         tolerance = trial;
       } else {
         failing = trial;
       }
     }
-    Histogram furthest = blurred(2 * tolerance);
-    int firstNear = furthest.lowestBucket();
-    int lastNear = furthest.highestBucket() + 1;
-    double[] widths = new double[remainders.size()];
-    for (int edge = 0; edge < widths.length && tolerance > 0; edge++) {
-      boolean isNear = firstNear <= edge && edge <= lastNear;
-      widths[edge] =
-          Math.max(2 * tolerance, isNear ? 0 : remainders.get(edge).smallestMagnitude() / 2);
-    }
-    return widths;
+    return tolerance;
+  }
+
+  /**
+   * Returns all that filters of this slack may make of the number. None is centred on the truth, so
+   * each reaches twice as far.
+   */
+  Range reach(double slack) {
+    Histogram furthest = blurred(2 * slack);
+    return furthest.isDefined() == Truth.TRUE ? furthest.value() : Range.ALL;
   }
 
   private Histogram blurred(double reach) {

@@ -87,17 +87,15 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
    * Returns how wide each of the operand's cells may be, for the results to be no wider than this.
    */
   Map<Labels, Double> widthsOfCells(Vector cells, Map<Labels, Double> allowed, WorkMeter meter) {
-    String label = bucketLabel(operand.labels());
     Map<Labels, Double> widths = new HashMap<>();
     cells
         .partition(labels())
         .forEach(
             (group, part) -> {
-              Map<String, Double> byCell =
-                  HistogramCells.widths(q, byBucket(part), allowed.getOrDefault(group, 0.0), meter);
-              part.listed()
-                  .keySet()
-                  .forEach(cell -> widths.put(cell, byCell.getOrDefault(cell.get(label), 0.0)));
+              double tolerance =
+                  HistogramCells.add(q, byBucket(part), meter)
+                      .toleranceFor(allowed.getOrDefault(group, 0.0));
+              part.listed().keySet().forEach(cell -> widths.put(cell, 2 * tolerance));
             });
     return widths;
   }

@@ -112,7 +112,8 @@ public final class ProbePlanner {
     int passesLeft = AnswerTimes.PROBE_PASSES - pass.number();
     double width = pass.target().width() * passesLeft / (AnswerTimes.PROBE_PASSES - 1);
     Listing listing = listingFor(term, pass, width);
-    own.onProbed(term, listing, nowUs);
+    // A histogram's window is of its buckets, which only relays have.
+    own.onProbed(term, term.term().isOfHistogram() ? Listing.ALL : listing, nowUs);
     for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
       ask(part.session(), part.tally().subject(), listing);
     }

@@ -7,7 +7,6 @@ import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.model.formula.Formula;
-import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
@@ -92,13 +91,9 @@ public final class LiveGroup implements Certifier.Group {
   private Map<Key, HalfWidth> allowancesOf(
       LiveTerm term, TermResult latest, Sensitivity sensitivity) {
     Query asked = query.standing().query();
-    boolean isOfHistogram = term.term().isOfHistogram();
-    Map<Key, Double> shares =
-        isOfHistogram
-            ? HistogramCells.sharesOf(latest.overReported(), term.term().keys())
-            : Map.of();
     boolean isRelative =
-        !isOfHistogram && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
+        !term.term().isOfHistogram()
+            && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
     Map<Key, HalfWidth> allowances = new HashMap<>();
     for (KeyedValue value : latest.overReported().listed()) {
       Labels group = term.term().labelsOf(value.key().values());
@@ -116,9 +111,7 @@ public final class LiveGroup implements Certifier.Group {
       allowances.put(
           value.key(),
           HalfWidth.of(
-              shares.getOrDefault(value.key(), 1.0) * strictest / 2,
-              value.range().middle(),
-              isRelative && !value.range().isOpen()));
+              strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
     }
     return allowances;
   }
