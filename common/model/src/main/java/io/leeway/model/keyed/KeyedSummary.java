@@ -89,6 +89,10 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
       return listed.get(0).contains(other.listed.get(0));
     }
     Map<Key, KeyedValue> unmatched = byKey();
+    if (unmatched.size() < listed.size()) {
+      // A key that is listed twice would be combined twice.
+      return false;
+    }
     for (KeyedValue value : other.listed) {
       if (!requireNonNullElse(unmatched.remove(value.key()), rest).contains(value)) {
         return false;
