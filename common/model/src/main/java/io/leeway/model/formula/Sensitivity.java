@@ -83,6 +83,9 @@ public final class Sensitivity {
       share(set.right(), set.operator() == Operator.OR ? allowed : new HashMap<>());
     } else if (formula instanceof GroupAggregate aggregate) {
       share(aggregate.operand(), divide(aggregate, allowed));
+    } else if (formula instanceof HistogramQuantile quantile && quantile.isOfCells()) {
+      Vector cells = resultOf(quantile.operand());
+      share(quantile.operand(), quantile.widthsOfCells(cells, allowed, inputs.meter()));
     } else if (!(formula instanceof Formula.Absent)) {
       formula.operands().forEach(this::requireExact);
     }

@@ -5,7 +5,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.number.Range;
 
 /** How a term combines its members' values. */
-public sealed interface Reduction permits Sum, Extreme, Count, Quantile, TopK {
+public sealed interface Reduction permits Sum, HistogramSum, Extreme, Count, Quantile, TopK {
   Reduction SUM = new Sum();
   Extreme MIN = new Extreme(-1);
   Extreme MAX = new Extreme(1);

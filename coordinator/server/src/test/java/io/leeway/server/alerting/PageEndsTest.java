@@ -238,6 +238,7 @@ class PageEndsTest {
         true,
         null,
         null,
+        null,
         ranking,
         decision);
   }

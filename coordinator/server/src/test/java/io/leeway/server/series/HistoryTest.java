@@ -172,6 +172,7 @@ class HistoryTest {
             true,
             null,
             null,
+            null,
             List.of(leader),
             null);
 
@@ -322,6 +323,7 @@ class HistoryTest {
             null,
             status == Status.BOUNDED,
             status == Status.BOUNDED ? Basis.ALL : null,
+            null,
             null,
             List.of(),
             null),
