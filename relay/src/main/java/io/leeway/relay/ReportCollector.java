@@ -6,6 +6,7 @@ import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
@@ -104,6 +105,12 @@ final class ReportCollector {
   /** How long after their slots most reports had arrived; zero if most never did. */
   long lagUs() {
     return Math.max(0, mostArrivedAtUs.orElse(slotsEndAtUs) - slotsEndAtUs);
+  }
+
+  /** Returns the readings that it keeps of a source's expressions. */
+  Readings readingsOf(SourceState source) {
+    SourceReport said = reports.get(source);
+    return said == null ? Readings.NONE : said.expressions();
   }
 
   boolean hasReportFrom(SourceState source) {

@@ -7,6 +7,8 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ReportTimes;
@@ -27,6 +29,12 @@ final class ReportCollectors implements ReportCollector.Requester {
 
   /** Requests that a relay may send beyond one a source a beat, so that a tiny zone can retry. */
   private static final int SPARE_ASKS = 50;
+
+  /**
+   * A source's readings keep their own edition of its dictionaries, and each report may begin a new
+   * one.
+   */
+  private static final int MAX_BYTES_OF_NAMES = 4 * EncodedReadings.MAX_BYTES_OF_NAMES;
 
   private final Clock clock;
   private final DatagramPort port;
@@ -66,6 +74,11 @@ final class ReportCollectors implements ReportCollector.Requester {
   boolean onReport(SourceState source, SourceReport sourceReport, TimeFix now) {
     Report report = sourceReport.report();
     long instantUs = report.instantUs();
+    if (report.expressions() != null && report.expressions().hasNewNames()) {
+      Readings.limit(
+          byInstant.descendingMap().values().stream().map(one -> one.readingsOf(source)).toList(),
+          MAX_BYTES_OF_NAMES);
+    }
     if (instantUs < now.time().earliestUs() - timetable.answerLifetimeUs()) {
       // No instant so old is collected, and arithmetic on an extreme one could overflow.
       return false;

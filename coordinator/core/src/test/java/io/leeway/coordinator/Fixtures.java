@@ -3,9 +3,12 @@ package io.leeway.coordinator;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
+import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 
@@ -21,5 +24,12 @@ public final class Fixtures {
 
   public static LiveTerm termOf(TermRegistry registry, String query) {
     return registry.put(new StandingQuery(query, Query.parse(query), 1, 0, "")).terms().get(0);
+  }
+
+  /** Returns the first term of an expression, which no registry knows of. */
+  public static ResolvedTerm resolve(String expression) {
+    Term term = Query.parse(expression + " within 1").expression().terms().get(0);
+    return new ResolvedTerm(
+        term, new MemberSetCache(term.selector(), new RosterScanner(Progress.IGNORED)));
   }
 }

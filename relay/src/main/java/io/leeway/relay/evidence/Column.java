@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.KeyValidator;
@@ -8,6 +7,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -56,7 +56,9 @@ final class Column {
 
   /** Returns the labels whose values make up each of its keys, if it names them. */
   List<String> keyLabels() {
-    return expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY ? root.by().labels() : List.of();
+    return expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY
+        ? root.by().labels()
+        : List.of();
   }
 
   boolean isEvaluatedByAgents() {

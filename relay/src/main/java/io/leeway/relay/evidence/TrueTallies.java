@@ -1,12 +1,12 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.model.formula.HistogramCells;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Tally.UnknownSources;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
@@ -54,11 +54,15 @@ public final class TrueTallies {
       unknown.computeIfAbsent(reason, first -> new BitSet()).set(source);
     }
 
-    /** Replaces the sum of a histogram's buckets with its cells, which have only those of the listing's window. */
+    /**
+     * Replaces the sum of a histogram's buckets with its cells, which have only those of the
+     * listing's window.
+     */
     void makeCells(double q, List<String> labels) {
       KeyedSummary buckets = combiner.summary(Listing.ALL);
       combiner = new Combiner(subject.combination());
-      combiner.add(HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size()));
+      combiner.add(
+          HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size()));
       listing = Listing.ALL;
     }
 

@@ -61,12 +61,16 @@ public final class Layout {
     }
   }
 
+  /** Passing over so many subjects takes about as long as working on one cell. */
+  private static final int SUBJECTS_PER_STEP = 16;
+
   private final int sources;
   private final KeyPool keys;
   private final List<@Nullable Entry> entries = new ArrayList<>();
   private final Object2IntMap<Subject> numbers = new Object2IntLinkedOpenHashMap<>();
   private long plans;
   private int cells;
+  private long steps;
 
   public Layout(int sources, KeyPool keys) {
     this.sources = sources;
@@ -76,6 +80,14 @@ public final class Layout {
   /** Returns how many plans it has applied. */
   public long plans() {
     return plans;
+  }
+
+  /**
+   * Returns the work that digests have caused beyond reading them: about one step for each cell
+   * that they have touched.
+   */
+  public long steps() {
+    return steps;
   }
 
   /** Returns a number that is above every subject's. */
@@ -144,10 +156,12 @@ public final class Layout {
       require(scale.factor() > 0 && Float.isFinite(scale.factor()), "an impossible scale factor");
       byQuestion.put(entry(scale.subject()).subject.question(), scale.factor());
     }
+    steps += factors.isEmpty() ? 0 : size();
     for (int number = 0; number < entries.size() && !factors.isEmpty(); number++) {
       Entry entry = entries.get(number);
       Float factor = entry == null ? null : byQuestion.get(entry.subject.question());
       if (entry != null && factor != null && !entry.rule.isExact()) {
+        steps += entry.centres.size();
         entry.centres = scaled(entry.centres, factor);
         entry.filter = null;
       }
@@ -161,6 +175,7 @@ public final class Layout {
   public @Nullable Tally[] apply(Digest.Changes changes, BitSet covered, Listener listener) {
     require(covered.length() <= size(), "an unknown subject");
     @Nullable Tally[] claims = new Tally[size()];
+    steps += 1 + size() / SUBJECTS_PER_STEP;
     List<Update> updates = Update.decode(changes.updates(), keys);
     require(
         countGroups(changes.factors(), updates) == changes.groups(),
@@ -176,6 +191,7 @@ public final class Layout {
     for (int number = covered.nextSetBit(0); number >= 0; number = covered.nextSetBit(number + 1)) {
       if (claims[number] == null) {
         claims[number] = filter(number);
+        steps += 1 + centres(number).size();
       }
     }
     return claims;
@@ -194,6 +210,7 @@ public final class Layout {
 
   private Tally claimOf(Update update) {
     Entry entry = entry(update.number());
+    steps += entry.centres.size();
     checkUnknown(update.unknown(), entry.subject.sources());
     KeyedSummary values = update.values();
     if (update.kind() == Update.Kind.CHANGES) {
@@ -251,13 +268,13 @@ public final class Layout {
     if (unknown.isEmpty()) {
       return;
     }
-    BitSet left = new BitSet();
-    group.addTo(left);
+    BitSet named = new BitSet();
     for (Tally.UnknownSources some : unknown) {
+      Positions sources = some.sources();
       require(
-          some.sources().size() > 0 && some.sources().allIn(left),
+          sources.size() > 0 && sources.stream().allMatch(group::contains) && !sources.anyIn(named),
           "a source is left out of a group that does not have it");
-      some.sources().stream().forEach(left::clear);
+      sources.addTo(named);
     }
   }
 

@@ -19,15 +19,23 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
   private static final double ROUNDING = 0x1p-12;
 
   /**
-   * Where cells roam. One whose centre is within {@code centres} has {@code filter} as its filter. Any other reports before it falls back among them, since it may be the one that holds the result up.
+   * Where cells roam. One whose centre is within {@code centres} has {@code filter} as its filter.
+   * Any other reports before it falls back among them, since it may be the one that holds the
+   * result up.
    */
   public record Band(Range centres, Range filter) {
     private Range filterOf(Range centre, Range close) {
-      if (centres.contains(centre)) { return filter; }
+      if (centres.contains(centre)) {
+        return filter;
+      }
       boolean isAbove = centre.hi() > centres.hi();
       return isAbove
-          ? new Range(Math.max(close.lo(), Math.min(close.hi(), centres.hi())), Math.max(close.hi(), filter.hi()))
-          : new Range(Math.min(close.lo(), filter.lo()), Math.min(close.hi(), Math.max(close.lo(), centres.lo())));
+          ? new Range(
+              Math.max(close.lo(), Math.min(close.hi(), centres.hi())),
+              Math.max(close.hi(), filter.hi()))
+          : new Range(
+              Math.min(close.lo(), filter.lo()),
+              Math.min(close.hi(), Math.max(close.lo(), centres.lo())));
     }
 
     private static @Nullable Band and(@Nullable Band one, @Nullable Band other) {

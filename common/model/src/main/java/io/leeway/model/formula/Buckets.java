@@ -3,12 +3,13 @@ package io.leeway.model.formula;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 
-/** Finds the buckets of a sum of histograms. As in Prometheus, it has the coarsest of their scales. */
+/**
+ * Finds the buckets of a sum of histograms. As in Prometheus, it has the coarsest of their scales.
+ */
 final class Buckets {
   private static final double LOG_OF_TWO = StrictMath.log(2);
   private static final int NO_SCALE = Integer.MAX_VALUE;
@@ -31,10 +32,13 @@ final class Buckets {
     if (scale < scales.getMax()) {
       all.replaceAll(bucket -> new Bucket(atScale(bucket.span(), scale), bucket.interpolation()));
     }
-    if (scale != NO_SCALE && certain.stream().allMatch(it -> it.isUnknown() || scaleOf(it) != scale)) {
+    if (scale != NO_SCALE
+        && certain.stream().allMatch(it -> it.isUnknown() || scaleOf(it) != scale)) {
       all.replaceAll(bucket -> Bucket.unknown(bucket.span()));
     }
-    all.sort(Comparator.comparing(Bucket::span, Comparator.comparingDouble(Range::lo).thenComparingDouble(Range::hi)));
+    all.sort(
+        Comparator.comparing(
+            Bucket::span, Comparator.comparingDouble(Range::lo).thenComparingDouble(Range::hi)));
     List<Bucket> merged = new ArrayList<>();
     for (Bucket bucket : all) {
       int last = merged.size() - 1;

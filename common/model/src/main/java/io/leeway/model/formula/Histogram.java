@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -22,12 +21,16 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   private static final double INFINITY = Double.POSITIVE_INFINITY;
   private static final Range NONE = Range.exactly(0);
 
-  /** The search for a tolerance tries so many, between the greatest remainder and a millionth of it. */
+  /**
+   * The search for a tolerance tries so many, between the greatest remainder and a millionth of it.
+   */
   private static final int TOLERANCES_TRIED = 10;
 
   /** Takes the counts of the buckets, by their values of one of these labels. */
   static Histogram of(double q, List<String> labels, Map<String, Sample> counts) {
-    return labels.contains(HistogramQuantile.EDGE) ? ofClassic(q, counts) : ofExponential(q, counts);
+    return labels.contains(HistogramQuantile.EDGE)
+        ? ofClassic(q, counts)
+        : ofExponential(q, counts);
   }
 
   /**
@@ -66,7 +69,8 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
         (text, count) -> {
           Range span = parseSpan(text);
           byUpperEdge.computeIfAbsent(span.hi(), it -> new ArrayList<>()).add(count);
-          (count.presence() == Truth.TRUE ? certain : doubtful).add(new Bucket(span, Interpolation.LOGARITHMIC));
+          (count.presence() == Truth.TRUE ? certain : doubtful)
+              .add(new Bucket(span, Interpolation.LOGARITHMIC));
         });
     List<Bucket> buckets = Buckets.merge(certain, doubtful);
     List<Range> cumulative = new ArrayList<>();
@@ -141,7 +145,9 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
       double trial = Math.sqrt(passing) * Math.sqrt(failing);
       // A filter is not centred on the true value, so it can reach twice as far on one side.
       Histogram furthest = blurred(2 * trial);
-      if (furthest.isDefined() == Truth.TRUE && !furthest.value().isOpen() && blurred(trial).value().width() <= width) {
+      if (furthest.isDefined() == Truth.TRUE
+          && !furthest.value().isOpen()
+          && blurred(trial).value().width() <= width) {
         passing = trial;
         tolerance = trial;
       } else {
@@ -154,7 +160,8 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
     double[] widths = new double[remainders.size()];
     for (int edge = 0; edge < widths.length && tolerance > 0; edge++) {
       boolean isNear = firstNear <= edge && edge <= lastNear;
-      widths[edge] = Math.max(2 * tolerance, isNear ? 0 : remainders.get(edge).smallestMagnitude() / 2);
+      widths[edge] =
+          Math.max(2 * tolerance, isNear ? 0 : remainders.get(edge).smallestMagnitude() / 2);
     }
     return widths;
   }

@@ -1,23 +1,22 @@
 package io.leeway.model.formula;
 
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
+import io.leeway.model.formula.Bucket.Interpolation;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.model.keyed.KeyedSummary;
-import io.leeway.model.formula.Bucket.Interpolation;
-import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a {@link Histogram} into cells that can be added up key by key, and their sum back into a
@@ -33,7 +32,9 @@ public final class HistogramCells {
 
   /** A bucket whose remainder applies from its upper edge until that of its histogram's next. */
   private record Cell(Bucket bucket, double until) {
-    /** Returns a cell that applies at no edge, and only says that observations may be in a range. */
+    /**
+     * Returns a cell that applies at no edge, and only says that observations may be in a range.
+     */
     static Cell covering(double lo, double hi) {
       return new Cell(Bucket.unknown(new Range(lo, hi)), hi);
     }
@@ -43,7 +44,13 @@ public final class HistogramCells {
     }
 
     String text() {
-      return bucket.interpolation().ordinal() + "," + bucket.span().lo() + "," + bucket.span().hi() + "," + until;
+      return bucket.interpolation().ordinal()
+          + ","
+          + bucket.span().lo()
+          + ","
+          + bucket.span().hi()
+          + ","
+          + until;
     }
 
     /** A relay made the text, so it may be anything. Nonsense overlaps every bucket. */
@@ -71,23 +78,40 @@ public final class HistogramCells {
    * @param buckets the exact sum of the servers' buckets, whose keys have these labels
    * @param window the buckets that do not reach into this range are left out
    */
-  public static KeyedSummary of(KeyedSummary buckets, List<String> labels, double q, Range window, int servers) {
+  public static KeyedSummary of(
+      KeyedSummary buckets, List<String> labels, double q, Range window, int servers) {
     int index = labels.indexOf(HistogramQuantile.bucketLabel(labels));
     if (buckets.unlisted() != null || index < 0) {
       return new KeyedSummary(List.of(), new KeyedValue(Key.NONE, -INFINITY, INFINITY, 0, servers));
     }
     Set<Key> certain = new HashSet<>();
-    buckets.listed().stream().filter(bucket -> bucket.surely() > 0).forEach(bucket -> certain.add(bucket.key().with(index, "")));
+    buckets.listed().stream()
+        .filter(bucket -> bucket.surely() > 0)
+        .forEach(bucket -> certain.add(bucket.key().with(index, "")));
     List<KeyedValue> cells = new ArrayList<>();
-    byHistogram(HistogramQuantile.doubtPartialBuckets(buckets, labels), index).forEach((key, counts) ->
-      of(Histogram.of(q, labels, counts), window).forEach((cell, remainder) ->
-          cells.add(new KeyedValue(key.with(index, cell), remainder.lo(), remainder.hi(), certain.contains(key) ? 1 : 0, servers))));
+    byHistogram(HistogramQuantile.doubtPartialBuckets(buckets, labels), index)
+        .forEach(
+            (key, counts) ->
+                of(Histogram.of(q, labels, counts), window)
+                    .forEach(
+                        (cell, remainder) ->
+                            cells.add(
+                                new KeyedValue(
+                                    key.with(index, cell),
+                                    remainder.lo(),
+                                    remainder.hi(),
+                                    certain.contains(key) ? 1 : 0,
+                                    servers))));
     return new KeyedSummary(cells, null);
   }
 
-  /** Returns the range of the quantiles of all the histograms that have one, or null if none has. */
+  /**
+   * Returns the range of the quantiles of all the histograms that have one, or null if none has.
+   */
   public static @Nullable Range hullOfQuantiles(KeyedSummary cells, List<String> labels, double q) {
-    return byHistogram(cells, labels.indexOf(HistogramQuantile.bucketLabel(labels))).values().stream()
+    return byHistogram(cells, labels.indexOf(HistogramQuantile.bucketLabel(labels)))
+        .values()
+        .stream()
         .map(sums -> add(q, sums, WorkMeter.unlimited()))
         .filter(histogram -> histogram.isDefined() != Truth.FALSE)
         .map(histogram -> histogram.isDefined() == Truth.TRUE ? histogram.value() : Range.ALL)
@@ -96,8 +120,8 @@ public final class HistogramCells {
   }
 
   /**
-   * Returns, for each cell, the share of its histogram's servers that have it. Several cells apply at
-   * an edge if the servers' buckets differ, and they share the width that the edge is allowed.
+   * Returns, for each cell, the share of its histogram's servers that have it. Several cells apply
+   * at an edge if the servers' buckets differ, and they share the width that the edge is allowed.
    */
   public static Map<Key, Double> sharesOf(KeyedSummary cells, List<String> labels) {
     int index = labels.indexOf(HistogramQuantile.bucketLabel(labels));
@@ -110,7 +134,14 @@ public final class HistogramCells {
       }
     }
     Map<Key, Double> shares = new HashMap<>();
-    cells.listed().forEach(value -> shares.put(value.key(), (double) value.possibly() / servers.getOrDefault(value.key().with(index, ""), value.possibly())));
+    cells
+        .listed()
+        .forEach(
+            value ->
+                shares.put(
+                    value.key(),
+                    (double) value.possibly()
+                        / servers.getOrDefault(value.key().with(index, ""), value.possibly())));
     return shares;
   }
 
@@ -118,8 +149,13 @@ public final class HistogramCells {
     Map<Key, Map<String, Sample>> histograms = new LinkedHashMap<>();
     for (KeyedValue value : summary.listed()) {
       if (value.possibly() > 0) {
-      histograms.computeIfAbsent(value.key().with(index, ""), first -> new LinkedHashMap<>())
-          .put(value.key().values().get(index), value.surely() > 0 ? Sample.certain(value.range()) : Sample.possible(value.range()));
+        histograms
+            .computeIfAbsent(value.key().with(index, ""), first -> new LinkedHashMap<>())
+            .put(
+                value.key().values().get(index),
+                value.surely() > 0
+                    ? Sample.certain(value.range())
+                    : Sample.possible(value.range()));
       }
     }
     return histograms;
@@ -141,13 +177,15 @@ public final class HistogramCells {
       end--;
     }
     // Only all its cells can show that a histogram has no observations.
-    if (histogram.isDefined() == Truth.FALSE || buckets.subList(first, end).stream().allMatch(Bucket::isUnknown)) {
+    if (histogram.isDefined() == Truth.FALSE
+        || buckets.subList(first, end).stream().allMatch(Bucket::isUnknown)) {
       first = 0;
       end = buckets.size();
     }
     Map<String, Range> cells = new LinkedHashMap<>();
     if (first > 0) {
-      cells.put(Cell.covering(-INFINITY, buckets.get(first - 1).span().hi()).text(), Range.exactly(0));
+      cells.put(
+          Cell.covering(-INFINITY, buckets.get(first - 1).span().hi()).text(), Range.exactly(0));
     }
     for (int edge = first; edge <= end; edge++) {
       Bucket bucket = edge == 0 ? Bucket.unknown(BEFORE_ALL) : buckets.get(edge - 1);
@@ -161,7 +199,8 @@ public final class HistogramCells {
   }
 
   /** Returns how wide each cell may be, for the quantile's number to be no wider than this. */
-  static Map<String, Double> widths(double q, Map<String, Sample> sums, double width, WorkMeter meter) {
+  static Map<String, Double> widths(
+      double q, Map<String, Sample> sums, double width, WorkMeter meter) {
     Histogram histogram = add(q, sums, meter);
     Map<String, Double> widths = new HashMap<>();
     if (histogram.isDefined() == Truth.TRUE) {
@@ -171,7 +210,13 @@ public final class HistogramCells {
         byEdge.put(histogram.buckets().get(edge - 1).span().hi(), ofEdges[edge]);
       }
       double loosest = Collections.max(byEdge.values());
-      sums.keySet().forEach(cell -> widths.put(cell, Cell.parse(cell).edgesIn(byEdge).values().stream().reduce(loosest, Math::min)));
+      sums.keySet()
+          .forEach(
+              cell ->
+                  widths.put(
+                      cell,
+                      Cell.parse(cell).edgesIn(byEdge).values().stream()
+                          .reduce(loosest, Math::min)));
     }
     return widths;
   }

@@ -1,17 +1,16 @@
 package io.leeway.model.formula;
 
-import java.util.function.UnaryOperator;
-import java.util.function.BiConsumer;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
-import java.util.HashMap;
-import java.util.ArrayList;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * PromQL's {@code histogram_quantile}, which interpolates within the bucket that the quantile is
@@ -32,7 +31,8 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
 
   /**
    * Puts in doubt each classic bucket that only some of its histogram's servers have, since it
-   * lacks the observations of the others. The summary must be exact, and its keys have these labels.
+   * lacks the observations of the others. The summary must be exact, and its keys have these
+   * labels.
    */
   public static KeyedSummary doubtPartialBuckets(KeyedSummary buckets, List<String> labels) {
     List<KeyedValue> listed = buckets.listed();
@@ -41,7 +41,8 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
       return buckets;
     }
     // Spellings of one edge, as 1 and 1.0, are one bucket.
-    UnaryOperator<Key> bucketOf = key -> key.with(edge, Double.toString(Histogram.parse(key.values().get(edge))));
+    UnaryOperator<Key> bucketOf =
+        key -> key.with(edge, Double.toString(Histogram.parse(key.values().get(edge))));
     Map<Key, Integer> surely = new HashMap<>();
     Map<Key, Integer> possibly = new HashMap<>();
     for (KeyedValue bucket : listed) {
@@ -53,8 +54,10 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
     List<KeyedValue> doubted = new ArrayList<>();
     for (KeyedValue bucket : listed) {
       Key key = bucket.key();
-      boolean isPartial = surely.getOrDefault(bucketOf.apply(key), 0) < servers.getOrDefault(key.with(edge, ""), 0);
-      doubted.add(isPartial ? new KeyedValue(key, bucket.lo(), bucket.hi(), 0, bucket.possibly()) : bucket);
+      boolean isPartial =
+          surely.getOrDefault(bucketOf.apply(key), 0) < servers.getOrDefault(key.with(edge, ""), 0);
+      doubted.add(
+          isPartial ? new KeyedValue(key, bucket.lo(), bucket.hi(), 0, bucket.possibly()) : bucket);
     }
     return new KeyedSummary(doubted, buckets.unlisted());
   }
@@ -80,14 +83,22 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
     return List.of(operand);
   }
 
-  /** Returns how wide each of the operand's cells may be, for the results to be no wider than this. */
+  /**
+   * Returns how wide each of the operand's cells may be, for the results to be no wider than this.
+   */
   Map<Labels, Double> widthsOfCells(Vector cells, Map<Labels, Double> allowed, WorkMeter meter) {
     String label = bucketLabel(operand.labels());
     Map<Labels, Double> widths = new HashMap<>();
-    cells.partition(labels()).forEach((group, part) -> {
-      Map<String, Double> byCell = HistogramCells.widths(q, byBucket(part), allowed.getOrDefault(group, 0.0), meter);
-      part.listed().keySet().forEach(cell -> widths.put(cell, byCell.getOrDefault(cell.get(label), 0.0)));
-    });
+    cells
+        .partition(labels())
+        .forEach(
+            (group, part) -> {
+              Map<String, Double> byCell =
+                  HistogramCells.widths(q, byBucket(part), allowed.getOrDefault(group, 0.0), meter);
+              part.listed()
+                  .keySet()
+                  .forEach(cell -> widths.put(cell, byCell.getOrDefault(cell.get(label), 0.0)));
+            });
     return widths;
   }
 

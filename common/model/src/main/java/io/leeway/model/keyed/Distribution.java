@@ -64,9 +64,14 @@ public final class Distribution {
     bins.add(new Bin(range, 0, COUNTLESS));
   }
 
+  /** Returns how many values certainly exist. */
+  public long fewestValues() {
+    return bins.stream().mapToLong(Bin::surely).sum();
+  }
+
   /** The value of nearest rank. Null if there is certainly no value. */
   public @Nullable KeyedValue quantile(BigDecimal q) {
-    long surely = bins.stream().mapToLong(Bin::surely).sum();
+    long surely = fewestValues();
     long possibly = bins.stream().mapToLong(Bin::possibly).sum();
     if (possibly == 0) {
       return null;

@@ -1,9 +1,9 @@
 package io.leeway.model.keyed;
 
-import java.util.Objects;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param histogramQuantile if the values are a histogram's buckets, the quantile whose cells are
  *     wanted in their place
  */
-public record Question(EncodedExpression expression, Combination combination, @Nullable Double histogramQuantile) {
+public record Question(
+    EncodedExpression expression, Combination combination, @Nullable Double histogramQuantile) {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Question that
         && expression.id() == that.expression.id()
-        && combination == that.combination && Objects.equals(histogramQuantile, that.histogramQuantile);
+        && combination == that.combination
+        && Objects.equals(histogramQuantile, that.histogramQuantile);
   }
 
   /** An enum's own hash differs from run to run, which would make a simulation unrepeatable. */
@@ -27,12 +29,15 @@ public record Question(EncodedExpression expression, Combination combination, @N
   }
 
   public void write(WireWriter out) {
-    out.shared(expression, EncodedExpression::write).choice(combination).optional(histogramQuantile, (q, to) -> to.float64(q));
+    out.shared(expression, EncodedExpression::write)
+        .choice(combination)
+        .optional(histogramQuantile, (q, to) -> to.float64(q));
   }
 
   public static Question read(WireReader in) {
     return new Question(
         in.shared(EncodedExpression.class, EncodedExpression::read),
-        in.choice(Combination.values()), in.optional(WireReader::float64));
+        in.choice(Combination.values()),
+        in.optional(WireReader::float64));
   }
 }

@@ -1,7 +1,7 @@
 package io.leeway.model.query;
 
-import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;

@@ -1,15 +1,15 @@
 package io.leeway.model.query;
 
-import io.leeway.model.formula.HistogramQuantile;
-import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Series;
 import io.leeway.model.reduction.Count;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
@@ -129,9 +129,13 @@ final class Terms {
     };
   }
 
-  /** Returns a quantile of some buckets. If they are a plain sum, its term is changed to have cells that can be filtered. */
+  /**
+   * Returns a quantile of some buckets. If they are a plain sum, its term is changed to have cells
+   * that can be filtered.
+   */
   Formula quantileOf(double q, Formula buckets) {
-    if (buckets instanceof Formula.Leaf leaf && terms.get(leaf.term()).reduction() == Reduction.SUM) {
+    if (buckets instanceof Formula.Leaf leaf
+        && terms.get(leaf.term()).reduction() == Reduction.SUM) {
       Term sum = terms.get(leaf.term());
       terms.set(leaf.term(), new Term(new HistogramSum(q), sum.expression(), sum.selector()));
       return new HistogramQuantile(q, buckets, true);

@@ -158,7 +158,8 @@ class FormulaTest {
             (label, buckets) -> {
               Vector exact = new Vector(buckets, null);
               double q = (index + 0.5) / observed.length;
-              Formula quantile = new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)), false);
+              Formula quantile =
+                  new HistogramQuantile(q, new Formula.Leaf(0, List.of(label)), false);
               for (Vector known : List.of(exact, blurred(exact, List.of(label), random))) {
                 Vector result =
                     quantile.evaluate(

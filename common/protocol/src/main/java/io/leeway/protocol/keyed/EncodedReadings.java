@@ -30,6 +30,11 @@ public record EncodedReadings(
     }
   }
 
+  /** Returns whether it adds to either dictionary. */
+  public boolean hasNewNames() {
+    return !expressions.names().isEmpty() || !keys.names().isEmpty();
+  }
+
   /** The bytes that count towards {@link #MAX_BYTES}. */
   int size() {
     return bytesOfNames() + body.length();

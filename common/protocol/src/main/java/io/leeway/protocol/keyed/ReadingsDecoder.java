@@ -6,9 +6,11 @@ import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +37,28 @@ public final class ReadingsDecoder {
   public static final class Readings {
     public static final Readings NONE = new Readings(Bytes.EMPTY, new Edition(-1));
 
-    private final Bytes body;
-    private final Edition edition;
+    private Bytes body;
+    private Edition edition;
 
     private Readings(Bytes body, Edition edition) {
       this.body = body;
       this.edition = edition;
+    }
+
+    /**
+     * Empties the last of some readings, so that the dictionaries which the others keep in memory
+     * were sent in no more than so many bytes.
+     */
+    public static void limit(List<Readings> kept, int mostBytes) {
+      Set<Edition> editions = new HashSet<>();
+      int bytes = 0;
+      for (Readings readings : kept) {
+        bytes += editions.add(readings.edition) ? readings.edition.bytesOfNames : 0;
+        if (bytes > mostBytes && readings != NONE) {
+          readings.body = NONE.body;
+          readings.edition = NONE.edition;
+        }
+      }
     }
 
     /** The ids of the expressions that the agent has. None if the report is malformed. */

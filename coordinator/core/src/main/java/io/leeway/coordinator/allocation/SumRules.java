@@ -1,8 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Comparator;
-import java.util.Objects;
-import io.leeway.model.reduction.HistogramSum;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -10,6 +7,7 @@ import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
@@ -17,10 +15,12 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -123,13 +123,25 @@ final class SumRules {
             watched == null ? null : listingAbove(gapPerMember * ownMembers(), watched));
   }
 
-  /** A cell that a new window or a new bucket brings has the least slack of its subject's others. */
+  /**
+   * A cell that a new window or a new bucket brings has the least slack of its subject's others.
+   */
   private void grantToHistogram(Listing listing) {
     for (PlannedSubject subject : subjects) {
       HalfWidth least =
-          budgets.keySet().stream().map(subject::cell).filter(Objects::nonNull).map(Cell::granted).min(Comparator.comparingDouble(HalfWidth::amount)).orElse(HalfWidth.NONE);
+          budgets.keySet().stream()
+              .map(subject::cell)
+              .filter(Objects::nonNull)
+              .map(Cell::granted)
+              .min(Comparator.comparingDouble(HalfWidth::amount))
+              .orElse(HalfWidth.NONE);
       Slack others = new Slack(least, null);
-      subject.require(term, new Rule(Boolean.getBoolean("unnamed") ? Map.of() : namedOf(subject, budgets.keySet(), others), others, listing));
+      subject.require(
+          term,
+          new Rule(
+              Boolean.getBoolean("unnamed") ? Map.of() : namedOf(subject, budgets.keySet(), others),
+              others,
+              listing));
     }
     term.statistics().onListingChosen(listing);
   }

@@ -11,9 +11,7 @@ import io.leeway.model.query.Term;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -28,10 +26,12 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
       return new Operand(zero, zero, result);
     }
     boolean isHistogram =
-        !term.isOfHistogram() && term.keys().contains(HistogramQuantile.EDGE)
+        !term.isOfHistogram()
+            && term.keys().contains(HistogramQuantile.EDGE)
             && expression.formula().parts().anyMatch(HistogramQuantile.class::isInstance);
     UnaryOperator<KeyedSummary> prepare =
-        summary -> isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary;
+        summary ->
+            isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary;
     boolean averages = aggregate == Aggregate.AVG;
     Vector overAll =
         vectorOf(prepare.apply(result.overAll()), term, averages ? result.members() : 1);

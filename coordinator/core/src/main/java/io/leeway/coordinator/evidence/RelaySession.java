@@ -125,6 +125,11 @@ public final class RelaySession {
     return new Claims(this, digest, layout.apply(digest.changes(), digest.covered(), listener));
   }
 
+  /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
+  public long steps() {
+    return layout.steps();
+  }
+
   /** Returns a negative number if the relay's latest digest knew no such subject. */
   int numberOf(Subject subject) {
     return layout.numberOf(subject);

@@ -1,11 +1,13 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.reduction.HistogramSum;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.MemberSet;
@@ -46,7 +48,11 @@ public class ResolvedTerm {
     this.reduction = term.reduction();
     this.membership = membership;
     ServerExpression contribution = reduction.contributionOf(term.expression());
-    this.question = new Question(EncodedExpression.of(contribution), reduction.combination(), reduction instanceof HistogramSum sum ? sum.q() : null);
+    this.question =
+        new Question(
+            EncodedExpression.of(contribution),
+            reduction.combination(),
+            reduction instanceof HistogramSum sum ? sum.q() : null);
     this.keys = new KeyValidator(contribution);
     this.name = term.metric();
     this.metricNames = contribution.metrics();
@@ -136,8 +142,16 @@ public class ResolvedTerm {
     return ExpressionRange.of(term.expression(), byMetric);
   }
 
-  /** Returns whether these sources of a zone could have made the summary's keys. */
+  /**
+   * Returns whether these sources of a zone could have made the summary's keys, and a gauge's
+   * counts.
+   */
   final boolean accepts(KeyedSummary summary, Zone zone, Positions sources) {
+    if (term.isOfGauge()
+        && question.combination() == Combination.DISTRIBUTION
+        && new Distribution(summary).fewestValues() > sources.size()) {
+      return false;
+    }
     return keys.accepts(summary, question.combination(), zone, sources);
   }
 

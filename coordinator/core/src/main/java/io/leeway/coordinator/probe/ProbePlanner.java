@@ -1,6 +1,5 @@
 package io.leeway.coordinator.probe;
 
-import java.util.Objects;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /**
@@ -121,7 +121,8 @@ public final class ProbePlanner {
 
   /**
    * A quantile is counted finely where it has turned out to be. A ranked sum lists all its keys
-   * once the first few have failed. A histogram keeps its window, and so its cells, unless all that could help is wanted.
+   * once the first few have failed. A histogram keeps its window, and so its cells, unless all that
+   * could help is wanted.
    */
   private Listing listingFor(LiveTerm term, Pass pass, double width) {
     if (term.reduction() instanceof Quantile) {
@@ -129,7 +130,9 @@ public final class ProbePlanner {
       int members = term.resolveMembers(own.roster()).members();
       return Listing.ofBins(window, Range.ALL, Distribution.bitsFor(window, width, members));
     } else if (term.term().isOfHistogram()) {
-      return width == 0 ? Listing.ALL : Objects.requireNonNullElse(term.statistics().listing(), Listing.ALL);
+      return width == 0
+          ? Listing.ALL
+          : Objects.requireNonNullElse(term.statistics().listing(), Listing.ALL);
     }
     return term.isCoarse() && pass.number() > 1 ? Listing.ALL : term.firstListing();
   }

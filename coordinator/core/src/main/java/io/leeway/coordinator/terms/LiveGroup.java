@@ -1,6 +1,5 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.model.formula.HistogramCells;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.answer.Operand;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
@@ -93,8 +93,12 @@ public final class LiveGroup implements Certifier.Group {
       LiveTerm term, TermResult latest, Sensitivity sensitivity) {
     Query asked = query.standing().query();
     boolean isOfHistogram = term.term().isOfHistogram();
-    Map<Key, Double> shares = isOfHistogram ? HistogramCells.sharesOf(latest.overReported(), term.term().keys()) : Map.of();
-    boolean isRelative = !isOfHistogram && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
+    Map<Key, Double> shares =
+        isOfHistogram
+            ? HistogramCells.sharesOf(latest.overReported(), term.term().keys())
+            : Map.of();
+    boolean isRelative =
+        !isOfHistogram && sensitivity.results().stream().allMatch(asked.bound()::isRelativeAt);
     Map<Key, HalfWidth> allowances = new HashMap<>();
     for (KeyedValue value : latest.overReported().listed()) {
       Labels group = term.term().labelsOf(value.key().values());
@@ -112,7 +116,9 @@ public final class LiveGroup implements Certifier.Group {
       allowances.put(
           value.key(),
           HalfWidth.of(
-              shares.getOrDefault(value.key(), 1.0) * strictest / 2, value.range().middle(), isRelative && !value.range().isOpen()));
+              shares.getOrDefault(value.key(), 1.0) * strictest / 2,
+              value.range().middle(),
+              isRelative && !value.range().isOpen()));
     }
     return allowances;
   }

@@ -110,7 +110,9 @@ public final class LiveTerm extends ResolvedTerm {
   public TermSummary trim(TermSummary summary) {
     int k = leadersNeeded();
     int leaders = k == 0 ? KEYS_PLANNED : 2 * k + 2;
-    if (summary.values().listed().size() <= leaders || reduction() instanceof Quantile || term().isOfHistogram()) {
+    if (summary.values().listed().size() <= leaders
+        || reduction() instanceof Quantile
+        || term().isOfHistogram()) {
       return summary;
     }
     Listing listing = Listing.of(leaders, listing().wanted(), Range.ALL);

@@ -1,8 +1,10 @@
 package io.leeway.coordinator.zone;
 
+import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.cluster.Decisions;
+import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.SurveyReply.Duty;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
@@ -13,6 +15,7 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Layout;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -34,11 +37,20 @@ public final class OwnedZone {
 
   private static final int SPIKES_PER_SECOND = 200;
 
+  /**
+   * A digest of a few bytes can touch every cell. The largest honest zone touches each about three
+   * times a beat.
+   */
+  private static final int STEPS_AT_ONCE = 6 * Layout.MAX_CELLS;
+
+  private static final int STEPS_PER_SECOND = 2 * Layout.MAX_CELLS;
+
   /** After so many beats a relay has been sent the agents' addresses, and knows the time. */
   private static final int BEATS_TO_START = 2;
 
   private final int number;
   private final TokenBucket spikeBudget;
+  private final TokenBucket digestBudget;
   private final long spreadUs;
   private final LongSupplier sessionNumbers;
   private final KeyPool keys;
@@ -65,6 +77,7 @@ public final class OwnedZone {
       long nowUs) {
     this.number = number;
     this.spikeBudget = new TokenBucket(SPIKES_AT_ONCE, SPIKES_PER_SECOND, nowUs);
+    this.digestBudget = new TokenBucket(STEPS_AT_ONCE, STEPS_PER_SECOND, nowUs);
     this.spreadUs = spreadUs;
     this.sessionNumbers = sessionNumbers;
     this.keys = keys;
@@ -131,10 +144,16 @@ public final class OwnedZone {
         : null;
   }
 
-  void onDigest(Digest digest, long nowUs) {
+  /** Applies a digest to its session. If this throws, the session must end. */
+  Claims read(RelaySession session, Digest digest, long nowUs) {
+    require(digestBudget.tryTake(nowUs), "the zone's digests take too much work");
+    long stepsBefore = session.steps();
+    Claims claims = session.apply(digest);
+    digestBudget.take(session.steps() - stepsBefore, nowUs);
     if (!digest.presence().present().isEmpty()) {
       choice.onSourcesHeard(nowUs);
     }
+    return claims;
   }
 
   /** A spike that is dropped still rides on its source's next report. */

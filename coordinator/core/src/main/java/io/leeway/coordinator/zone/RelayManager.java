@@ -264,9 +264,7 @@ public final class RelayManager {
       connection.onStamp(digest.sentAtUs(), nowUs);
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
-        Claims claims = relaySession.apply(digest);
-        ownedZone.onDigest(digest, nowUs);
-        listener.onDigest(claims);
+        listener.onDigest(ownedZone.read(relaySession, digest, nowUs));
       }
 
     } else if (frame instanceof AgentAddresses directory) {

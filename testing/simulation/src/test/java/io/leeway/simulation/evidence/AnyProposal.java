@@ -28,6 +28,7 @@ import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
@@ -70,14 +71,13 @@ public final class AnyProposal implements Runnable {
   private static final int MOST_SUBJECTS = 12;
   private static final List<String> QUESTIONS =
       List.of(
-          "sum(load@)",
-          "max(load@)",
-          "min(load@)",
-          "count(load@ > 110)",
-          "quantile(0.5, load@)",
-          "topk(2, load@)",
-          "bottomk(2, load@)",
-          "sum by (k) (sessions@)");
+          "sum(load)",
+          "max(load)",
+          "min(load)",
+          "count(load > 110)",
+          "quantile(0.5, load)",
+          "topk(2, load)",
+          "bottomk(2, load)");
   private static final List<String> GROUPS = List.of("s.", "s[0-2]", "s[1-4]", "s5", "s[05]");
 
   /** One instant, as the sources, the relay and the coordinator have it. */
@@ -112,9 +112,12 @@ public final class AnyProposal implements Runnable {
 
   public AnyProposal() {
     RosterScanner scanner = new RosterScanner(Progress.IGNORED);
-    for (String question : QUESTIONS) {
+    List<Term> asked = new ArrayList<>(List.of(RandomZone.KEYED));
+    QUESTIONS.forEach(question -> asked.add(RandomZone.termOf(question)));
+    for (Term question : asked) {
       for (String group : GROUPS) {
-        Term term = RandomZone.termOf(question.replace("@", "{id=~\"" + group + "\"}"));
+        Selector selector = RandomZone.termOf("sum(load{id=~'" + group + "'})").selector();
+        Term term = new Term(question.reduction(), question.expression(), selector);
         ResolvedTerm resolved =
             new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner));
         Positions sources = resolved.resolveMembers(ROSTER).slices().get(0).positions();
@@ -125,6 +128,7 @@ public final class AnyProposal implements Runnable {
 
   @Override
   public void run() {
+    assertThat(RandomZone.KEYED.keys()).containsExactly("k");
     openInstant();
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(8)) {

@@ -36,7 +36,7 @@ final class RandomZone {
   static final int SOURCES = 6;
   static final String GAUGE = "load";
   static final List<Key> KEYS = List.of(Key.of("a"), Key.of("b"), Key.of("c"), Key.of("d"));
-  static final Term KEYED = termOf("sum by (k) (sessions)");
+  static final Term KEYED = termOf("topk(2, sum by (k) (requests))");
   static final Roster ROSTER =
       Roster.EMPTY
           .withMetric(1, new Metric(GAUGE, "", 0, 1_000, 1))
@@ -86,8 +86,6 @@ final class RandomZone {
             : new Reading(
                 truth.gauge() - anyDoubt(),
                 truth.gauge(),
-                none,
-                none,
                 random.nextInt(9) == 0 ? 500 : none,
                 none);
     EncodedReadings encoded =

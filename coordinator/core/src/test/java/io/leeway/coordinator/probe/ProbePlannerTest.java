@@ -1,0 +1,172 @@
+package io.leeway.coordinator.probe;
+
+import static io.leeway.coordinator.ScriptedRelay.update;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.Fixtures;
+import io.leeway.coordinator.ScriptedRelay;
+import io.leeway.coordinator.aggregation.LocalAggregator;
+import io.leeway.coordinator.allocation.ZonePlans;
+import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.ProbeTarget;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.Frame;
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.number.Range;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three zones of two sources each, whose filters are 10, 100 and 40 wide and all start at zero. */
+class ProbePlannerTest {
+  private static final long BEAT_US = 1_800_000;
+  private static final long PASS_US = 200_000;
+  private static final long DEADLINE_US = 1_000_000;
+  private static final List<Float> FILTER_WIDTHS = List.of(10f, 100f, 40f);
+
+  private final TermRegistry registry = Fixtures.registry();
+  private final LiveTerm sum = Fixtures.termOf(registry, "sum(load) within 1");
+  private final LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
+  private final Roster roster = threeZones();
+  private final List<ScriptedRelay> relays =
+      IntStream.range(0, FILTER_WIDTHS.size())
+          .mapToObj(zone -> new ScriptedRelay(roster, zone))
+          .toList();
+  private final ZonePlans plans = new ZonePlans(registry, new Sessions());
+  private final LocalAggregator own =
+      new LocalAggregator(
+          BEAT_US, roster, new OutlierRegistry(), FailureListener.RETHROW, Progress.IGNORED);
+  private final ProbePlanner planner = new ProbePlanner(own, plans, (term, pass, nowUs) -> {});
+  private final Map<Integer, Probe> probes = new TreeMap<>();
+
+  ProbePlannerTest() {
+    plans.onSession();
+    plans.poll(0);
+    for (int zone = 0; zone < relays.size(); zone++) {
+      ScriptedRelay relay = relays.get(zone);
+      float half = FILTER_WIDTHS.get(zone) / 2;
+      Rule rule = new Rule(Map.of(), new Slack(new HalfWidth(half, false), null), Listing.ALL);
+      Plan plan =
+          new Plan(
+              new BitSet(),
+              List.of(),
+              0,
+              List.of(new Plan.NewRule(0, rule), new Plan.NewRule(1, rule)));
+      relay.session.record(plan);
+      relay.follow(plan);
+      relay.say(0, true, update(0, half), update(1, half));
+      own.add(relay.say(BEAT_US, true), 0);
+    }
+  }
+
+  @Test
+  void aSumIsNarrowedByTheSumsOfItsWidestZones() {
+    narrow(sum, 100, 0);
+
+    assertThat(probes).containsOnlyKeys(1);
+    assertThat(requireNonNull(probes.get(1)).requests())
+        .map(Probe.Request::number)
+        .containsExactly(relays.get(1).numberOf(sum));
+  }
+
+  @Test
+  void aMaxIsNarrowedOnlyWhereAMemberMayBeTooHigh() {
+    narrow(max, 20, 0);
+
+    assertThat(probes).containsOnlyKeys(1, 2);
+  }
+
+  @Test
+  void eachPassWaitsForTheLastAndAsksForMore() {
+    long againAtUs = narrow(sum, 100, 0);
+
+    narrow(sum, 100, againAtUs - 1);
+    assertThat(probes).isEmpty();
+
+    narrow(sum, 100, againAtUs);
+    assertThat(probes).as("the widest has been asked already").containsOnlyKeys(2);
+  }
+
+  @Test
+  void withLittleTimeLeftTheSecondPassAsksForEverything() {
+    long againAtUs = narrow(sum, 100, DEADLINE_US - 2 * PASS_US + 1);
+    assertThat(probes).containsOnlyKeys(1);
+
+    narrow(sum, 100, againAtUs);
+    assertThat(probes).containsOnlyKeys(0, 2);
+  }
+
+  @Test
+  void aZoneThatHasJustGivenItsValueIsNotProbed() {
+    own.add(relays.get(1).say(BEAT_US, false, update(relays.get(1).numberOf(sum), 7)), 0);
+
+    narrow(sum, 0, 0);
+
+    assertThat(probes).containsOnlyKeys(0, 2);
+  }
+
+  private long narrow(LiveTerm term, double width, long nowUs) {
+    own.amend(registry.terms(), nowUs);
+    Range value = requireNonNull(own.summaryOf(term).values().get(Key.NONE)).range();
+    long againAtUs =
+        planner.narrow(
+            term,
+            new ProbeTarget(Key.NONE, value, width),
+            new ProbePlanner.Pacing(nowUs, PASS_US, DEADLINE_US));
+    probes.clear();
+    planner.flush(BEAT_US, (session, probe) -> probes.put(session.zone().number(), (Probe) probe));
+    return againAtUs;
+  }
+
+  private static Roster threeZones() {
+    Roster roster = Roster.EMPTY.withMetric(1, new Metric("load", "", 0, 1_000, 1));
+    for (int zone = 0; zone < FILTER_WIDTHS.size(); zone++) {
+      List<Member> members =
+          List.of(new Member("a" + zone, new TreeMap<>()), new Member("b" + zone, new TreeMap<>()));
+      roster = roster.withZone(2 + zone, zone, "z" + zone, members);
+    }
+    return roster;
+  }
+
+  private final class Sessions implements ZonePlans.Context {
+    @Override
+    public Roster rosterInFocus() {
+      return roster;
+    }
+
+    @Override
+    public Map<Integer, RelaySession> relaySessions() {
+      return relays.stream()
+          .collect(
+              Collectors.toMap(relay -> relay.session.zone().number(), relay -> relay.session));
+    }
+
+    @Override
+    public void sendToRelay(RelaySession session, Frame frame) {
+      relays.get(session.zone().number()).follow((Plan) frame);
+    }
+
+    @Override
+    public Progress progress() {
+      return Progress.IGNORED;
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.leeway.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Assignment;
+import io.leeway.link.Probe;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Subject;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.evidence.InstantReports;
+import io.leeway.relay.evidence.SourceReport;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What a zone's digests cost and cover. Every value starts at 1,000, and cells have a slack of 10.
+ */
+class InstantDigestsTest {
+  private static final int SOURCES = 20;
+  private static final Slack TEN = new Slack(new HalfWidth(10, false), null);
+
+  private final Assignment assignment =
+      new Assignment(
+          1,
+          true,
+          Timetable.DEFAULT,
+          ReportTimes.SPREAD_US,
+          List.of(),
+          IntStream.range(0, SOURCES)
+              .mapToObj(source -> new Assignment.Enrolled("s" + source, 0, Limits.NONE))
+              .toList());
+  private final SourceTable sourceTable = new SourceTable();
+  private final DigestChecker checker = new DigestChecker(assignment, new KeyPool());
+  private long instantUs;
+  private InstantReports reports = new InstantReports(0, List.of(), List.of());
+
+  @Test
+  void oppositeMovesCancel() {
+    follow(Combination.SUM, TEN, 0, 1, 2);
+    beat();
+
+    Digest digest = beat(500, -495);
+
+    assertThat(digest.reports()).isZero();
+    assertThat(digest.covered().get(0)).isTrue();
+  }
+
+  @Test
+  void aGroupWhoseMembersAllMoveCostsOneReportHoweverManyQuestionsItIsAsked() {
+    follow(Combination.SUM, TEN, 0, 1, 2);
+    follow(Combination.MAX, TEN, 0, 1, 2);
+    follow(Combination.DISTRIBUTION, Slack.NONE, 0, 1, 2);
+    beat();
+
+    assertThat(beat(50, 60, 70).reports()).isOne();
+    assertThat(beat(50, 60, 70).reports()).isZero();
+  }
+
+  @Test
+  void aMoveThatTheWholeZoneSharesCostsOneReport() {
+    IntStream.range(0, SOURCES).forEach(source -> follow(Combination.SUM, TEN, source));
+    assertThat(beat().reports()).isEqualTo(SOURCES);
+
+    Digest digest = beat(IntStream.range(0, SOURCES).map(source -> 200 + source % 3).toArray());
+
+    assertThat(digest.reports()).isOne();
+    assertThat(digest.covered().cardinality()).isEqualTo(SOURCES);
+  }
+
+  @Test
+  void aMaxCostsAReportOnlyWhenItMovesWhicheverMemberLeads() {
+    follow(Combination.MAX, TEN, 0, 1, 2);
+    beat();
+
+    assertThat(beat(500).reports()).isOne();
+    assertThat(beat(-300, 505, 400).reports()).isZero();
+    assertThat(beat().reports()).isOne();
+  }
+
+  @Test
+  void aGroupFarBelowTheMaxMayRoam() {
+    Slack.Band band = new Slack.Band(new Range(0, 8_900), new Range(0, 9_000));
+    follow(Combination.MAX, new Slack(TEN.halfWidth(), band), 0, 1);
+    beat();
+
+    assertThat(beat(3_000, -900).reports()).isZero();
+    assertThat(beat(8_100).reports()).isOne();
+  }
+
+  @Test
+  void aSessionsFirstDigestTakesAboutTenBytesForEachValue() {
+    IntStream.range(0, SOURCES).forEach(source -> follow(Combination.SUM, TEN, source));
+
+    assertThat(beat(IntStream.range(0, SOURCES).toArray()).changes().updates().length())
+        .isLessThan(SOURCES * 12);
+  }
+
+  @Test
+  void aGroupIsCoveredWhenItsLastMemberReportsOrIsGivenUpAndAgainIfThatOneComesLate() {
+    follow(Combination.SUM, TEN, 0, 1);
+    follow(Combination.SUM, TEN, 0, 2);
+    InstantDigests digests = open(Timetable.DEFAULT.beatUs());
+    report(0, 0);
+    report(1, 0);
+
+    assertThat(digests.next(new BitSet(), false, 0).covered().stream()).containsExactly(0);
+    assertThat(digests.next(new BitSet(), true, 0).covered().stream()).containsExactly(1);
+    report(2, 0);
+    Digest late = digests.next(new BitSet(), true, 0);
+    assertThat(late.covered().stream()).containsExactly(1);
+    assertThat(late.reports()).isOne();
+  }
+
+  @Test
+  void betweenBeatsOnlyWhatIsAskedForIsCoveredAndTheFiltersStay() {
+    follow(Combination.SUM, TEN, 0);
+    follow(Combination.SUM, TEN, 1);
+    beat();
+    InstantDigests digests = open(instantUs + 1);
+    report(0, 500);
+    report(1, 500);
+    digests.request(new Probe(instantUs, List.of(new Probe.Request(1, Listing.ALL))));
+
+    assertThat(digests.next(new BitSet(), true, 0).covered().stream()).containsExactly(1);
+    assertThat(beat().reports()).isZero();
+  }
+
+  private void follow(Combination combination, Slack slack, int... sources) {
+    BitSet members = new BitSet();
+    IntStream.of(sources).forEach(members::set);
+    Question question =
+        new Question(EncodedExpression.of(SeriesSelector.of("load")), combination, null);
+    int number = checker.layout().size();
+    checker.follow(
+        new Plan(
+            new BitSet(),
+            List.of(new Plan.Addition(number, new Subject(question, Positions.of(members)))),
+            0,
+            List.of(new Plan.NewRule(number, new Rule(Map.of(), slack, Listing.ALL)))));
+  }
+
+  /** Takes the first sources' distances from 1,000. */
+  private Digest beat(int... moves) {
+    InstantDigests digests = open(Timetable.DEFAULT.beatAfter(instantUs));
+    IntStream.range(0, SOURCES)
+        .forEach(source -> report(source, source < moves.length ? moves[source] : 0));
+    return digests.next(new BitSet(), true, 0);
+  }
+
+  private InstantDigests open(long atUs) {
+    instantUs = atUs;
+    reports = new InstantReports(atUs, assignment.sources(), assignment.metrics());
+    reports.expected().set(0, SOURCES);
+    sourceTable.assign(assignment.sources(), 0);
+    ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
+    return new InstantDigests(
+        reports, new Session(assignment, sourceTable.roster(), slots, checker));
+  }
+
+  private void report(int source, int move) {
+    Reading reading = new Reading(1_000 + move, 1_000 + move, Float.NaN, Float.NaN);
+    Report report = new Report("s" + source, 1, 0, instantUs, 0, false, false, List.of(reading));
+    Member member = new Member(report.source(), new TreeMap<>());
+    reports.add(
+        source,
+        new SourceReport(report, member, 0, List.of("load"), ReadingsDecoder.Readings.NONE));
+  }
+}

@@ -1,0 +1,175 @@
+package io.leeway.relay.evidence;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.link.Assignment;
+import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.RangeCheck;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tally;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TrueTalliesTest {
+  private static final int KEYS = 500;
+  private static final int TERMS = 200;
+  private static final Metric LOAD = new Metric("load", "", 0, 1_000, 1);
+  private static final Question GREEDY = questionOf("topk(1, sum by (k) (greedy))");
+  private static final Question MODEST = questionOf("topk(1, sum by (k) (modest))");
+  private static final Question GAUGE = questionOf("sum(load)");
+
+  private final List<Assignment.Enrolled> roster =
+      IntStream.rangeClosed(0, TERMS)
+          .mapToObj(
+              source ->
+                  new Assignment.Enrolled(
+                      "s" + source, member(source).fingerprint(), member(source).limits()))
+          .toList();
+  private final DigestChecker checker =
+      new DigestChecker(
+          new Assignment(1, true, Timetable.DEFAULT, ReportTimes.SPREAD_US, List.of(LOAD), roster),
+          new KeyPool());
+  private final InstantReports reports = new InstantReports(0, roster, List.of(LOAD));
+  private final List<Plan.Addition> subjects = new ArrayList<>();
+
+  @Test
+  void aReadingThatManyTermsShareIsCombinedOnlyForTheFirstAndCostsOtherReadingsNothing() {
+    IntStream.rangeClosed(1, TERMS).forEach(other -> addSubject(GREEDY, 0, other));
+    IntStream.rangeClosed(1, 3).forEach(other -> addSubject(MODEST, 0, other));
+    ExpressionReading reading =
+        ExpressionReading.of(
+            IntStream.range(0, KEYS)
+                .mapToObj(n -> KeyedValue.of(Key.of("key-" + (KEYS + n)), 1, 1))
+                .toList());
+    report(
+        0,
+        member(0),
+        Reading.UNKNOWN,
+        Map.of(GREEDY.expression().id(), reading, MODEST.expression().id(), reading));
+
+    TrueTallies truth = tally();
+
+    List<Boolean> combined =
+        truth.numbers().stream().mapToObj(number -> hasEveryKey(truth.of(number))).toList();
+    assertThat(combined.subList(0, 10)).containsOnly(true);
+    assertThat(combined.subList(TERMS / 4, TERMS)).containsOnly(false);
+    assertThat(combined.subList(TERMS, TERMS + 3)).containsOnly(true);
+  }
+
+  @Test
+  void aValueThatIsNotKnownIsNotTakenForZeroNorForTheLastSourcesValue() {
+    addSubject(GAUGE, 0, 1);
+    addSubject(MODEST, 0, 1);
+    KeyedValue value = KeyedValue.of(Key.of("a"), 3, 3);
+    report(
+        0,
+        member(0),
+        exactly(7),
+        Map.of(MODEST.expression().id(), ExpressionReading.of(List.of(value))));
+    report(1, member(1), Reading.UNKNOWN, Map.of());
+
+    TrueTallies truth = tally();
+
+    assertThat(truth.of(0).summary().listed()).containsExactly(KeyedValue.of(Key.NONE, 7, 7));
+    assertThat(truth.of(0).unknown())
+        .containsExactly(new Tally.UnknownSources(Unknown.INPUT_FAILED, Positions.only(1)));
+    assertThat(truth.of(1).summary().listed()).containsExactly(value);
+    assertThat(truth.of(1).unknown())
+        .containsExactly(new Tally.UnknownSources(Unknown.NOT_EVALUATED, Positions.only(1)));
+  }
+
+  @Test
+  void aSourceIsJudgedByTheRostersLimitEvenIfItsAgentDeclaresAHigherOne() {
+    report(0, member(0), exactly(400), Map.of());
+    report(1, member(1), exactly(401), Map.of());
+    report(2, withLimit(2, 900), exactly(401), Map.of());
+    report(3, member(3), exactly(-1), Map.of());
+    report(4, member(4), Reading.UNKNOWN, Map.of());
+
+    RangeCheck check = reports.checkRange(0);
+
+    assertThat(check.measured().stream()).containsExactly(0, 1, 2, 3);
+    assertThat(check.outliers().above().stream()).containsExactly(1, 2);
+    assertThat(check.outliers().below().stream()).containsExactly(3);
+  }
+
+  private void addSubject(Question question, int one, int other) {
+    BitSet sources = new BitSet();
+    sources.set(one);
+    sources.set(other);
+    subjects.add(new Plan.Addition(subjects.size(), new Subject(question, Positions.of(sources))));
+  }
+
+  private void report(
+      int source, Member declared, Reading gauge, Map<Long, ExpressionReading> evaluated) {
+    EncodedReadings encoded = new ReadingsEncoder().encode(evaluated);
+    reports.add(
+        source,
+        new SourceReport(
+            new Report(declared.id(), 1, 0, 0, 0, false, false, List.of(gauge)),
+            declared,
+            declared.fingerprint(),
+            List.of(LOAD.name()),
+            requireNonNull(new ReadingsDecoder().accept(encoded, key -> key))));
+  }
+
+  private TrueTallies tally() {
+    checker.follow(new Plan(new BitSet(), subjects, 0, List.of()));
+    return checker.tally(
+        reports, Collections.nCopies(subjects.size(), Listing.ALL).toArray(Listing[]::new));
+  }
+
+  private static boolean hasEveryKey(Tally tally) {
+    boolean hasAll = tally.summary().listed().size() == KEYS;
+    assertThat(tally.unknown()).hasSize(hasAll ? 0 : 1);
+    return hasAll;
+  }
+
+  private static Question questionOf(String expression) {
+    Term term = Query.parse(expression + " within 1").expression().terms().get(0);
+    return new Question(EncodedExpression.of(term.expression()), Combination.SUM, null);
+  }
+
+  private static Reading exactly(double value) {
+    return new Reading(value, value, Float.NaN, Float.NaN);
+  }
+
+  private static Member member(int source) {
+    return withLimit(source, 400);
+  }
+
+  private static Member withLimit(int source, double limit) {
+    return new Member(
+        "s" + source, new TreeMap<>(), Limits.of(Map.of(LOAD.name(), limit)), MemberMetrics.ANY);
+  }
+}
