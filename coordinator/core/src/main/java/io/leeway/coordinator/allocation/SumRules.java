@@ -65,7 +65,7 @@ final class SumRules {
     this.subjects = subjects;
     this.members = members;
     this.latest = latest;
-    this.allowance = term.statistics().allowance();
+    this.allowance = term.allowance();
     this.watched = term.isCoarse() ? chooseWatched() : null;
   }
 

@@ -3,6 +3,7 @@ package io.leeway.coordinator.terms;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.link.evidence.Target;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.number.Range;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ public final class TermStatistics {
   /** How sharp a beat's evidence was, as given to {@link #onWidth}. */
   public record Width(boolean fitted, double shareOfAllowed) {}
 
-  private static final int BEATS_KEPT = 6;
+  private static final int BEATS_KEPT = 16;
 
   /** A new term is planned at so many beats in a row, while its noise is learned. */
   private static final int FIRST_PLANS = 3;
@@ -40,8 +41,10 @@ public final class TermStatistics {
   private double trust = MOST_TRUST;
   private final Overbooking overbooking = new Overbooking();
   private double booked = MOST_TRUST;
-  private Allowance allowance = Allowance.NONE;
+  private @Nullable Allowance allowance;
+  private boolean hasMoved;
   private @Nullable Listing listing;
+  private @Nullable Target target;
 
   private double ownDemand;
   private double othersDemand = Double.NaN;
@@ -92,13 +95,36 @@ public final class TermStatistics {
     latest = result;
   }
 
-  /** Returns what the last plan was made to meet. */
-  public Allowance allowance() {
+  /** Returns how closely it is followed between beats, or null if it is not. */
+  public @Nullable Target target() {
+    return target;
+  }
+
+  public void onAimed(@Nullable Target aimed) {
+    target = aimed;
+  }
+
+  /**
+   * Returns what the last plan was made to meet, or null if the term's queries have changed since.
+   */
+  @Nullable Allowance allowance() {
     return allowance;
   }
 
-  public void onPlanned(Allowance planned) {
-    allowance = planned;
+  void setAllowance(Allowance found) {
+    allowance = found;
+  }
+
+  /** Returns whether its leading values have ever differed from one beat to the next. */
+  public boolean hasMoved() {
+    return hasMoved;
+  }
+
+  void onMoved() {
+    hasMoved = true;
+  }
+
+  void onPlanned() {
     plans = Math.min(plans + 1, FIRST_PLANS);
   }
 
@@ -112,6 +138,7 @@ public final class TermStatistics {
 
   /** One of its queries has come, gone or changed its bound. */
   void onQueriesChanged() {
+    allowance = null;
     plans = Math.min(plans, FIRST_PLANS - 1);
   }
 

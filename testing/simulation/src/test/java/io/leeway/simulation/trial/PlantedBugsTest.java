@@ -1,5 +1,8 @@
 package io.leeway.simulation.trial;
 
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.scenario.LateReports;
@@ -14,14 +17,16 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.leeway.simulation.evidence.AnyProposal;
 
 /** A simulation that passes proves something only if it would have failed. Each of these must. */
 class PlantedBugsTest {
   /** Far more than any needs, so that a change which reshuffles the seeds does not matter. */
   private static final int MAX_SEEDS = 300;
 
-  /** A pool's early shrink fails only about one seed in a hundred. */
-  private static final int MAX_SEEDS_FOR_A_POOL = 1_000;
+  /** An early shrink fails only about one seed in a hundred. */
+  private static final int MAX_SEEDS_FOR_A_SHRINK = 1_000;
 
   enum Bug {
     /** A relay keeps the keys of a dictionary that its agent has emptied. */
@@ -33,17 +38,10 @@ class PlantedBugsTest {
             "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old);")),
 
     /** A server that has no value of an expression is taken to have no such series. */
-    UNKNOWN_IS_TAKEN_AS_NO_SERIES(
-        "TrueSeries",
-        new Patch("relay.evidence.GroupTallies", "if (reason == null) {", "if (source >= 0) {")),
+    UNKNOWN_IS_TAKEN_AS_NO_SERIES("TrueSeries", new Patch("relay.evidence.TrueTallies", "if (reason == null) {", "if (reason == null || columns.all().get(column).isEvaluatedByAgents()) {")),
 
     /** A missing server is taken to add nothing to any key. */
-    A_SILENT_SERVER_HOLDS_NO_KEY(
-        "TrueSeries",
-        new Patch(
-            "coordinator.evidence.SeriesResults",
-            "new KeyedSummary(List.of(), any);",
-            "KeyedSummary.EMPTY;")),
+    A_SILENT_SERVER_HOLDS_NO_KEY("TrueSeries", new Patch("coordinator.evidence.MissingValues", "Range range = ofAll.hull(each);", "if (!hasOneKey()) return KeyedSummary.EMPTY; Range range = ofAll.hull(each);")),
 
     /** A missing server may hold a group that nobody reported, and that is over the threshold. */
     AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE(
@@ -67,106 +65,57 @@ class PlantedBugsTest {
             "believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip",
             "wall.isErrorKnown() ? own.time() : byRoundTrip")),
 
-    /** A source that was passed on once is taken to be in its filter until it says otherwise. */
-    SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
-        "Containment|Lease|Membership",
-        new Patch(
-            "coordinator.evidence.ZoneEvidence",
-            "claims.add(digest.present(), digest.updates(), digest.groups());",
-            """
-            BitSet vouched = (BitSet) digest.present().clone();
-            for (int source = 0; source < relaySession.zone().size(); source++) {
-              boolean known = !relaySession.metrics().isEmpty() && relaySession.last(source, 0) != null;
-              if (digest.complete() && known) vouched.set(source);
-            }
-            claims.add(vouched, digest.updates(), digest.groups());
-            """)),
+    /** A source that has said nothing is taken to be counted in its group's tally. */
+    SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER("Containment|Lease|Membership", new Patch("coordinator.evidence.ZoneEvidence", "&& sources.allIn(present)", "&& (sources.allIn(present) || latest.presence().complete())")),
 
-    /** A filter is taken to be as narrow as was ordered, though the order may never arrive. */
-    A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
-        "Containment",
-        new Patch(
-            "coordinator.zone.OwnedZone",
-            "send(new FilterRules(relaySession.id(), orders));",
-            """
-            send(new FilterRules(relaySession.id(), orders));
-            for (ForSource order : orders) {
-              var hoped = new java.util.ArrayList<io.leeway.link.evidence.Sample>();
-              for (int m = 0; m < relaySession.metrics().size(); m++) {
-                var was = relaySession.last(order.position(), m);
-                if (was == null || m >= order.rules().size()) break;
-                var metric = relaySession.metrics().get(m);
-                var value = metric.range(was.reading());
-                var rule = order.rules().get(m);
-                double reach = rule.reach().at(value.lo());
-                var ordered = metric.ticks(
-                    Math.min(value.lo(), Math.max(value.lo() - reach, rule.floor())),
-                    Math.max(value.hi(), Math.min(value.hi() + reach, rule.ceiling())));
-                var filter = ordered.width() < was.filter().width() ? ordered : was.filter();
-                hoped.add(new io.leeway.link.evidence.Sample(
-                    was.reading(), filter, was.centre(), was.noise(), was.extremes()));
-              }
-              if (hoped.size() == relaySession.metrics().size()) {
-                try {
-                  var state = RelaySession.class.getDeclaredField("state");
-                  var held = state.getType().getDeclaredField("samples");
-                  state.setAccessible(true);
-                  held.setAccessible(true);
-                  ((Object[]) held.get(state.get(relaySession)))[order.position()] =
-                      hoped.toArray(new io.leeway.link.evidence.Sample[0]);
-                } catch (ReflectiveOperationException e) {
-                  throw new AssertionError(e);
-                }
-              }
-            }
-            """)),
+    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY("AnyProposal", new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
+    /** A relay goes on combining the old subject's readings, until its layout next grows. */
+    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN("Containment|Membership", new Patch("relay.evidence.DigestChecker", "layout.apply(plan); if (plan.changesSubjects()) {", "int size = layout.size(); layout.apply(plan); if (layout.size() > size) {")),
+    /** The latest plan's slacks are used, though the relay has checked against wider ones. */
+    A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED("Containment", new Patch("coordinator.evidence.RelaySession", "require(layout.plans() == digest.changes().plans(), \"a digest is of an unknown plan\");", "while (!inFlight.isEmpty() && !inFlight.peek().changesSubjects()) layout.apply(inFlight.remove());")),
 
-    /** The latest plan's slack is used, though the relay may still be keeping a wider one. */
-    A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED(
-        "Containment",
-        new Patch(
-            "coordinator.evidence.RelaySession",
-            "return plans.getOrDefault(id, PoolPlan.NONE);",
-            """
-            PoolPlan confirmed = plans.getOrDefault(id, PoolPlan.NONE);
-            List<PoolPlan.Pool> ordered = plans.lastEntry().getValue().pools();
-            return new PoolPlan(id, confirmed.pools().stream()
-                .map(old -> ordered.stream().filter(pool -> pool.group().equals(old.group()))
-                    .findAny().orElse(old))
-                .toList(), confirmed.bands(), confirmed.windows(), confirmed.filtered());
-            """)),
+    /** The old slacks are used for one more instant, though the relay has checked against wider ones. */
+    A_PLAN_IS_APPLIED_A_DIGEST_LATE("Containment", new Patch("coordinator.evidence.RelaySession", """
+while (layout.plans() < digest.changes().plans() && !inFlight.isEmpty()) {
+  layout.apply(inFlight.remove());
+}
+require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
+""", """
+while (layout.plans() < digest.changes().plans()) {
+  boolean isLast = layout.plans() + 1 == digest.changes().plans();
+  if (isLast && !inFlight.peek().changesSubjects() && digest.instantUs() != instantUs) break;
+  layout.apply(inFlight.remove());
+}
+""")),
+    A_DIGEST_COVERS_WITHOUT_CHECKING("AnyProposal", new Patch("relay.evidence.DigestChecker", "requireNonNull(claims[number]).contains(truth.of(number))", "true")),
+    A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK("AnyProposal", new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed.size()", "false")),
+    ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR("AnyProposal", new Patch("coordinator.evidence.RelaySession", "layout.scale(digest.changes().factors());", "")),
+    A_TALLY_COUNTS_A_SOURCE_THAT_REPORTED_AFTER_IT("AnyProposal", new Patch("coordinator.evidence.ZoneEvidence", "requireNonNull(presentAtClaim[number])", "latest.presence().present()")),
 
-    /** The two ends disagree: the coordinator keeps the centres from before a report. */
-    A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT(
-        "Containment",
-        new Patch(
-            "coordinator.evidence.RelaySession",
-            "digest.updates(), digest.groups());",
-            "digest.updates(), digest.groups().stream().map(group -> new io.leeway.link.evidence.GroupReport(group.sources(), List.of(), group.extrema(), group.ranks())).toList());")),
+    /** The two ends disagree: the coordinator keeps the centres from before a later digest. */
+    A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT("Containment", new Patch("coordinator.evidence.RelaySession", "layout.apply(digest.changes(), digest.covered(), listener)", """
+layout.apply(
+    new Digest.Changes(digest.changes().plans(), digest.changes().factors(),
+        digest.changes().updates(), digest.changes().recentres() && digest.first(),
+        digest.changes().groups()),
+    digest.covered(), listener)
+""")),
 
-    MEMBERS_COUNTED_IN_A_WINDOW_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END(
-        "Containment",
-        new Patch(
-            "link.evidence.Ranks",
-            "Collections.nCopies(within, window)",
-            "Collections.nCopies(within, new Interval(window.lo(), window.lo()))")),
+    MEMBERS_COUNTED_IN_A_BIN_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END("Containment", new Patch("model.keyed.Bins", "return range.lo() <= range.hi() ? range : Range.ALL;", "return range.isOpen() ? range : Range.exactly(range.lo());")),
 
-    A_SUBTOTAL_LEAVES_OUT_A_MEMBER(
-        "Containment",
-        new Patch(
-            "relay.evidence.InstantSamples",
-            "return readings[group.metric()].sumOf(group.sources());",
-            """
-            int left = group.sources().size() > 2 ? group.sources().get(0) : -1;
-            return readings[group.metric()].sumOf(group.sources().where(source -> source != left));
-            """)),
+    A_TALLY_LEAVES_OUT_A_MEMBER("Containment", new Patch("relay.evidence.Columns", "subjectsBySource[source].add(number);", "if (member > 0 || subject.sources().size() <= 2) subjectsBySource[source].add(number);")),
 
-    A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
-        "Containment",
-        new Patch(
-            "coordinator.evidence.ZoneEvidence",
-            "Claims.intersect(claims.extreme(band.of()), claims.extremeIfKept(band.of()))",
-            "new Interval(claims.extremeIfKept(band.of()).hi(), claims.extremeIfKept(band.of()).hi())")),
+    A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING("Containment", new Patch("coordinator.evidence.ZoneEvidence", "int reporting = sources.size();", """
+int reporting = sources.size();
+if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isSharp()) {
+  var ceilings = tally.summary().listed().stream()
+      .map(one -> new io.leeway.protocol.keyed.KeyedValue(
+          one.key(), one.hi(), one.hi(), one.surely(), one.possibly()))
+      .toList();
+  var summary = new io.leeway.model.keyed.KeyedSummary(ceilings, tally.summary().unlisted());
+  tally = new Tally(subject, summary, tally.unknown(), tally.peak(), false);
+}
+""")),
 
     /** A source that this coordinator has not heard of since it started is not a member. */
     A_SILENT_SOURCE_IS_FORGOTTEN_AT_FAILOVER(
@@ -212,8 +161,8 @@ class PlantedBugsTest {
         "Containment",
         new Patch(
             "agent.Source",
-            "tracker.read(fromUs, untilUs,",
-            "tracker.read((fromUs + untilUs) / 2, (fromUs + untilUs) / 2,")),
+            "filter.read(fromUs, untilUs,",
+            "filter.read((fromUs + untilUs) / 2, (fromUs + untilUs) / 2,")),
 
     /** The catalog is not confirmed after the instant, so a bound may have changed unnoticed. */
     AN_ANSWER_IS_LABELLED_BY_A_STALE_REVISION(
@@ -258,12 +207,7 @@ class PlantedBugsTest {
             "return held ? atInstant : AlertState.UNKNOWN;",
             "return atInstant;")),
 
-    A_RANK_IGNORES_THE_MISSING(
-        "TrueRanking",
-        new Patch(
-            "coordinator.answer.TermResult",
-            "summary.reporting(), missing())",
-            "summary.reporting(), 0)")),
+    A_RANK_IGNORES_THE_MISSING("TrueRanking", new Patch("coordinator.answer.FormulaResult", "amongReported + coverage.missing().count()", "amongReported")),
 
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
@@ -294,19 +238,9 @@ class PlantedBugsTest {
             "outliers == null ? ranges.get(source) :",
             "outliers == null ? ranges.get(0) :")),
 
-    A_MISSING_MEMBER_COSTS_THE_WHOLE_RANGE_OF_THE_METRIC(
-        "OwnRanges",
-        new Patch(
-            "model.roster.Member",
-            "Math.min(metric.min(), max), max)",
-            "metric.min(), Math.max(max, metric.max()))")),
+    A_MISSING_MEMBER_COSTS_THE_WHOLE_RANGE_OF_THE_METRIC("OwnRanges", new Patch("model.roster.Member", "return metric.assumedRange(limits);", "return metric.assumedRange(limits).hull(metric.range());")),
 
-    A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING(
-        "KnownOutliers",
-        new Patch(
-            "coordinator.evidence.OutlierRegistry",
-            "value.hi() > ranges.get(source).hi()",
-            "value.hi() > session.metrics().get(metric).anyValue().hi()")),
+    A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING("KnownOutliers", new Patch("relay.evidence.InstantReports", "reading.hi() > assumed.hi()", "reading.hi() > metric.max()")),
 
     THE_INTERVAL_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_THE_WHOLE(
         "Usable",
@@ -326,10 +260,7 @@ class PlantedBugsTest {
             "tolerated &= tolerance.allows(term.missingMembers().count(), term.members());",
             "")),
 
-    AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL(
-        "Containment",
-        new Patch(
-            "coordinator.answer.TermResult", "metric, summary.reporting());", "metric, members);")),
+    AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL("Containment", new Patch("coordinator.answer.Operand", "result.summary().reporting()", "result.members()")),
 
     AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
         "TrueAlerts",
@@ -351,28 +282,23 @@ class PlantedBugsTest {
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
         "Unconfirmed", new Patch("coordinator.answer.Result", "Range.ALL,", "range,")),
 
-    NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING(
-        "LivingWithMissing",
-        new Patch(
-            "coordinator.evaluation.Shortfall",
-            "value.reason() == Reason.NO_MEMBERS",
-            "value.missing() > 0 || value.reason() == Reason.NO_MEMBERS")),
+    NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING("LivingWithMissing", new Patch("coordinator.evaluation.Shortfall", "if (!value.withinBound()) {", "if (!value.withinBound() && value.missing() == 0) {")),
 
-    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
-        "Containment|TrueAlerts|TrueRanking",
-        new Patch(
-            "relay.evidence.SourceReport",
-            "Interval value = metric.ticks(reading.lo(), reading.hi());",
-            """
-            if (reading.lo() > metric.max()) {
-              float none = Float.NaN;
-              reading = new Reading(metric.max(), metric.max(), none, none);
-            }
-            Interval value = metric.ticks(reading.lo(), reading.hi());
-            """)),
+    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE("Containment|TrueAlerts|TrueRanking", new Patch("relay.evidence.InstantReports", "reports[source] = said;", """
+Reading[] readings = said.report().readings().toArray(Reading[]::new);
+for (Metric metric : metrics) {
+  int index = said.gauges().indexOf(metric.name());
+  if (index >= 0 && readings[index].lo() > metric.max()) {
+    readings[index] = new Reading(metric.max(), metric.max(), Float.NaN, Float.NaN);
+  }
+}
+var clamped = new io.leeway.protocol.datagram.Report(
+    said.report().source(), 0, 0, instantUs, 0, false, false, List.of(readings));
+reports[source] = new SourceReport(
+    clamped, said.member(), said.fingerprint(), said.gauges(), said.expressions());
+""")),
 
-    A_SUM_WITH_A_SATURATED_VALUE_IS_CLOSED(
-        "Containment", new Patch("model.reduction.Sum", "open = open.or(zone.openSides());", "")),
+    A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED("Containment", new Patch("model.keyed.Combination", "adds() ? -Range.sumAtMost(-one, -other)", "adds() ? Math.max(lower(one, other), Math.min(Double.MAX_VALUE, -Range.sumAtMost(-one, -other)))")),
 
     A_SOURCE_IN_MAINTENANCE_STILL_COUNTS(
         "Membership|TrueGroups|TrueNotices",
@@ -413,7 +339,7 @@ class PlantedBugsTest {
         new Patch(
             "coordinator.evidence.OutlierRegistry",
             "outliers == null ? ranges.get(source) :",
-            "outliers == null ? io.leeway.model.metric.Ticks.ALL :")),
+            "outliers == null ? Range.ALL :")),
 
     A_NOTICE_IS_DATED_BY_ITS_ARRIVAL(
         "TrueNotices",
@@ -451,7 +377,28 @@ class PlantedBugsTest {
     assertCaught(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks(), scratch);
   }
 
-  private static void assertCaught(Bug bug, Runnable script, Path scratch) throws Exception {
+  /** An honest relay seldom or never proposes what these need, so the seeds cannot be left to find them. */
+@Tag("planted-bugs")
+@Execution(ExecutionMode.CONCURRENT)
+@ParameterizedTest
+@MethodSource("bugsOfTheLink")
+void isCaughtByWildProposals(Bug bug, @TempDir Path scratch) throws Exception {
+try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+assertThat(mutant.brokenBy(AnyProposal.class)).hasValue(bug.caughtBy);
+}
+}
+
+static Stream<Bug> bugsOfTheLink() {
+return Stream.of(Bug.values()).filter(bug -> bug.caughtBy.equals(AnyProposal.class.getSimpleName()));
+}
+
+static Stream<Bug> bugsForTheSeeds() {
+Set<Bug> bugs = EnumSet.complementOf(EnumSet.of(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED));
+bugsOfTheLink().forEach(bugs::remove);
+return bugs.stream();
+}
+
+private static void assertCaught(Bug bug, Runnable script, Path scratch) throws Exception {
     script.run();
 
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
@@ -462,12 +409,10 @@ class PlantedBugsTest {
   @Tag("planted-bugs")
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"A_LATE_REPORT_HIDES_A_LAPSED_LEASE", "A_REFUTED_CLOCK_IS_STILL_BELIEVED"})
-  void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
+  @MethodSource("bugsForTheSeeds")
+void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
     int maxSeeds =
-        bug == Bug.A_POOL_SHRINKS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_POOL : MAX_SEEDS;
+        bug == Bug.A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_SHRINK : MAX_SEEDS;
     Inputs inputs =
         bug.caughtBy.matches("TrueSeries.*|TrueFormulas")
             ? Inputs.GAUGES_AND_SERIES
