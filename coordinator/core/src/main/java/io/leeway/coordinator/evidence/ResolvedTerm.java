@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
@@ -140,8 +142,16 @@ public class ResolvedTerm {
     return ExpressionRange.of(term.expression(), byMetric);
   }
 
-  /** Returns whether these sources of a zone could have made the summary's keys. */
+  /**
+   * Returns whether these sources of a zone could have made the summary's keys, and a gauge's
+   * counts.
+   */
   final boolean accepts(KeyedSummary summary, Zone zone, Positions sources) {
+    if (term.isOfGauge()
+        && question.combination() == Combination.DISTRIBUTION
+        && new Distribution(summary).fewestValues() > sources.size()) {
+      return false;
+    }
     return keys.accepts(summary, question.combination(), zone, sources);
   }
 
