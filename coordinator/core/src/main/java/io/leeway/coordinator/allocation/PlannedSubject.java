@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -102,10 +103,11 @@ public final class PlannedSubject {
       return;
     }
     KeyedSummary before = new KeyedSummary(centres, null);
+Function<Key, @Nullable KeyedValue> centreOf = centres.size() > 1 ? before.byKey()::get : before::get;
     for (KeyedValue value : values) {
       Cell cell = cells.get(value.key());
-      KeyedValue centre = cell == null ? null : before.get(value.key());
-      if (cell != null && centre != null && value.possibly() > 0) {
+      KeyedValue centre = cell == null ? null : centreOf.apply(value.key());
+      if (cell != null && centre != null && centre.possibly() > 0 && value.possibly() > 0) {
         cell.onReported(centre, value, instantUs);
       }
     }

@@ -42,7 +42,10 @@ final class SumRules {
    */
   private static final double USUAL_ERROR = 0.4;
 
-  /** Relays may hide this share of the gap behind a ranking's leaders. */
+  /** A cell's noise counts in a claim for width up to this multiple of what the whole sum is allowed. */
+private static final double MOST_DEMAND = 1;
+
+/** Relays may hide this share of the gap behind a ranking's leaders. */
   private static final double GAP_AT_RELAYS = 0.7;
 
   /** With a ranking's runners-up unknown, the gap is taken to be this share of its last leader. */
@@ -224,23 +227,25 @@ private Listing listingAbove(double floor, Set<Key> wanted) {
     if (term.hasEstimates()) {
       booked = Math.min(booked, USUAL_ERROR * Math.sqrt(members.slices().size()));
     }
-    double share = booked * term.shareBesideMissing() * claimShare();
+    
     for (KeyedValue value : latest.overReported().listed()) {
       WidthBudget budget = budgets.get(budgetKeyOf(value.key()));
       if (budget != null) {
-        budget.limit = share * allowance.widthOf(value) / 2;
+        budget.limit = allowance.widthOf(value) / 2;
       }
     }
-    budgets.values().forEach(budget -> budget.limit = Math.max(budget.limit, Float.MIN_NORMAL));
+    double share = booked * term.shareBesideMissing() * claimShare();
+budgets.values().forEach(budget -> budget.limit = Math.max(share * budget.limit, Float.MIN_NORMAL));
   }
 
   /** Coordinators share a width as one would share it among all their cells: by the cube root. */
   private double claimShare() {
     TermStatistics statistics = term.statistics();
-    double demand = 0;
-    for (WidthBudget budget : budgets.values()) {
+    double demand = 0; for (WidthBudget budget : budgets.values()) { double allowed = budget.limit;
       for (Cell cell : budget.cells) {
-        demand += Math.cbrt(cell.noise * cell.noise);
+        // A cell that is far noisier than any slack it could have would otherwise claim it all.
+double noise = Math.min(cell.noise, MOST_DEMAND * allowed);
+demand += Math.cbrt(noise * noise);
       }
     }
     // The others know only the last claim. With the new one, the shares would not add up to 1.

@@ -98,7 +98,7 @@ final class Prober {
     List<Part> chosen = new ArrayList<>();
     for (Part part :
         blunt.stream().sorted(Comparator.comparingDouble(Part::width).reversed()).toList()) {
-      if (toShed > 0) {
+      if (!(toShed <= 0)) {
         chosen.add(part);
         toShed -= part.width();
       }
