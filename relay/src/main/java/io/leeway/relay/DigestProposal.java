@@ -153,7 +153,7 @@ final class DigestProposal implements DigestChecker.Proposal {
       if (unlisted.remove(value.key())
           || filter == null
           || !filter.contains(value)
-          || (own != null && isNearEdge(value, own))) {
+          || (own != null && isWorthRecentring(value, own, rule))) {
         changes.add(value);
       }
     }
@@ -164,9 +164,11 @@ final class DigestProposal implements DigestChecker.Proposal {
     return changes;
   }
 
-  private static boolean isNearEdge(KeyedValue value, KeyedValue filter) {
-    return Math.abs(value.range().middle() - filter.range().middle())
-        > (filter.hi() - filter.lo()) / 4;
+  /** A cell that has only a ceiling has its centre one slack below that. */
+  private static boolean isWorthRecentring(KeyedValue value, KeyedValue filter, Rule rule) {
+    double middle = value.range().middle();
+    double slack = rule.slackOf(value.key()).halfWidth().at(middle);
+    return Math.abs(filter.hi() - slack - middle) > slack / 2;
   }
 
   /**

@@ -129,7 +129,7 @@ public final class Layout {
   public Tally filter(int number) {
     Entry entry = entry(number);
     if (entry.filter == null) {
-      KeyedSummary filters = entry.rule.filterAround(entry.centres, entry.subject.sources().size());
+      KeyedSummary filters = entry.rule.filterAround(entry.centres, entry.subject);
       boolean isSharp = entry.rule.isExact() && entry.centres.stream().noneMatch(Slack::isRounded);
       entry.filter = new Tally(entry.subject, filters, entry.unknown, Double.NaN, isSharp);
     }

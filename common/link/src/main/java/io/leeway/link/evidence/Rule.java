@@ -42,11 +42,11 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
   }
 
   /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
-  KeyedSummary filterAround(List<KeyedValue> centres, int members) {
+  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) { int members = subject.sources().size();
     KeyedValue[] filters = new KeyedValue[centres.size()];
     for (int cell = 0; cell < filters.length; cell++) {
       KeyedValue centre = centres.get(cell);
-      filters[cell] = slackOf(centre.key()).filterAround(centre, members);
+      filters[cell] = slackOf(centre.key()).filterAround(centre, subject);
     }
     Slack.Band band = others.band();
     KeyedValue rest =

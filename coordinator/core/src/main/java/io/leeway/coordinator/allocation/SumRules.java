@@ -15,14 +15,12 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One sum's part in a plan: a budget for each key that matters, and then the rules that its
  * subjects have from them.
  *
- * <p>Of a sum that is only ranked, only the recent leaders and their nearest rivals matter, as in
- * TPUT (Cao and Wang, 2004). Every other key need only stay behind them. The gap to the best of
- * those is shared among the subjects, each of which lists only the keys that are large beside its
- * share.
+ * 
  */
 final class SumRules {
   /**
@@ -45,11 +40,9 @@ final class SumRules {
   /** A cell's noise counts in a claim for width up to this multiple of what the whole sum is allowed. */
 private static final double MOST_DEMAND = 1;
 
-/** Relays may hide this share of the gap behind a ranking's leaders. */
-  private static final double GAP_AT_RELAYS = 0.7;
 
-  /** With a ranking's runners-up unknown, the gap is taken to be this share of its last leader. */
-  private static final double ASSUMED_GAP = 0.35;
+
+
 
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
@@ -63,7 +56,7 @@ private static final double MOST_DEMAND = 1;
   private final Map<Key, WidthBudget> budgets = new LinkedHashMap<>();
 
   /** The keys that matter to a ranking, or null if every key matters. */
-  private final @Nullable Set<Key> watched;
+  private final @Nullable Watchlist watched;
 
   SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, TermResult latest) {
     this.term = term;
@@ -71,7 +64,7 @@ private static final double MOST_DEMAND = 1;
     this.members = members;
     this.latest = latest;
     this.allowance = term.allowance();
-    this.watched = term.isCoarse() ? chooseWatched() : null;
+    this.watched = term.isCoarse() ? new Watchlist(term, latest.overReported(), (double) ownMembers() / members.members()) : null;
     allowance.byKey().forEach((key, allowed) -> allowedByBudget.put(budgetKeyOf(key), allowed));
   }
 
@@ -83,7 +76,7 @@ private static final double MOST_DEMAND = 1;
         if (allowed.amount() > 0
             && centre.possibly() > 0
             && !centre.range().isOpen()
-            && (watched == null || watched.contains(centre.key()))) {
+            && (watched == null || watched.keys().contains(centre.key()))) {
           Cell cell = subject.findOrCreateCell(centre);
           if (cell.budgets.isEmpty()) {
             cell.begin(centre, nowUs, beatUs);
@@ -112,7 +105,7 @@ private static final double MOST_DEMAND = 1;
       grantToHistograms(HistogramWindows.around(needed, term.statistics().listing()));
       return;
     }
-    double gapPerMember = gap() / members.members();
+    
     Slack others = new Slack(term.term().hasKeys() ? unbudgeted() : HalfWidth.NONE, null);
     for (PlannedSubject subject : subjects) {
       if (watched == null) {
@@ -120,20 +113,13 @@ private static final double MOST_DEMAND = 1;
             term,
             new Rule(namedOf(subject, budgets.keySet(), others), others, term.firstListing()));
       } else {
-        double ceiling = GAP_AT_RELAYS * gapPerMember * subject.subject().sources().size();
-        Slack.Band band =
-            ceiling > 0 ? new Slack.Band(new Range(0, ceiling / 2), new Range(0, ceiling)) : null;
-        subject.require(
-            term,
-            new Rule(
-                namedOf(subject, watched, others),
-                new Slack(HalfWidth.of(ceiling, 0, false), band),
-                listingAbove(ceiling / 2, watched)));
+        double share = (double) subject.subject().sources().size() / members.members();
+subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), others)));
       }
     }
     term.statistics()
         .onListingChosen(
-            watched == null ? null : listingAbove(gapPerMember * ownMembers(), watched));
+            watched == null ? null : watched.ownListing());
   }
 
   /**
@@ -184,9 +170,7 @@ private static final double MOST_DEMAND = 1;
     term.statistics().onListingChosen(listing);
   }
 
-private Listing listingAbove(double floor, Set<Key> wanted) {
- return floor > 0 ? Listing.of(Integer.MAX_VALUE, wanted, new Range(floor, Range.ALL.hi())) : Listing.of(term.firstListing().leaders(), wanted, Range.ALL);
-}
+
 
   private Map<Key, Slack> namedOf(PlannedSubject subject, Set<Key> keys, Slack others) {
     Map<Key, Slack> named = new HashMap<>();
@@ -261,37 +245,7 @@ demand += Math.cbrt(noise * noise);
     return subjects.stream().mapToInt(subject -> subject.subject().sources().size()).sum();
   }
 
-  /**
-   * A new set makes every group report, so the set is kept while it has the leaders and their
-   * nearest rivals.
-   */
-  private Set<Key> chooseWatched() {
-    int k = term.leadersNeeded();
-    List<Key> ranked =
-        term.foremostFirst(latest.overReported()).stream().map(KeyedValue::key).toList();
-    Set<Key> held = term.listing().wanted();
-    boolean serves = held.containsAll(ranked.subList(0, Math.min(ranked.size(), k + (k + 1) / 2)));
-    return serves
-        ? held
-        : Collections.unmodifiableSet(
-            new TreeSet<>(ranked.subList(0, Math.min(ranked.size(), 2 * k + 1))));
-  }
 
-  /**
-   * Returns how far a key that is not watched may be overstated. It is zero if the ranking is not
-   * full.
-   */
-  private double gap() {
-    Range last = watched == null ? null : term.pivotOf(latest.overReported());
-    if (watched == null || last == null || last.isOpen()) {
-      return 0;
-    }
-    double gap =
-        latest.overReported().listed().stream()
-            .filter(value -> value.possibly() > 0 && !watched.contains(value.key()))
-            .mapToDouble(value -> allowance.widthOf(value) / 2)
-            .min()
-            .orElse(ASSUMED_GAP * last.lo());
-    return Math.max(0, gap);
-  }
+
+
 }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.probe;
 
+import io.leeway.protocol.keyed.Key;
+import java.util.Set;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -44,7 +46,10 @@ public final class ProbePlanner {
     void onPass(LiveTerm term, Pass pass, long nowUs);
   }
 
-  private record Attempt(int passes, long nextAtUs) {}
+  /** In multiples of k, how many keys of a ranked sum a first pass asks for besides those that are watched. */
+private static final int FIRST_DEPTH = 3;
+
+private record Attempt(int passes, long nextAtUs) {}
 
   private final LocalAggregator own;
   private final ZonePlans plans;
@@ -121,8 +126,7 @@ public final class ProbePlanner {
   }
 
   /**
-   * A quantile is counted finely where it has turned out to be. A ranked sum lists all its keys
-   * once the first few have failed. A histogram keeps its window, and so its cells, unless all that
+   * A quantile is counted finely where it has turned out to be. A ranked sum lists more keys at each pass. A histogram keeps its window, and so its cells, unless all that
    * could help is wanted.
    */
   private Listing listingFor(LiveTerm term, Pass pass, double width) {
@@ -135,7 +139,10 @@ public final class ProbePlanner {
           ? Listing.ALL
           : Objects.requireNonNullElse(term.statistics().listing(), Listing.ALL);
     }
-    return term.isCoarse() && pass.number() > 1 ? Listing.ALL : term.firstListing();
+    if (!term.isCoarse()) { return term.firstListing(); }
+ Set<Key> watched = term.listing().wanted();
+ if (pass.number() == 1 && !watched.isEmpty()) { return Listing.of(FIRST_DEPTH * term.leadersNeeded(), watched, Range.ALL); }
+ return pass.number() < AnswerTimes.PROBE_PASSES ? Listing.of(term.firstListing().leaders(), watched, Range.ALL) : Listing.ALL;
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {
