@@ -16,7 +16,6 @@ import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.MeterRole;
 import io.leeway.bench.role.Parts;
 import io.leeway.workload.Workload;
-import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.files.Folders;
 import io.leeway.workload.files.Json;
 import io.leeway.workload.judge.Judge;
@@ -67,18 +66,20 @@ public final class Bench {
   /**
    * Prepares a run.
    *
+   * @param workload what the folder holds, as it is to be played
    * @param recordFolder gets the record, and every process's log under logs/
    * @param secure whether to make keys for the run, and to seal and encrypt as a deployment would
    */
   public Bench(
       Path workloadFolder,
+      Workload workload,
       Path recordFolder,
       LocalCluster.Shape shape,
       boolean secure,
       Consumer<String> progress)
       throws IOException {
     this.workloadFolder = workloadFolder;
-    this.workload = WorkloadFolder.read(workloadFolder);
+    this.workload = workload;
     if (workload.outline().durationUs() > Applied.LONGEST_RUN_US) {
       throw new IllegalArgumentException("a record holds at most 71 minutes: shorten the workload");
     }
@@ -165,8 +166,9 @@ public final class Bench {
     long firstPuts =
         workload.operations().stream().filter(operation -> operation.step() == 0).count();
     Timeline timeline = startingIn(sizing.leadUs(firstPuts), cluster);
-    RoleLauncher starter = new RoleLauncher(cluster, launcher, workloadFolder, timeline, parts);
-    List<Child> roles = starter.startFleet(workload.fleet());
+    RoleLauncher starter =
+        new RoleLauncher(cluster, launcher, workloadFolder, workload, timeline, parts);
+    List<Child> roles = starter.startFleet();
     roles.addAll(starter.startClients());
     return new Opening(timeline, roles, launch);
   }
@@ -175,8 +177,9 @@ public final class Bench {
   private Opening openCold(LocalCluster cluster, Launcher launcher)
       throws IOException, InterruptedException {
     Timeline timeline = startingIn(sizing.fleetStartUs(), cluster);
-    RoleLauncher starter = new RoleLauncher(cluster, launcher, workloadFolder, timeline, parts);
-    List<Child> roles = starter.startFleet(workload.fleet());
+    RoleLauncher starter =
+        new RoleLauncher(cluster, launcher, workloadFolder, workload, timeline, parts);
+    List<Child> roles = starter.startFleet();
     superviseUntil(timeline.startUs(), launcher);
     Background<ColdStart.Launch> launch = launchCore(cluster);
     cluster.startRelays(workloadFolder);

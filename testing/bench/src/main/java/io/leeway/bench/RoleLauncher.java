@@ -10,8 +10,8 @@ import io.leeway.bench.local.ProcessRole;
 import io.leeway.bench.network.Host;
 import io.leeway.bench.role.Parts;
 import io.leeway.security.authority.KeyFolder;
-import io.leeway.workload.Fleet;
 import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -20,10 +20,15 @@ import java.util.List;
 
 /** Starts the processes that play the fleet and the clients, each in its place. */
 record RoleLauncher(
-    LocalCluster cluster, Launcher launcher, Path workloadFolder, Timeline timeline, Parts parts) {
+    LocalCluster cluster,
+    Launcher launcher,
+    Path workloadFolder,
+    Workload workload,
+    Timeline timeline,
+    Parts parts) {
   private static final int CLIENTS_HEAP_MEGABYTES = 1_024;
 
-  List<Child> startFleet(Fleet fleet) throws IOException {
+  List<Child> startFleet() throws IOException {
     List<Child> roles = new ArrayList<>();
     for (Placement.Group group : cluster.placement().groups()) {
       int processes = group.sizing().fleetProcesses();
@@ -34,7 +39,7 @@ record RoleLauncher(
                 .withLayout(arguments("fleet"))
                 .with("--shard", shard)
                 .with("--threads", group.sizing().threadsPerFleetProcess());
-        int heap = group.sizing().fleetHeapMegabytes(shard.sources(fleet).length);
+        int heap = group.sizing().fleetHeapMegabytes(shard.sources(workload.fleet()).length);
         String name = "fleet-" + shard.name();
         roles.add(launcher.start(ProcessRole.FLEET, name, group.host(), heap, arguments));
       }
@@ -62,6 +67,7 @@ record RoleLauncher(
   private Arguments arguments(String role) {
     return new Arguments("bench", role)
         .with("--workload", workloadFolder)
+        .with("--as-series", workload.rowsAreSeries())
         .with("--start", BigDecimal.valueOf(timeline.startUs(), 6))
         .with("--keys", cluster.secrets().folder().map(KeyFolder::root))
         .with("--parts", parts.folder());

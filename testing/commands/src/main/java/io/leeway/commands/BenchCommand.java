@@ -7,6 +7,7 @@ import io.leeway.bench.local.Starvation;
 import io.leeway.bench.local.TemporaryFolder;
 import io.leeway.workload.Network;
 import io.leeway.workload.Shard;
+import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -127,6 +128,7 @@ public final class BenchCommand implements Callable<Integer> {
       description = "How many cores they get, each with one busy loop. Default: ${DEFAULT-VALUE}.")
   int starvedCores = 2;
 
+  @Mixin AsSeriesOption asSeries;
   @Mixin FleetOptions fleet;
   @Mixin OutputOption output;
 
@@ -140,8 +142,15 @@ public final class BenchCommand implements Callable<Integer> {
     try (TemporaryFolder temporary = new TemporaryFolder()) {
       Path recordFolder = Objects.requireNonNullElse(record, temporary.path());
       Path workloadFolder = workloadFolder(recordFolder);
-      LocalCluster.Shape shape = shape(WorkloadFolder.readNetwork(workloadFolder));
-      Bench bench = new Bench(workloadFolder, recordFolder, shape, !noSecurity, progress::println);
+      Workload played = asSeries.applyTo(WorkloadFolder.read(workloadFolder));
+      Bench bench =
+          new Bench(
+              workloadFolder,
+              played,
+              recordFolder,
+              shape(played.network()),
+              !noSecurity,
+              progress::println);
       if (rollingRestart) {
         bench.addRollingRestart();
       }

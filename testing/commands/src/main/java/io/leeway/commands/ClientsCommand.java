@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 @Command(name = "clients", description = "Put and watch the workload's queries, as 400 clients.")
 final class ClientsCommand implements Callable<Integer> {
   @Mixin RoleOptions role;
+  @Mixin AsSeriesOption asSeries;
   @Mixin KeysOption keys;
 
   @Option(
@@ -47,7 +48,7 @@ final class ClientsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Workload workload = role.workload.read();
+    Workload workload = asSeries.applyTo(role.workload.read());
     new ClientsRole(
             workload,
             role.timeline(),

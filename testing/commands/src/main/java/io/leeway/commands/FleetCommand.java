@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
 @Command(name = "fleet", description = "Play a shard of the workload's servers, with their faults.")
 final class FleetCommand implements Callable<Integer> {
   @Mixin RoleOptions role;
+  @Mixin AsSeriesOption asSeries;
   @Mixin ShardOption shard;
   @Mixin LayoutOptions layout;
   @Mixin KeysOption keys;
@@ -27,7 +28,7 @@ final class FleetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Workload workload = role.workload.read();
+    Workload workload = asSeries.applyTo(role.workload.read());
     SimulatedFleet.Options options =
         new SimulatedFleet.Options(
             layout.relays(workload),

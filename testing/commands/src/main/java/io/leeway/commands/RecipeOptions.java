@@ -99,9 +99,10 @@ final class RecipeOptions {
   }
 
   private void writeSeries(Recipe recipe, Path folder) throws IOException {
-    if (weather || churn || boundScale != 1 || noise != 1 || profile != Profile.EVERYDAY) {
+    if (weather || churn || noise != 1 || profile != Profile.EVERYDAY) {
       throw new IllegalArgumentException(
-          "--series takes only --sources, --seconds, --queries, --faults, --planet and --seed");
+          "--series takes only --sources, --seconds, --queries, --bound-scale, --faults,"
+              + " --planet and --seed");
     }
     SeriesGenerator.write(recipe, faults ? SeriesGenerator.faults(recipe) : List.of(), folder);
   }

@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
     })
 public final class ReplayCommand implements Callable<Integer> {
   @Mixin WorkloadOption workloadOption;
+  @Mixin AsSeriesOption asSeries;
 
   @Option(
       names = "--allocator",
@@ -86,7 +87,7 @@ public final class ReplayCommand implements Callable<Integer> {
             new Settings(new Timetable(MICROSECONDS.convert(lease)), 0, estimateBudget),
             MICROSECONDS.convert(roundTrip),
             coordinators);
-    Workload workload = workloadOption.read();
+    Workload workload = asSeries.applyTo(workloadOption.read());
     Replay.Result result =
         recordDir == null
             ? Replay.run(workload, setup)

@@ -48,7 +48,7 @@ record RealRun(Workload workload, RecordFolder record, Verdict verdict) {
             Optional.empty(),
             ClockErrors.everywhere(Duration.ofMillis(1)),
             1);
-    Bench bench = new Bench(workloadFolder, folder, shape, true, progress -> {});
+    Bench bench = new Bench(workloadFolder, workload, folder, shape, true, progress -> {});
     Verdict verdict = bench.run(new Launcher.Program(Leeway.class, List.of())).verdict();
     return new RealRun(workload, new RecordFolder(folder), verdict);
   }

@@ -6,23 +6,55 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Everything in a workload folder. {@link WorkloadFolder} reads and writes it. */
+/**
+ * Everything in a workload folder. {@link WorkloadFolder} reads and writes it.
+ *
+ * @param rowsAreSeries whether the values reach the agents as series that nobody has declared, and
+ *     not as gauges. A run chooses that, so the folder does not hold it.
+ */
 public record Workload(
     Outline outline,
     Fleet fleet,
     Values values,
     List<Operation> operations,
     List<Fault> faults,
-    Optional<Network> network) {
+    Optional<Network> network,
+    boolean rowsAreSeries) {
 
   /** How many clients share the queries, each on its own connection. */
   public static final int CLIENTS = 400;
+
+  /** The labels of each series that takes the place of a gauge. */
+  public static final Map<String, String> ROW_LABELS = Map.of("job", "workload");
 
   /** Series are measured against Kestrel's baseline, of five messages from each server. */
   private static final double SERIES_BASELINE_PER_S = 5;
 
   public Workload {
     network.ifPresent(links -> links.checkConnects(fleet));
+  }
+
+  public Workload(
+      Outline outline,
+      Fleet fleet,
+      Values values,
+      List<Operation> operations,
+      List<Fault> faults,
+      Optional<Network> network) {
+    this(outline, fleet, values, operations, faults, network, false);
+  }
+
+  /** Returns the same values and queries, with a labelled series in place of each gauge. */
+  public Workload asSeries() {
+    if (outline.seriesSeed() != null) {
+      throw new IllegalArgumentException("this workload has no gauges to hand over as series");
+    }
+    return new Workload(outline, fleet, values, operations, faults, network, true);
+  }
+
+  /** Returns the metrics that are declared to the cluster and to the agents. */
+  public List<Metric> gauges() {
+    return rowsAreSeries ? List.of() : outline.metrics();
   }
 
   /** As {@link Zone#group}, but on a network no zone spans regions. */
@@ -37,11 +69,11 @@ public record Workload(
     return step * outline.stepUs() + fleet.server(source).phaseUs();
   }
 
-  /** The limits that a source may declare, by the names of their metrics. */
+  /** The limits that a source may declare, by the names of their gauges. */
   public Map<String, Double> limitsOf(int source) {
     Map<String, Double> limits = new LinkedHashMap<>();
-    for (int metric = 0; metric < outline.metrics().size(); metric++) {
-      String name = outline.metrics().get(metric).name();
+    for (int metric = 0; metric < gauges().size(); metric++) {
+      String name = gauges().get(metric).name();
       values.limit(source, metric).ifPresent(limit -> limits.put(name, limit));
     }
     return limits;

@@ -35,7 +35,7 @@ public final class WorkloadFolder {
         readNetwork(folder));
   }
 
-  public static Optional<Network> readNetwork(Path folder) throws IOException {
+  private static Optional<Network> readNetwork(Path folder) throws IOException {
     Path file = folder.resolve(NETWORK);
     return Files.exists(file) ? Optional.of(Json.read(file, Network.class)) : Optional.empty();
   }

@@ -187,9 +187,16 @@ public final class SimulatedFleet implements AutoCloseable {
                         options.clockError()),
                 sourceFaults,
                 loops.get(inPhaseOrder.size() % loops.size()),
+                rowInput(),
                 exporters.map(all -> input(all.create(source)))));
       }
     }
+  }
+
+  private Optional<RowInput> rowInput() {
+    return workload.rowsAreSeries()
+        ? Optional.of(new RowInput(workload.outline()))
+        : Optional.empty();
   }
 
   private ExporterInput input(Exporter exporter) {
@@ -215,7 +222,7 @@ public final class SimulatedFleet implements AutoCloseable {
       config.label(REPLACEMENT_LABEL, String.valueOf(replacements));
     }
     relays.forEach(relay -> config.relay(relay.address()));
-    workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
+    workload.gauges().forEach(metric -> config.gauges(metric.name()));
     workload.limitsOf(source).forEach(config::limit);
     if (zoneKeys != null) {
       config.keys(new SourceKeys(zoneKeys, server.id()));

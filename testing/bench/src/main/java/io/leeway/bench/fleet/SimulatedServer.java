@@ -4,6 +4,7 @@ import io.leeway.agent.AgentLoop;
 import io.leeway.agent.Gauge;
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.SeriesStore;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class SimulatedServer {
 
   private final LongFunction<SourceConfig> configAtStep;
   private final AgentLoop loop;
+  private final Optional<RowInput> rows;
   private final Optional<ExporterInput> series;
   private @Nullable Source agent;
   private Gauge[] gauges = NO_GAUGES;
@@ -28,12 +30,14 @@ final class SimulatedServer {
       LongFunction<SourceConfig> configAtStep,
       SourceFaults sourceFaults,
       AgentLoop loop,
+      Optional<RowInput> rows,
       Optional<ExporterInput> series) {
     this.index = index;
     this.phaseUs = phaseUs;
     this.configAtStep = configAtStep;
     this.sourceFaults = sourceFaults;
     this.loop = loop;
+    this.rows = rows;
     this.series = series;
   }
 
@@ -44,15 +48,14 @@ final class SimulatedServer {
   /** Starts an agent that remembers nothing. */
   void start(int step) {
     SourceConfig config = configAtStep.apply(step);
-    Source started = loop.add(config, sourceFaults, sourceFaults::passes);
-    series.ifPresent(input -> input.connect(started.series()));
-    agent = started;
+    agent = loop.add(config, sourceFaults, sourceFaults::passes, this::connectInputs);
     gauges = config.gauges().stream().map(agent::gauge).toArray(Gauge[]::new);
   }
 
   void crash() {
     if (agent != null) {
       loop.remove(agent);
+      rows.ifPresent(RowInput::disconnect);
       series.ifPresent(ExporterInput::disconnect);
       agent = null;
       gauges = NO_GAUGES;
@@ -73,5 +76,11 @@ final class SimulatedServer {
     for (int metric = 0; metric < gauges.length; metric++) {
       gauges[metric].set(row[metric]);
     }
+    rows.ifPresent(input -> input.publish(row));
+  }
+
+  private void connectInputs(SeriesStore store) {
+    rows.ifPresent(input -> input.connect(store));
+    series.ifPresent(input -> input.connect(store));
   }
 }

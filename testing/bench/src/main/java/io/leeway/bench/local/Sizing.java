@@ -29,6 +29,9 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   /** Series are handed over less often than gauges. */
   private static final int SERIES_PER_FEED = 4;
 
+  /** A value that is evaluated as a series at every step costs about as much as so many gauges. */
+  private static final int GAUGES_PER_ROW_SERIES = 3;
+
   /**
    * The processor time that an agent and its relay spend on a report, and on each of its values.
    */
@@ -55,10 +58,11 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   }
 
   public static Sizing of(Workload workload) {
+    int rowSeries = workload.rowsAreSeries() ? workload.outline().metrics().size() : 0;
     return new Sizing(
         Runtime.getRuntime().availableProcessors(),
         workload.fleet().size(),
-        workload.outline().metrics().size(),
+        workload.gauges().size() + rowSeries * GAUGES_PER_ROW_SERIES,
         workload.exporters().isPresent() ? Exporters.SERIES_EACH : 0);
   }
 

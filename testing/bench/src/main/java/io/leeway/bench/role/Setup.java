@@ -24,7 +24,7 @@ public record Setup(LeewayClient client, Workload workload, long deadlineUs) {
   public void declareMetrics() throws IOException, InterruptedException {
     persist(
         () -> {
-          for (var metric : workload.outline().metrics()) {
+          for (var metric : workload.gauges()) {
             client.putMetric(
                 new Metric(metric.name(), "", metric.min(), metric.max(), metric.resolution()));
           }

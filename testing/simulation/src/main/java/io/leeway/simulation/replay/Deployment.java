@@ -72,6 +72,9 @@ final class Deployment {
       List<RelayHost> relays = requireNonNull(relaysBySource.get(source));
       SourceConfig config = configure(workload, source, relays, declaredUs);
       sources[source] = world.addSource(config.id(), config);
+      if (workload.rowsAreSeries() || workload.outline().seriesSeed() != null) {
+        sources[source].addInput();
+      }
       regions.ifPresent(r -> r.place(sources[source], workload.fleet().server(source).region()));
     }
   }
@@ -125,7 +128,7 @@ final class Deployment {
     clockErrorUs.ifPresent(us -> config.clockError(Duration.ofNanos(us * 1_000)));
     server.labels().forEach(config::label);
     relays.forEach(relay -> config.relay(relay.address()));
-    workload.outline().metrics().forEach(metric -> config.gauges(metric.name()));
+    workload.gauges().forEach(metric -> config.gauges(metric.name()));
     workload.limitsOf(source).forEach(config::limit);
     return config.build();
   }

@@ -1,5 +1,7 @@
 package io.leeway.simulation.replay;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
@@ -32,6 +34,7 @@ import java.util.Optional;
 public final class Replay {
   private static final long SECOND_US = 1_000_000;
   private static final int MAX_ENROLMENT_SECONDS = 60;
+  private static final Labels ROW_LABELS = Labels.of(Workload.ROW_LABELS);
 
   /**
    * How the cluster is set up.
@@ -105,7 +108,7 @@ public final class Replay {
   private void enrolFleet(Settings settings) {
     world.coordinators().forEach(Host::start);
     writes.submit(new Command.Configure(settings), outcome -> {});
-    for (var declared : outline.metrics()) {
+    for (var declared : workload.gauges()) {
       Metric metric =
           new Metric(declared.name(), "", declared.min(), declared.max(), declared.resolution());
       writes.submit(new Command.DeclareMetric(metric), outcome -> {});
@@ -164,17 +167,29 @@ public final class Replay {
    * Values outnumber all events several times over, so they drive the timeline and are not on it.
    */
   private void feedValues(long startUs, Applied applied) {
-    int metrics = outline.metrics().size();
+    int gauges = workload.gauges().size();
     for (int step = 0; step < outline.steps(); step++) {
       for (int source : deployment.sourcesByPhase()) {
         timeline.runUntil(startUs + workload.dueUs(step, source));
         long atUs = timeline.nowUs() - startUs;
         applied.set(step, source, atUs, atUs);
         series.ifPresent(inputs -> inputs.publishNextStep(source));
-        for (int metric = 0; metric < metrics; metric++) {
+        if (workload.rowsAreSeries()) {
+          deployment.source(source).publish(rowAsSeries(step, source));
+        }
+        for (int metric = 0; metric < gauges; metric++) {
           deployment.source(source).set(metric, workload.values().get(step, source, metric));
         }
       }
     }
+  }
+
+  private Scrape rowAsSeries(int step, int source) {
+    Scrape.Builder row = new Scrape.Builder(metric -> true);
+    for (int metric = 0; metric < outline.metrics().size(); metric++) {
+      String name = outline.metrics().get(metric).name();
+      row.add(name, ROW_LABELS, workload.values().get(step, source, metric));
+    }
+    return row.build();
   }
 }

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Hands each server's labelled series to its agent. Make it before the agents start. */
+/** Hands each server's labelled series to its agent. */
 final class SeriesInputs {
   private final Deployment deployment;
   private final List<ExporterPage<Scrape.Family>> pages = new ArrayList<>();
@@ -21,7 +21,6 @@ final class SeriesInputs {
     this.deployment = deployment;
     for (int source = 0; source < workload.fleet().size(); source++) {
       pages.add(new ExporterPage<>(exporters.create(source), this::familyOf));
-      deployment.source(source).addInput();
     }
   }
 

@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Selector;
+import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
 import io.leeway.workload.generator.Generator;
 import io.leeway.workload.generator.Planet;
@@ -55,6 +56,17 @@ class ReplayTest {
     assertThat(verdict.offences()).isEmpty();
     assertThat(verdict.figures().answersWidened()).isPositive();
     assertThat(verdict.figures().faults()).hasSize(2).allMatch(fault -> fault.recoveredS() != null);
+  }
+
+  @Test
+  void rowsThatAreHandedOverAsSeriesAnswerTheSameQueries() throws IOException {
+    Workload workload = Generator.write(Recipe.of(120, 20), List.of(), folder).asSeries();
+
+    Verdict verdict = Replay.run(workload, SETUP).verdict();
+
+    assertThat(workload.gauges()).isEmpty();
+    assertThat(verdict.offences()).isEmpty();
+    assertThat(verdict.figures().boundedShare()).isGreaterThan(0.99);
   }
 
   @Test

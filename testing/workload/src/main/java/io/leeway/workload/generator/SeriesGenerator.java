@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Writes a workload of labelled series. Of a recipe it takes the sizes, the times and the seed. */
+/**
+ * Writes a workload of labelled series. Of a recipe it takes the sizes, the times, the bound scale
+ * and the seed.
+ */
 public final class SeriesGenerator {
   /** Agents read their inputs once a beat. The default of twice would send nothing more. */
   private static final int STEP_MS = 1_800;
@@ -66,7 +69,8 @@ public final class SeriesGenerator {
             outline,
             fleet,
             Values.create(folder, outline, fleet.size()),
-            new SeriesQueries(fleet, outline, random.split()).make(recipe.queries()),
+            new SeriesQueries(fleet, outline, recipe.boundScale(), random.split())
+                .make(recipe.queries()),
             faults,
             Optional.empty()));
     return WorkloadFolder.read(folder);

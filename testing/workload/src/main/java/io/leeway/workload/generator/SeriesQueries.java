@@ -51,14 +51,16 @@ final class SeriesQueries {
 
   private final Fleet fleet;
   private final Outline outline;
+  private final double boundScale;
   private final Distributions random;
 
   /** 30 s, unless the warm-up is too short to fill that. */
   private final int longSeconds;
 
-  SeriesQueries(Fleet fleet, Outline outline, Distributions random) {
+  SeriesQueries(Fleet fleet, Outline outline, double boundScale, Distributions random) {
     this.fleet = fleet;
     this.outline = outline;
+    this.boundScale = boundScale;
     this.random = random;
     this.longSeconds = even((int) Math.min(LONGEST_WINDOW_SECONDS, outline.warmupUs() * 0.8e-6));
   }
@@ -82,8 +84,9 @@ final class SeriesQueries {
     return puts;
   }
 
-  private static Operation put(int step, int number, Draft draft) {
-    return new Operation.Put(step, "q" + number, draft.question(), draft.bound(), 0);
+  private Operation put(int step, int number, Draft draft) {
+    return new Operation.Put(
+        step, "q" + number, draft.question(), draft.bound().times(boundScale), 0);
   }
 
   private List<Integer> usualWindows(int number) {

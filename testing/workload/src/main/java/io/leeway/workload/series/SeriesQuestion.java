@@ -89,13 +89,14 @@ public sealed interface SeriesQuestion extends Question {
 
     @Override
     public String text(Bound bound) {
-      return "max(1 - %s / %s)%s > %s for %ds"
+      return "max(1 - %s / %s)%s > %s for %ds%s"
           .formatted(
               selecting(MetricName.MEMORY_AVAILABLE, List.of(), selector),
               selecting(MetricName.MEMORY_TOTAL, List.of(), selector),
               clause(by),
               threshold,
-              forSeconds);
+              forSeconds,
+              bound.equals(defaultBound()) ? "" : " " + bound.text());
     }
   }
 

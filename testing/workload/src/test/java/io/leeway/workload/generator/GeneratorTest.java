@@ -53,6 +53,24 @@ class GeneratorTest {
     }
   }
 
+  @Test
+  void theBoundScaleChangesTheBoundOfEveryQueryAboutSeriesAndNothingElse() throws IOException {
+    Recipe recipe = SeriesGenerator.recipe(60, 40);
+    List<Operation> usual =
+        SeriesGenerator.write(recipe.withQueries(24, 1, false), List.of(), folder).operations();
+    List<Operation> loose =
+        SeriesGenerator.write(recipe.withQueries(24, 4, false), List.of(), folder).operations();
+
+    assertThat(loose).hasSameSizeAs(usual);
+    for (int line = 0; line < usual.size(); line++) {
+      Operation.Put before = (Operation.Put) usual.get(line);
+      Operation.Put after = (Operation.Put) loose.get(line);
+      assertThat(after.question()).isEqualTo(before.question());
+      assertThat(after.bound()).isEqualTo(before.bound().times(4));
+      assertThat(after.text()).endsWith(after.bound().text());
+    }
+  }
+
   @ParameterizedTest
   @EnumSource
   void valuesStayInRangeAndEveryQueryHasMembers(Profile profile) throws IOException {
