@@ -61,7 +61,7 @@ final class AggregationNode extends Node {
     }
     for (int group = 0; group < counts.length; group++) {
       if (counts[group] > 0 && !Arithmetic.isUnknown(values.get(group))) {
-        values.set(group, finish(values.get(group), Range.exactly(counts[group])));
+        finish(group);
       }
     }
     if (aggregation.by().equals(LabelChoice.ALL) && Arrays.stream(counts).anyMatch(n -> n > 1)) {
@@ -71,7 +71,7 @@ final class AggregationNode extends Node {
 
   private void add(int group, int index) {
     if (counts[group]++ == 0) {
-      values.set(group, operand.values.get(index));
+      values.add(group, operand.values, index);
       return;
     }
     switch (aggregation.function()) {
@@ -114,13 +114,17 @@ final class AggregationNode extends Node {
     }
   }
 
-  private Range finish(Range combined, Range count) {
-    return switch (aggregation.function()) {
-      case SUM, MIN, MAX -> combined;
-      case COUNT -> count;
-      case GROUP -> Arithmetic.ONE;
-      case AVG, STDVAR -> Arithmetic.dividedBy(combined, count);
-      case STDDEV -> Arithmetic.standardDeviation(Arithmetic.dividedBy(combined, count));
-    };
+  private void finish(int group) {
+    switch (aggregation.function()) {
+      case SUM, MIN, MAX -> {}
+      case COUNT -> values.set(group, Range.exactly(counts[group]));
+      case GROUP -> values.set(group, Arithmetic.ONE);
+      case AVG, STDVAR -> values.set(group, mean(group));
+      case STDDEV -> values.set(group, Arithmetic.standardDeviation(mean(group)));
+    }
+  }
+
+  private Range mean(int group) {
+    return Arithmetic.dividedBy(values.get(group), Range.exactly(counts[group]));
   }
 }

@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +62,7 @@ final class Checkpoints {
       return false;
     }
     if (size == timesUs.length) {
-      copyRows(size + GROWTH, width, UnaryOperator.identity());
+      grow();
     }
     timesUs[slot(size)] = nowUs;
     cells.copy(indexOf(size, 0), row, 0, width);
@@ -73,7 +72,13 @@ final class Checkpoints {
 
   /** Follows a change in the list of series. A new series is absent from every row. */
   void rearrange(int[] origins) {
-    copyRows(timesUs.length, origins.length * fields, row -> row.rearranged(origins, fields));
+    int nextWidth = origins.length * fields;
+    Values next = new Values(capacity() * nextWidth);
+    for (int slot = 0; slot < capacity(); slot++) {
+      next.gather(slot * nextWidth, cells, slot * width, origins, fields);
+    }
+    cells = next;
+    width = nextWidth;
   }
 
   /** Returns the rows that it has room for. */
@@ -108,18 +113,15 @@ final class Checkpoints {
     return slot < timesUs.length ? slot : slot - timesUs.length;
   }
 
-  private void copyRows(int capacity, int nextWidth, UnaryOperator<Values> change) {
-    long[] nextTimesUs = new long[capacity];
-    Values nextCells = new Values(capacity * nextWidth);
-    Values copied = new Values(width);
+  private void grow() {
+    long[] nextTimesUs = new long[size + GROWTH];
+    Values nextCells = new Values(nextTimesUs.length * width);
     for (int row = 0; row < size; row++) {
       nextTimesUs[row] = timeUs(row);
-      copied.copy(0, cells, indexOf(row, 0), width);
-      nextCells.copy(row * nextWidth, change.apply(copied), 0, nextWidth);
+      nextCells.copy(row * width, cells, indexOf(row, 0), width);
     }
     timesUs = nextTimesUs;
     cells = nextCells;
-    width = nextWidth;
     first = 0;
   }
 }

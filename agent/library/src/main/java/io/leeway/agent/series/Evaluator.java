@@ -88,7 +88,9 @@ final class Evaluator {
       root.resumeIfDue(graph, nowUs);
       budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
-        root.nodes().forEach(node -> update(root, node, change, nowUs));
+        for (Node node : root.nodes()) {
+          update(root, node, change, nowUs);
+        }
         root.logResult();
       } catch (WorkBudget.Overrun e) {
         // At half an equal share each, suspended expressions cannot keep the budget empty.

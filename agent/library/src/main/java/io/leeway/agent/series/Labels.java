@@ -17,18 +17,35 @@ import org.jspecify.annotations.Nullable;
  * none. Immutable, so agents in one process may share them.
  */
 public final class Labels {
-  public static final Labels NONE = new Labels(new String[0]);
+  private static final String[] NO_PAIRS = {};
+
+  public static final Labels NONE = new Labels(NO_PAIRS, NO_PAIRS);
 
   private static final String EXPORTED = "exported_";
 
+  /** The multiplier of Fibonacci hashing. */
+  private static final long GOLDEN_RATIO = 0x9e37_79b9_7f4a_7c15L;
+
   /** Names and values in turn, in the order of the names. */
-  private final String[] pairs;
+  private final String[] own;
+
+  /**
+   * More labels in the same form, which say where the series is from. All the series of an input
+   * share this array, since a copy in each would take more memory than its samples do. It makes no
+   * difference to the meaning which array a label is in.
+   */
+  private final String[] shared;
 
   private final int hash;
 
-  private Labels(String[] pairs) {
-    this.pairs = pairs;
-    this.hash = Arrays.hashCode(pairs);
+  private Labels(String[] own, String[] shared) {
+    this(own, shared, hashOf(own) + hashOf(shared));
+  }
+
+  private Labels(String[] own, String[] shared, int hash) {
+    this.own = own;
+    this.shared = shared;
+    this.hash = hash;
   }
 
   /** From names and values in turn. */
@@ -54,23 +71,20 @@ public final class Labels {
                 Collections.addAll(kept, name, value);
               }
             });
-    String[] pairs = kept.toArray(String[]::new);
-    return pairs.length == 0 ? NONE : new Labels(pairs);
+    return kept.isEmpty() ? NONE : new Labels(kept.toArray(String[]::new), NO_PAIRS);
   }
 
   /** The label's value, or the empty string. */
   public String get(String name) {
-    for (int i = 0; i < pairs.length; i += 2) {
-      if (pairs[i].equals(name)) {
-        return pairs[i + 1];
-      }
-    }
-    return "";
+    String value = valueIn(own, name);
+    return value.isEmpty() ? valueIn(shared, name) : value;
   }
 
   public Labels with(String name, String value) {
     Labels others = keeping(other -> !other.equals(name));
-    return value.isEmpty() ? others : others.merge(new Labels(new String[] {name, value}));
+    return value.isEmpty()
+        ? others
+        : new Labels(merge(others.own, new String[] {name, value}), others.shared);
   }
 
   /**
@@ -78,59 +92,43 @@ public final class Labels {
    * same name gets the prefix {@code exported_}, as many times as it takes to find a free name.
    */
   public Labels from(Labels origin) {
-    List<String> clashes = new ArrayList<>(0);
-    for (int i = 0; i < origin.pairs.length; i += 2) {
-      if (!get(origin.pairs[i]).isEmpty()) {
-        clashes.add(origin.pairs[i]);
-      }
-    }
-    clashes.sort(Comparator.comparingInt(String::length));
-    Labels own = this;
-    for (String name : clashes) {
-      String free = EXPORTED + name;
-      while (!own.get(free).isEmpty() || !origin.get(free).isEmpty()) {
-        free = EXPORTED + free;
-      }
-      own = own.with(name, "").with(free, get(name));
-    }
-    return own.merge(origin);
+    Labels free = hasANameIn(origin) ? renamedApartFrom(origin) : this;
+    return new Labels(free.pairs(), origin.pairs(), free.hash + origin.hash);
+  }
+
+  /** Returns equal labels, which {@link #from} can share among series without copying them. */
+  Labels inOneArray() {
+    return new Labels(pairs(), NO_PAIRS);
   }
 
   Labels keeping(Predicate<String> names) {
-    String[] kept = new String[pairs.length];
-    int length = 0;
-    for (int i = 0; i < pairs.length; i += 2) {
-      if (names.test(pairs[i])) {
-        kept[length++] = pairs[i];
-        kept[length++] = pairs[i + 1];
-      }
+    String[] keptOwn = keeping(own, names);
+    String[] keptShared = keeping(shared, names);
+    if (keptOwn.length + keptShared.length == 0) {
+      return NONE;
     }
-    if (length == pairs.length) {
-      return this;
-    }
-    return length == 0 ? NONE : new Labels(Arrays.copyOf(kept, length));
+    return keptOwn == own && keptShared == shared ? this : new Labels(keptOwn, keptShared);
   }
 
   List<String> namesAndValues() {
-    return List.of(pairs);
+    return List.of(pairs());
   }
 
   int size() {
-    return pairs.length / 2;
+    return (own.length + shared.length) / 2;
   }
 
   /** Counts the characters in the names and the values. */
   int length() {
-    int length = 0;
-    for (String text : pairs) {
-      length += text.length();
-    }
-    return length;
+    return lengthOf(own) + lengthOf(shared);
   }
 
-  /** Returns about how many numbers would take as much memory, if no text were shared. */
+  /**
+   * Returns about how many numbers would take as much memory, if only the origin's text were
+   * shared.
+   */
   int cells() {
-    return size() + length() / Double.BYTES;
+    return size() + lengthOf(own) / Double.BYTES;
   }
 
   /** Whether they are over {@link SeriesLimits#LABEL_CHARACTERS}. */
@@ -140,7 +138,7 @@ public final class Labels {
 
   /** Whether they are Unicode text. Labels that are not could become equal on the wire. */
   boolean areWellFormed() {
-    for (String text : pairs) {
+    for (String text : pairs()) {
       if (!WireWriter.isWellFormed(text)) {
         return false;
       }
@@ -149,6 +147,7 @@ public final class Labels {
   }
 
   public SortedMap<String, String> toMap() {
+    String[] pairs = pairs();
     SortedMap<String, String> labels = new TreeMap<>();
     for (int i = 0; i < pairs.length; i += 2) {
       labels.put(pairs[i], pairs[i + 1]);
@@ -158,8 +157,7 @@ public final class Labels {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other
-        || (other instanceof Labels that && hash == that.hash && Arrays.equals(pairs, that.pairs));
+    return this == other || (other instanceof Labels that && hash == that.hash && hasPairsOf(that));
   }
 
   @Override
@@ -172,24 +170,103 @@ public final class Labels {
     return toMap().toString();
   }
 
-  /** Joins two sets of labels that have no name in common. */
-  private Labels merge(Labels other) {
-    if (pairs.length == 0 || other.pairs.length == 0) {
-      return pairs.length == 0 ? other : this;
-    }
-    String[] merged = new String[pairs.length + other.pairs.length];
-    int mine = 0;
-    int theirs = 0;
-    while (mine + theirs < merged.length) {
-      if (theirs == other.pairs.length
-          || (mine < pairs.length && pairs[mine].compareTo(other.pairs[theirs]) < 0)) {
-        System.arraycopy(pairs, mine, merged, mine + theirs, 2);
-        mine += 2;
-      } else {
-        System.arraycopy(other.pairs, theirs, merged, mine + theirs, 2);
-        theirs += 2;
+  private boolean hasANameIn(Labels other) {
+    String[] pairs = pairs();
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (!other.get(pairs[i]).isEmpty()) {
+        return true;
       }
     }
-    return new Labels(merged);
+    return false;
+  }
+
+  private Labels renamedApartFrom(Labels origin) {
+    List<String> clashes = new ArrayList<>(origin.toMap().keySet());
+    clashes.removeIf(name -> get(name).isEmpty());
+    clashes.sort(Comparator.comparingInt(String::length));
+    Labels renamed = this;
+    for (String name : clashes) {
+      String free = EXPORTED + name;
+      while (!renamed.get(free).isEmpty() || !origin.get(free).isEmpty()) {
+        free = EXPORTED + free;
+      }
+      renamed = renamed.with(name, "").with(free, get(name));
+    }
+    return renamed;
+  }
+
+  private boolean hasPairsOf(Labels other) {
+    return Arrays.equals(shared, other.shared)
+        ? Arrays.equals(own, other.own)
+        : Arrays.equals(pairs(), other.pairs());
+  }
+
+  /** Returns all the names and values in turn, in the order of the names. */
+  private String[] pairs() {
+    return merge(own, shared);
+  }
+
+  private static String valueIn(String[] pairs, String name) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (pairs[i].equals(name)) {
+        return pairs[i + 1];
+      }
+    }
+    return "";
+  }
+
+  /** Adds up a scrambled hash of each label, so the result is the same however they are divided. */
+  private static int hashOf(String[] pairs) {
+    int sum = 0;
+    for (int i = 0; i < pairs.length; i += 2) {
+      long label = 31L * pairs[i].hashCode() + pairs[i + 1].hashCode();
+      sum += Long.hashCode(label * GOLDEN_RATIO);
+    }
+    return sum;
+  }
+
+  private static int lengthOf(String[] pairs) {
+    int length = 0;
+    for (String text : pairs) {
+      length += text.length();
+    }
+    return length;
+  }
+
+  /** Returns the same array if every label is kept. */
+  private static String[] keeping(String[] pairs, Predicate<String> names) {
+    String[] kept = NO_PAIRS;
+    int length = 0;
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (names.test(pairs[i])) {
+        kept = length == 0 ? new String[pairs.length] : kept;
+        kept[length++] = pairs[i];
+        kept[length++] = pairs[i + 1];
+      }
+    }
+    if (length == pairs.length) {
+      return pairs;
+    }
+    return length == 0 ? NO_PAIRS : Arrays.copyOf(kept, length);
+  }
+
+  /** Joins two sets of labels that have no name in common. */
+  private static String[] merge(String[] first, String[] second) {
+    if (first.length == 0 || second.length == 0) {
+      return first.length == 0 ? second : first;
+    }
+    String[] merged = new String[first.length + second.length];
+    int i = 0;
+    int j = 0;
+    while (i + j < merged.length) {
+      if (j == second.length || (i < first.length && first[i].compareTo(second[j]) < 0)) {
+        System.arraycopy(first, i, merged, i + j, 2);
+        i += 2;
+      } else {
+        System.arraycopy(second, j, merged, i + j, 2);
+        j += 2;
+      }
+    }
+    return merged;
   }
 }

@@ -7,8 +7,10 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 
 /**
  * The top of one expression, which gives each series its key and logs the result. The key of an
@@ -105,10 +107,10 @@ final class Root {
 
   /** Brings the keys up to date, and returns false if two series have the same. */
   private boolean findKeys(Node top, int count) {
-    Labels[] labels = count == top.series.length ? top.series : presentSeries(top);
+    Labels[] labels = count == top.series.length ? top.series : presentSeries(top, count);
     if (!Arrays.equals(labels, present)) {
-      Key[] next = Arrays.stream(labels).map(this::keyOf).distinct().toArray(Key[]::new);
-      if (next.length < labels.length) {
+      Key[] next = keysOf(labels);
+      if (new HashSet<>(Arrays.asList(next)).size() < labels.length) {
         return false;
       }
       keys = next;
@@ -117,11 +119,25 @@ final class Root {
     return true;
   }
 
-  private static Labels[] presentSeries(Node top) {
-    return IntStream.range(0, top.series.length)
-        .filter(top.values::isPresent)
-        .mapToObj(index -> top.series[index])
-        .toArray(Labels[]::new);
+  private static Labels[] presentSeries(Node top, int count) {
+    Labels[] labels = new Labels[count];
+    for (int i = 0, at = 0; at < count; i++) {
+      if (top.values.isPresent(i)) {
+        labels[at++] = top.series[i];
+      }
+    }
+    return labels;
+  }
+
+  /** A series that stays keeps its key, which the log and the reports' dictionary also hold. */
+  private Key[] keysOf(Labels[] labels) {
+    Map<Labels, Key> known = new HashMap<>();
+    for (int i = 0; i < present.length; i++) {
+      known.put(present[i], keys[i]);
+    }
+    return Arrays.stream(labels)
+        .map(it -> known.computeIfAbsent(it, this::keyOf))
+        .toArray(Key[]::new);
   }
 
   private Key keyOf(Labels labels) {

@@ -1,7 +1,6 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,9 +45,15 @@ public record Scrape(Map<String, Family> metrics, Family others, boolean mayReve
       return new Family(List.of(), new double[0], new double[0], problem);
     }
 
-    Range valueAt(int index) {
-      Range value = new Range(values[index], upperValues[index]);
-      return value.isOpen() && !value.isExact() ? Arithmetic.UNKNOWN : value;
+    /** Writes one series' value into an array. A range with an open end is unknown. */
+    void copyValue(int index, Values target, int at) {
+      double lo = values[index];
+      double hi = upperValues[index];
+      if (lo != hi && (Double.isInfinite(lo) || Double.isInfinite(hi))) {
+        target.set(at, Arithmetic.UNKNOWN);
+      } else {
+        target.set(at, lo, hi);
+      }
     }
   }
 

@@ -153,8 +153,9 @@ final class SelectedSeries {
   }
 
   private void sample(Family family, ScrapeContext scrape) {
-    for (int i = 0; i < series.length; i++) {
-      values.set(i, i < indexes.length ? family.valueAt(indexes[i]) : null);
+    values.clear();
+    for (int i = 0; i < indexes.length; i++) {
+      family.copyValue(indexes[i], values, i);
     }
     problem = null;
     for (int i = 0; i < stages.length && problem == null; i++) {

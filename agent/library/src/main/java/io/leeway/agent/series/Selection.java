@@ -51,7 +51,7 @@ record Selection(
    * null if two of them have equal labels, since their samples could not be told apart.
    */
   @Nullable Map<Labels, Integer> select(List<Labels> offered, FeedConfig feed) {
-    Labels origin = feed.labels().from(server);
+    Labels origin = feed.labels().from(server).inOneArray();
     Predicate<Labels> matches = compile();
     Map<Labels, Integer> selected = new LinkedHashMap<>();
     for (int i = 0; i < offered.size(); i++) {

@@ -112,12 +112,17 @@ final class StepWindow implements Stage {
     }
   }
 
+  /** Takes the range apart at once, so that the compiler need not make an object for each step. */
   private void add(int series, Range amount) {
-    double size = Math.max(-amount.lo(), amount.hi());
+    add(series, amount.lo(), amount.hi());
+  }
+
+  private void add(int series, double lo, double hi) {
+    double size = Math.max(-lo, hi);
     if (size > 0 && totals.magnitude(series) > DWARFED * size) {
       restartTotal(series);
     }
-    totals.add(series, amount.lo(), amount.hi());
+    totals.add(series, lo, hi);
     if (Double.isInfinite(totals.magnitude(series))) {
       restartTotal(series);
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Values {
   static final Values NONE = new Values(0);
 
-  /** The numbers that one value takes. */
+  /** The most numbers that one value takes. */
   static final int CELLS = 2;
 
   /** No arithmetic yields this NaN, which is used as Prometheus uses its staleness marker. */
@@ -20,25 +20,29 @@ final class Values {
 
   private static final double ABSENT = Double.longBitsToDouble(ABSENT_BITS);
 
-  private final double[] ends;
+  private final double[] lows;
+
+  /** This is the same array as the lower ends until a value is inexact. Most counts never are. */
+  private double[] highs;
 
   /** Makes an array in which every value is absent. */
   Values(int size) {
-    ends = new double[size * CELLS];
+    lows = new double[size];
+    highs = lows;
     clear();
   }
 
   int size() {
-    return ends.length / CELLS;
+    return lows.length;
   }
 
   boolean isPresent(int index) {
-    return Double.doubleToRawLongBits(ends[index * CELLS]) != ABSENT_BITS;
+    return Double.doubleToRawLongBits(lows[index]) != ABSENT_BITS;
   }
 
   /** Returns a value that is present. */
   Range get(int index) {
-    return new Range(ends[index * CELLS], ends[index * CELLS + 1]);
+    return new Range(lows[index], highs[index]);
   }
 
   /** Returns a value, or null if it is absent. */
@@ -49,21 +53,34 @@ final class Values {
   /** Sets a value, or makes it absent if the range is null. */
   void set(int index, @Nullable Range value) {
     if (value == null) {
-      ends[index * CELLS] = ABSENT;
+      lows[index] = ABSENT;
     } else {
-      // A NaN from outside could have any bits, and must not be taken for the marker.
-      ends[index * CELLS] = Double.isNaN(value.lo()) ? Double.NaN : value.lo();
-      ends[index * CELLS + 1] = value.hi();
+      set(index, value.lo(), value.hi());
     }
   }
 
+  void set(int index, double lo, double hi) {
+    if (highs == lows && Double.compare(lo, hi) != 0) {
+      highs = lows.clone();
+    }
+    highs[index] = hi;
+    // A NaN from outside could have any bits, and must not be taken for the marker.
+    lows[index] = Double.isNaN(lo) ? Double.NaN : lo;
+  }
+
   void clear() {
-    Arrays.fill(ends, ABSENT);
+    Arrays.fill(lows, ABSENT);
   }
 
   /** Copies some values of another array into this one. */
   void copy(int at, Values source, int from, int count) {
-    System.arraycopy(source.ends, from * CELLS, ends, at * CELLS, count * CELLS);
+    if (highs == lows && source.highs != source.lows) {
+      highs = lows.clone();
+    }
+    System.arraycopy(source.lows, from, lows, at, count);
+    if (highs != lows) {
+      System.arraycopy(source.highs, from, highs, at, count);
+    }
   }
 
   /** Fills this array with the values that are present in another, in their order. */
@@ -71,8 +88,7 @@ final class Values {
     int at = 0;
     for (int from = 0; from < source.size(); from++) {
       if (source.isPresent(from)) {
-        ends[at++] = source.ends[from * CELLS];
-        ends[at++] = source.ends[from * CELLS + 1];
+        set(at++, source.lows[from], source.highs[from]);
       }
     }
   }
@@ -80,33 +96,30 @@ final class Values {
   /** Adds a value of another array to one of this. An absent value adds nothing. */
   void add(int at, Values other, int from) {
     if (other.isPresent(from)) {
-      add(at, other.ends[from * CELLS], other.ends[from * CELLS + 1]);
+      add(at, other.lows[from], other.highs[from]);
     }
   }
 
   /** Adds the range with these ends to a value, which counts as zero if it is absent. */
   void add(int index, double lo, double hi) {
-    double least = Range.sumAtMost(ends[index * CELLS], lo);
-    double most = 0 - Range.sumAtMost(-ends[index * CELLS + 1], -hi);
-    if (!setIfFinite(index, least, most)) {
-      Range added = new Range(lo, hi);
-      set(index, isPresent(index) ? Arithmetic.plus(get(index), added) : added);
+    if (!isPresent(index)) {
+      set(index, lo, hi);
+    } else if (!setIfFinite(
+        index, Range.sumAtMost(lows[index], lo), 0 - Range.sumAtMost(-highs[index], -hi))) {
+      set(index, Arithmetic.plus(get(index), new Range(lo, hi)));
     }
   }
 
   /** Returns how far from zero a value may be, or zero if it is absent. */
   double magnitude(int index) {
-    return isPresent(index)
-        ? Math.max(Math.abs(ends[index * CELLS]), Math.abs(ends[index * CELLS + 1]))
-        : 0;
+    return isPresent(index) ? Math.max(Math.abs(lows[index]), Math.abs(highs[index])) : 0;
   }
 
   /** Changes the sign of each end of some values, without swapping the ends. */
   void negateEnds(int from, int count) {
     for (int i = from; i < from + count; i++) {
       if (isPresent(i)) {
-        ends[i * CELLS] = 0 - ends[i * CELLS];
-        ends[i * CELLS + 1] = 0 - ends[i * CELLS + 1];
+        set(i, 0 - lows[i], 0 - highs[i]);
       }
     }
   }
@@ -114,8 +127,8 @@ final class Values {
   /** Divides every value that is present by a finite, positive divisor. */
   void divideAll(Range divisor) {
     for (int i = 0; i < size(); i++) {
-      double lo = ends[i * CELLS];
-      double hi = ends[i * CELLS + 1];
+      double lo = lows[i];
+      double hi = highs[i];
       double least = Range.quotientAtMost(lo, lo < 0 ? divisor.lo() : divisor.hi());
       double most = 0 - Range.quotientAtMost(-hi, hi < 0 ? divisor.hi() : divisor.lo());
       if (!setIfFinite(i, least, most) && isPresent(i)) {
@@ -132,20 +145,24 @@ final class Values {
    */
   Values rearranged(int[] origins, int fields) {
     Values next = new Values(origins.length * fields);
+    next.gather(0, this, 0, origins, fields);
+    return next;
+  }
+
+  /** Copies a row of another array into this one, laid out as by {@link #rearranged}. */
+  void gather(int at, Values source, int from, int[] origins, int fields) {
     for (int i = 0; i < origins.length; i++) {
       if (origins[i] >= 0) {
-        next.copy(i * fields, this, origins[i] * fields, fields);
+        copy(at + i * fields, source, from + origins[i] * fields, fields);
       }
     }
-    return next;
   }
 
   /** Any operand that is absent, unknown, infinite or NaN gives an end that is not finite. */
   private boolean setIfFinite(int index, double lo, double hi) {
     boolean isFinite = Double.isFinite(lo) && Double.isFinite(hi);
     if (isFinite) {
-      ends[index * CELLS] = lo;
-      ends[index * CELLS + 1] = hi;
+      set(index, lo, hi);
     }
     return isFinite;
   }

@@ -68,8 +68,9 @@ final class Windows {
   }
 
   private static Range difference(double before, double after) {
-    return Arithmetic.finiteOrUnknown(
-        new Range(Range.sumAtMost(after, -before), 0 - Range.sumAtMost(before, -after)));
+    double least = Range.sumAtMost(after, -before);
+    double most = 0 - Range.sumAtMost(before, -after);
+    return Double.isFinite(least) && Double.isFinite(most) ? new Range(least, most) : UNKNOWN;
   }
 
   private static Range change(double before, double after) {

@@ -32,11 +32,13 @@ public sealed interface ServerExpression
 
   /** The metrics that it names. */
   default List<String> metrics() {
-    return parts().stream()
-        .filter(SeriesSelector.class::isInstance)
-        .map(part -> ((SeriesSelector) part).metric())
-        .distinct()
-        .toList();
+    List<String> metrics = new ArrayList<>();
+    for (ServerExpression part : parts()) {
+      if (part instanceof SeriesSelector selector && !metrics.contains(selector.metric())) {
+        metrics.add(selector.metric());
+      }
+    }
+    return metrics;
   }
 
   private void addPartsTo(List<ServerExpression> parts) {
