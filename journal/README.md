@@ -39,6 +39,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [absent-metrics](absent-metrics.md) | A source is a member only for the metrics that it has had. |
 | [series-on-agents](series-on-agents.md) | An agent evaluates expressions at each scrape, keeps at most 66 rows of a window, and says unknown rather than give a part of a metric. *Its running totals were replaced by exact-agent.* |
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
+| [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
 | [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. |

@@ -98,3 +98,5 @@ of the garbage came from listing every expression's parts at every order. Removi
 The second run of 1a0a6647 waited 599 s for its host's processors, and the others under a minute. **So this bench now fails its own limit on lag,** and the cause of the lag is not known.
 
 We guessed that mispredicted branches in the rounding were the rest, and the last row shows that they are not. The profile is flat. Being right costs twice the memory and about three times the time.
+
+*The cause was found later, and most of the cost removed ([agent-memory](agent-memory.md)).*
