@@ -28,7 +28,7 @@ public final class Sensitivity {
   private static final double CONDITION_SHARE = 0.1;
 
   /** A group that is behind in a ranking may reach this share of the way to the last leader. */
-  private static final double GAP_SHARE = 0.7;
+  private static final double GAP_SHARE = 0.5;
 
   private final Formula.Inputs inputs;
   private final Map<Formula, Vector> results = new IdentityHashMap<>(4);

@@ -43,6 +43,7 @@ public final class TermStatistics {
   private double booked = MOST_TRUST;
   private @Nullable Allowance allowance;
   private boolean hasMoved;
+  private double gap;
   private @Nullable Listing listing;
   private @Nullable Target target;
 
@@ -147,6 +148,15 @@ public final class TermStatistics {
    */
   public @Nullable Listing listing() {
     return listing;
+  }
+
+  /** Returns the gap behind a ranked sum's leaders that the last plan relied on. */
+  public double gap() {
+    return gap;
+  }
+
+  public void onGapChosen(double chosen) {
+    gap = chosen;
   }
 
   public void onListingChosen(@Nullable Listing chosen) {
