@@ -7,12 +7,10 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
@@ -93,24 +91,17 @@ public final class HistogramCells {
     if (buckets.unlisted() != null || index < 0) {
       return new KeyedSummary(List.of(), new KeyedValue(Key.NONE, -INFINITY, INFINITY, 0, servers));
     }
-    Set<Key> certain = new HashSet<>();
-    buckets.listed().stream()
-        .filter(bucket -> bucket.surely() > 0)
-        .forEach(bucket -> certain.add(bucket.key().with(index, "")));
     List<KeyedValue> cells = new ArrayList<>();
-    byHistogram(HistogramQuantile.doubtPartialBuckets(buckets, labels), labels)
-        .forEach(
-            (key, counts) ->
-                of(Histogram.of(q, labels, counts), window)
-                    .forEach(
-                        (cell, remainder) ->
-                            cells.add(
-                                new KeyedValue(
-                                    key.with(index, cell),
-                                    remainder.lo(),
-                                    remainder.hi(),
-                                    certain.contains(key) ? servers : 0,
-                                    servers))));
+    KeyedSummary counts = HistogramQuantile.doubtPartialBuckets(buckets, labels);
+    for (Map.Entry<Key, Map<String, Sample>> one : byHistogram(counts, labels).entrySet()) {
+      boolean exists = one.getValue().values().stream().anyMatch(it -> it.exists() == Truth.TRUE);
+      Histogram histogram = Histogram.of(q, labels, one.getValue());
+      for (Map.Entry<String, Range> cell : of(histogram, window).entrySet()) {
+        Key key = one.getKey().with(index, cell.getKey());
+        Range value = cell.getValue();
+        cells.add(new KeyedValue(key, value.lo(), value.hi(), exists ? servers : 0, servers));
+      }
+    }
     return new KeyedSummary(cells, null);
   }
 

@@ -52,6 +52,7 @@ final class Cell {
     this.isWhole = isWhole(centre);
   }
 
+  /** Only the first report of an instant counts. */
   void onReported(KeyedValue centre, KeyedValue value, long instantUs) {
     double move = Math.abs(value.range().middle() - centre.range().middle());
     double sinceUs = (double) (instantUs - reportedAtUs);
@@ -65,8 +66,8 @@ final class Cell {
       squaredMoves = decay * squaredMoves + counted * counted;
       observedUs = decay * observedUs + sinceUs;
     }
+    isWhole = sinceUs > 0 ? isWhole(value) : isWhole;
     reportedAtUs = instantUs;
-    isWhole = isWhole(value);
   }
 
   /** Enters a plan that has no budget of it yet. */

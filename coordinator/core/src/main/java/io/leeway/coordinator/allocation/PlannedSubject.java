@@ -7,6 +7,7 @@ import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.keyed.Key;
@@ -64,14 +65,26 @@ public final class PlannedSubject {
 
   /** Returns null if the key has never been given any slack. */
   @Nullable Cell cell(Key key) {
-    return cells.get(key);
+    return cells.get(plannedKeyOf(key));
   }
 
   Cell findOrCreateCell(KeyedValue centre) {
     if (cells.isEmpty()) {
       cells = new HashMap<>(2);
     }
-    return cells.computeIfAbsent(centre.key(), key -> new Cell(centre, zone.session().instantUs()));
+    return cells.computeIfAbsent(
+        plannedKeyOf(centre.key()), key -> new Cell(centre, zone.session().instantUs()));
+  }
+
+  /** All the cells of a histogram are planned as one. */
+  private Key plannedKeyOf(Key key) {
+    return isOfHistograms() && !rules.isEmpty()
+        ? HistogramCells.histogramOf(key, terms().iterator().next().term().keys())
+        : key;
+  }
+
+  private boolean isOfHistograms() {
+    return subject.question().histogramQuantile() != null;
   }
 
   /** Sets the rule that one term needs. */
@@ -102,8 +115,9 @@ public final class PlannedSubject {
       return;
     }
     KeyedSummary before = new KeyedSummary(centres, null);
-    for (KeyedValue value : values) {
-      Cell cell = cells.get(value.key());
+    for (KeyedValue value :
+        isOfHistograms() ? HistogramRules.furthestFirst(before, values) : values) {
+      Cell cell = cell(value.key());
       KeyedValue centre = cell == null ? null : before.get(value.key());
       if (cell != null && centre != null && value.possibly() > 0) {
         cell.onReported(centre, value, instantUs);
@@ -121,7 +135,7 @@ public final class PlannedSubject {
       return null;
     }
     sent = wanted;
-    if (cells.size() > 2 * wanted.named().size() + 1) {
+    if (cells.size() > 2 * wanted.named().size() + 1 && cells.size() > centres().size()) {
       cells.keySet().retainAll(wanted.named().keySet());
     }
     return wanted;

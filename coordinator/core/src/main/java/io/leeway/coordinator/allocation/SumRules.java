@@ -6,7 +6,6 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
-import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.roster.MemberSet;
@@ -16,14 +15,12 @@ import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +59,9 @@ final class SumRules {
   /** The keys that matter to a ranking, or null if every key matters. */
   private final @Nullable Set<Key> watched;
 
+  /** It is null unless the term is of histograms. */
+  private final @Nullable HistogramRules histograms;
+
   SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, TermResult latest) {
     this.term = term;
     this.subjects = subjects;
@@ -69,13 +69,16 @@ final class SumRules {
     this.latest = latest;
     this.allowance = term.allowance();
     this.watched = term.isCoarse() ? chooseWatched() : null;
+    this.histograms =
+        term.reduction() instanceof HistogramSum sum ? new HistogramRules(term, sum.q()) : null;
     allowance.byKey().forEach((key, allowed) -> allowedByBudget.put(budgetKeyOf(key), allowed));
   }
 
   /** Makes the budgets, and adds to a plan those of their cells that it does not have yet. */
   Collection<WidthBudget> findBudgets(List<Cell> cells, long nowUs, long beatUs) {
     for (PlannedSubject subject : subjects) {
-      for (KeyedValue centre : budgetedCentres(subject)) {
+      for (KeyedValue centre :
+          histograms == null ? subject.centres() : histograms.plannedCentres(subject)) {
         HalfWidth allowed = allowedByBudget.getOrDefault(budgetKeyOf(centre.key()), HalfWidth.NONE);
         if (allowed.amount() > 0
             && centre.possibly() > 0
@@ -99,14 +102,8 @@ final class SumRules {
 
   /** Gives each subject its rule, once the cells have been granted their slacks. */
   void grant() {
-    if (term.reduction() instanceof HistogramSum histogram) {
-      Range needed =
-          HistogramCells.reachOfQuantiles(
-              latest.overReported(),
-              term.term().keys(),
-              histogram.q(),
-              key -> allowedByBudget.getOrDefault(key, HalfWidth.NONE).amount());
-      grantToHistograms(HistogramWindows.around(needed, term.statistics().listing()));
+    if (histograms != null) {
+      histograms.grant(subjects, latest.overReported(), allowedByBudget);
       return;
     }
     double gapPerMember = gap() / members.members();
@@ -133,52 +130,8 @@ final class SumRules {
             watched == null ? null : listingAbove(gapPerMember * ownMembers(), watched));
   }
 
-  /**
-   * All the cells of a histogram have one slack, which is planned for the largest and so the
-   * noisiest.
-   */
-  private Collection<KeyedValue> budgetedCentres(PlannedSubject subject) {
-    if (!term.term().isOfHistogram()) {
-      return subject.centres();
-    }
-    Map<Key, KeyedValue> largest = new LinkedHashMap<>();
-    BinaryOperator<KeyedValue> larger =
-        BinaryOperator.maxBy(
-            Comparator.comparingDouble(centre -> centre.range().smallestMagnitude()));
-    subject.centres().forEach(centre -> largest.merge(budgetKeyOf(centre.key()), centre, larger));
-    return largest.values();
-  }
-
   private Key budgetKeyOf(Key key) {
-    return term.term().isOfHistogram() ? HistogramCells.histogramOf(key, term.term().keys()) : key;
-  }
-
-  /** Only the cells of the looser histograms are named, so a term with one histogram names none. */
-  private void grantToHistograms(Listing listing) {
-    for (PlannedSubject subject : subjects) {
-      Map<Key, HalfWidth> granted = new HashMap<>();
-      for (KeyedValue centre : budgetedCentres(subject)) {
-        Cell cell =
-            budgets.containsKey(budgetKeyOf(centre.key())) ? subject.cell(centre.key()) : null;
-        granted.put(budgetKeyOf(centre.key()), cell == null ? HalfWidth.NONE : cell.granted());
-      }
-      HalfWidth least =
-          granted.values().stream()
-              .min(Comparator.comparingDouble(HalfWidth::amount))
-              .orElse(HalfWidth.NONE);
-      Map<Key, Slack> named = new HashMap<>();
-      subject
-          .centres()
-          .forEach(
-              centre ->
-                  named.put(
-                      centre.key(),
-                      new Slack(granted.getOrDefault(budgetKeyOf(centre.key()), least), null)));
-      Slack others = new Slack(least, null);
-      named.values().removeIf(others::equals);
-      subject.require(term, new Rule(named, others, listing));
-    }
-    term.statistics().onListingChosen(listing);
+    return histograms == null ? key : histograms.histogramOf(key);
   }
 
   private static Listing listingAbove(double floor, Set<Key> wanted) {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;

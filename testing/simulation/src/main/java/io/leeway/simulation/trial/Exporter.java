@@ -28,6 +28,7 @@ final class Exporter {
   private final List<String> customers;
   private final List<String> mounts;
   private final double scale;
+  private double meanWait = 1;
 
   Exporter(TrialContext context, SeededRandom random, String source) {
     this.context = context;
@@ -91,7 +92,19 @@ final class Exporter {
         lines.add(new Line("disk_free", "mount", mount, random.uniform(1, 100) * scale));
       }
     }
+    addWaiting(lines);
     return lines;
+  }
+
+  /** This histogram mostly drifts, so that filters hold, and sometimes jumps to other buckets. */
+  private void addWaiting(List<Line> lines) {
+    meanWait = random.of(0.03) ? random.spread(0.2, 8) : meanWait * random.uniform(0.97, 1.03);
+    double total = random.uniform(95, 105);
+    for (String edge : EDGES) {
+      double share =
+          edge.equals("+Inf") ? 1 : 1 - StrictMath.exp(-Double.parseDouble(edge) / meanWait);
+      lines.add(new Line("waiting", "le", edge, total * share));
+    }
   }
 
   /** Most are common to many servers. */

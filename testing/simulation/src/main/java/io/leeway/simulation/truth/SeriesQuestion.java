@@ -42,7 +42,8 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     LEAST_BY_CUSTOMER("min by (customer) (sessions{SEL}) within 1%"),
     AVERAGE("avg(sessions{SEL}) within 1%"),
     MEDIAN_DISK("quantile(0.5, disk_free{SEL}) within 1%"),
-    TOP_DISKS("topk(2, disk_free{SEL}) within 1%");
+    TOP_DISKS("topk(2, disk_free{SEL}) within 1%"),
+    WAITING("histogram_quantile(0.9, sum by (le, site) (waiting{SEL})) within 10%");
 
     private final String text;
 
@@ -95,7 +96,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
               sum(pages, "requests_total", line -> line.labelValue().startsWith("5")),
               sum(pages, "requests_total", line -> true),
               (failed, all) -> failed / all * 100);
-      case LATENCY -> latencies(pages, SeriesQuestion::ninetieth);
+      case LATENCY, WAITING -> latencies(pages, SeriesQuestion::ninetieth);
       case TOP_CUSTOMERS -> reduce(pages, "sessions", SeriesQuestion::customer, Double::sum);
       case FULLEST_DISK -> fullestDisks(pages);
       case FULL_DISKS -> {
@@ -136,7 +137,9 @@ public record SeriesQuestion(Kind kind, String label, String value) {
 
   /** Returns, for each group of a histogram's quantile, the edges of the bucket that it is in. */
   public Map<Map<String, String>, Range> bucketsOver(List<Page> pages) {
-    return kind == Kind.LATENCY ? latencies(pages, SeriesQuestion::bucketOfNinetieth) : Map.of();
+    return kind == Kind.LATENCY || kind == Kind.WAITING
+        ? latencies(pages, SeriesQuestion::bucketOfNinetieth)
+        : Map.of();
   }
 
   /** A label that few servers had when the query was put is left for each agent to test. */
@@ -212,11 +215,11 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     return bySite;
   }
 
-  private static <T> Map<Map<String, String>, T> latencies(
+  private <T> Map<Map<String, String>, T> latencies(
       List<Page> pages, Function<TreeMap<Double, Double>, T> ofBuckets) {
     Map<String, TreeMap<Double, Double>> bySite = new HashMap<>();
     for (Page page : pages) {
-      for (Line bucket : page.of("latency_bucket").toList()) {
+      for (Line bucket : page.of(kind == Kind.LATENCY ? "latency_bucket" : "waiting").toList()) {
         double edge = Double.parseDouble(bucket.labelValue().replace("Inf", "Infinity"));
         bySite
             .computeIfAbsent(page.label("site"), site -> new TreeMap<>())
