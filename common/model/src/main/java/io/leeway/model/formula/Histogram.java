@@ -29,7 +29,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
   /**
    * Each bucket that filters can reach needs a cell, so more slack would cost more than it saves.
    */
-  private static final int MOST_BUCKETS_REACHED = Integer.getInteger("cap", 4);
+  private static final int MOST_BUCKETS_REACHED = 4;
 
   /** Takes the counts of the buckets, by their values of one of these labels. */
   static Histogram of(double q, List<String> labels, Map<String, Sample> counts) {
