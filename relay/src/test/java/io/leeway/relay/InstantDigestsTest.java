@@ -126,10 +126,10 @@ class InstantDigestsTest {
     report(0, 0);
     report(1, 0);
 
-    assertThat(digests.next(new BitSet(), false, 0).covered().stream()).containsExactly(0);
-    assertThat(digests.next(new BitSet(), true, 0).covered().stream()).containsExactly(1);
+    assertThat(next(digests, false).covered().stream()).containsExactly(0);
+    assertThat(next(digests, true).covered().stream()).containsExactly(1);
     report(2, 0);
-    Digest late = digests.next(new BitSet(), true, 0);
+    Digest late = next(digests, true);
     assertThat(late.covered().stream()).containsExactly(1);
     assertThat(late.reports()).isOne();
   }
@@ -144,7 +144,7 @@ class InstantDigestsTest {
     report(1, 500);
     digests.request(new Probe(instantUs, List.of(new Probe.Request(1, Listing.ALL))));
 
-    assertThat(digests.next(new BitSet(), true, 0).covered().stream()).containsExactly(1);
+    assertThat(next(digests, true).covered().stream()).containsExactly(1);
     assertThat(beat().reports()).isZero();
   }
 
@@ -159,7 +159,8 @@ class InstantDigestsTest {
             new BitSet(),
             List.of(new Plan.Addition(number, new Subject(question, Positions.of(members)))),
             0,
-            List.of(new Plan.NewRule(number, new Rule(Map.of(), slack, Listing.ALL)))));
+            List.of(new Plan.NewRule(number, new Rule(Map.of(), slack, Listing.ALL))),
+            null));
   }
 
   /** Takes the first sources' distances from 1,000. */
@@ -167,7 +168,14 @@ class InstantDigestsTest {
     InstantDigests digests = open(Timetable.DEFAULT.beatAfter(instantUs));
     IntStream.range(0, SOURCES)
         .forEach(source -> report(source, source < moves.length ? moves[source] : 0));
-    return digests.next(new BitSet(), true, 0);
+    return next(digests, true);
+  }
+
+  private Digest next(InstantDigests digests, boolean complete) {
+    BitSet likely = reports.present();
+    likely.flip(0, SOURCES);
+    return digests.next(
+        reports.presence(new BitSet(), complete), complete ? new BitSet() : likely, 0);
   }
 
   private InstantDigests open(long atUs) {

@@ -111,7 +111,8 @@ public final class ScriptedRelay {
             removed,
             List.of(new Plan.Addition(number, subjectOf(term))),
             0,
-            List.of(new Plan.NewRule(number, rule)));
+            List.of(new Plan.NewRule(number, rule)),
+            null);
     session.record(plan);
     follow(plan);
   }

@@ -69,7 +69,8 @@ class ProbePlannerTest {
               new BitSet(),
               List.of(),
               0,
-              List.of(new Plan.NewRule(0, rule), new Plan.NewRule(1, rule)));
+              List.of(new Plan.NewRule(0, rule), new Plan.NewRule(1, rule)),
+              null);
       relay.session.record(plan);
       relay.follow(plan);
       relay.say(0, true, update(0, half), update(1, half));

@@ -1,15 +1,16 @@
 package io.leeway.simulation.trial;
 
-import java.util.EnumSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.simulation.evidence.AnyProposal;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import io.leeway.simulation.evidence.AnyProposal;
 
 /** A simulation that passes proves something only if it would have failed. Each of these must. */
 class PlantedBugsTest {
@@ -38,10 +38,20 @@ class PlantedBugsTest {
             "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old);")),
 
     /** A server that has no value of an expression is taken to have no such series. */
-    UNKNOWN_IS_TAKEN_AS_NO_SERIES("TrueSeries", new Patch("relay.evidence.TrueTallies", "if (reason == null) {", "if (reason == null || columns.all().get(column).isEvaluatedByAgents()) {")),
+    UNKNOWN_IS_TAKEN_AS_NO_SERIES(
+        "TrueSeries",
+        new Patch(
+            "relay.evidence.TrueTallies",
+            "if (reason == null) {",
+            "if (reason == null || columns.all().get(column).isEvaluatedByAgents()) {")),
 
     /** A missing server is taken to add nothing to any key. */
-    A_SILENT_SERVER_HOLDS_NO_KEY("TrueSeries", new Patch("coordinator.evidence.MissingValues", "Range range = ofAll.hull(each);", "if (!hasOneKey()) return KeyedSummary.EMPTY; Range range = ofAll.hull(each);")),
+    A_SILENT_SERVER_HOLDS_NO_KEY(
+        "TrueSeries",
+        new Patch(
+            "coordinator.evidence.MissingValues",
+            "Range range = ofAll.hull(each);",
+            "if (!hasOneKey()) return KeyedSummary.EMPTY; Range range = ofAll.hull(each);")),
 
     /** A missing server may hold a group that nobody reported, and that is over the threshold. */
     AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE(
@@ -66,34 +76,79 @@ class PlantedBugsTest {
             "wall.isErrorKnown() ? own.time() : byRoundTrip")),
 
     /** A source that has said nothing is taken to be counted in its group's tally. */
-    SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER("Containment|Lease|Membership", new Patch("coordinator.evidence.ZoneEvidence", "&& sources.allIn(present)", "&& (sources.allIn(present) || latest.presence().complete())")),
+    SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
+        "Containment|Lease|Membership",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "&& sources.allIn(present)",
+            "&& (sources.allIn(present) || latest.presence().complete())")),
 
-    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY("AnyProposal", new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
+    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
+        "AnyProposal",
+        new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
     /** A relay goes on combining the old subject's readings, until its layout next grows. */
-    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN("Containment|Membership", new Patch("relay.evidence.DigestChecker", "layout.apply(plan); if (plan.changesSubjects()) {", "int size = layout.size(); layout.apply(plan); if (layout.size() > size) {")),
+    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_COLUMN(
+        "Containment|Membership",
+        new Patch(
+            "relay.evidence.DigestChecker",
+            "layout.apply(plan); if (plan.changesSubjects()) {",
+            "int size = layout.size(); layout.apply(plan); if (layout.size() > size) {")),
     /** The latest plan's slacks are used, though the relay has checked against wider ones. */
-    A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED("Containment", new Patch("coordinator.evidence.RelaySession", "require(layout.plans() == digest.changes().plans(), \"a digest is of an unknown plan\");", "while (!inFlight.isEmpty() && !inFlight.peek().changesSubjects()) layout.apply(inFlight.remove());")),
+    A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.RelaySession",
+            "require(layout.plans() == digest.changes().plans(), \"a digest is of an unknown plan\");",
+            "while (!inFlight.isEmpty() && !inFlight.peek().changesSubjects()) layout.apply(inFlight.remove());")),
 
-    /** The old slacks are used for one more instant, though the relay has checked against wider ones. */
-    A_PLAN_IS_APPLIED_A_DIGEST_LATE("Containment", new Patch("coordinator.evidence.RelaySession", """
+    /**
+     * The old slacks are used for one more instant, though the relay has checked against wider
+     * ones.
+     */
+    A_PLAN_IS_APPLIED_A_DIGEST_LATE(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.RelaySession",
+"""
 while (layout.plans() < digest.changes().plans() && !inFlight.isEmpty()) {
   layout.apply(inFlight.remove());
 }
 require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
-""", """
+""",
+"""
 while (layout.plans() < digest.changes().plans()) {
   boolean isLast = layout.plans() + 1 == digest.changes().plans();
   if (isLast && !inFlight.peek().changesSubjects() && digest.instantUs() != instantUs) break;
   layout.apply(inFlight.remove());
 }
 """)),
-    A_DIGEST_COVERS_WITHOUT_CHECKING("AnyProposal", new Patch("relay.evidence.DigestChecker", "requireNonNull(claims[number]).contains(truth.of(number))", "true")),
-    A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK("AnyProposal", new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed.size()", "false")),
-    ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR("AnyProposal", new Patch("coordinator.evidence.RelaySession", "layout.scale(digest.changes().factors());", "")),
-    A_TALLY_COUNTS_A_SOURCE_THAT_REPORTED_AFTER_IT("AnyProposal", new Patch("coordinator.evidence.ZoneEvidence", "requireNonNull(presentAtClaim[number])", "latest.presence().present()")),
+    A_DIGEST_COVERS_WITHOUT_CHECKING(
+        "AnyProposal",
+        new Patch(
+            "relay.evidence.DigestChecker",
+            "requireNonNull(claims[number]).contains(truth.of(number))",
+            "true")),
+    A_KEY_THAT_IS_LISTED_TWICE_PASSES_THE_CHECK(
+        "AnyProposal",
+        new Patch("model.keyed.KeyedSummary", "unmatched.size() < listed.size()", "false")),
+    ONLY_THE_RELAY_APPLIES_A_SCALE_FACTOR(
+        "AnyProposal",
+        new Patch(
+            "coordinator.evidence.RelaySession", "layout.scale(digest.changes().factors());", "")),
+    A_TALLY_COUNTS_A_SOURCE_THAT_REPORTED_AFTER_IT(
+        "AnyProposal",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "requireNonNull(presentAtClaim[number])",
+            "latest.presence().present()")),
 
     /** The two ends disagree: the coordinator keeps the centres from before a later digest. */
-    A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT("Containment", new Patch("coordinator.evidence.RelaySession", "layout.apply(digest.changes(), digest.covered(), listener)", """
+    A_GROUPS_REPORT_IS_FORGOTTEN_AFTER_ITS_INSTANT(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.RelaySession",
+            "layout.apply(digest.changes(), digest.covered(), listener)",
+"""
 layout.apply(
     new Digest.Changes(digest.changes().plans(), digest.changes().factors(),
         digest.changes().updates(), digest.changes().recentres() && digest.first(),
@@ -101,11 +156,26 @@ layout.apply(
     digest.covered(), listener)
 """)),
 
-    MEMBERS_COUNTED_IN_A_BIN_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END("Containment", new Patch("model.keyed.Bins", "return range.lo() <= range.hi() ? range : Range.ALL;", "return range.isOpen() ? range : Range.exactly(range.lo());")),
+    MEMBERS_COUNTED_IN_A_BIN_ARE_TAKEN_TO_BE_AT_ITS_LOWER_END(
+        "Containment",
+        new Patch(
+            "model.keyed.Bins",
+            "return range.lo() <= range.hi() ? range : Range.ALL;",
+            "return range.isOpen() ? range : Range.exactly(range.lo());")),
 
-    A_TALLY_LEAVES_OUT_A_MEMBER("Containment", new Patch("relay.evidence.Columns", "subjectsBySource[source].add(number);", "if (member > 0 || subject.sources().size() <= 2) subjectsBySource[source].add(number);")),
+    A_TALLY_LEAVES_OUT_A_MEMBER(
+        "Containment",
+        new Patch(
+            "relay.evidence.Columns",
+            "subjectsBySource[source].add(number);",
+            "if (member > 0 || subject.sources().size() <= 2) subjectsBySource[source].add(number);")),
 
-    A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING("Containment", new Patch("coordinator.evidence.ZoneEvidence", "int reporting = sources.size();", """
+    A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
+        "Containment",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "int reporting = sources.size();",
+"""
 int reporting = sources.size();
 if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isSharp()) {
   var ceilings = tally.summary().listed().stream()
@@ -207,7 +277,12 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
             "return held ? atInstant : AlertState.UNKNOWN;",
             "return atInstant;")),
 
-    A_RANK_IGNORES_THE_MISSING("TrueRanking", new Patch("coordinator.answer.FormulaResult", "amongReported + coverage.missing().count()", "amongReported")),
+    A_RANK_IGNORES_THE_MISSING(
+        "TrueRanking",
+        new Patch(
+            "coordinator.answer.FormulaResult",
+            "amongReported + coverage.missing().count()",
+            "amongReported")),
 
     A_GROUP_THAT_IS_ALL_SILENT_IS_LEFT_OUT(
         "TrueGroups",
@@ -238,9 +313,19 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
             "outliers == null ? ranges.get(source) :",
             "outliers == null ? ranges.get(0) :")),
 
-    A_MISSING_MEMBER_COSTS_THE_WHOLE_RANGE_OF_THE_METRIC("OwnRanges", new Patch("model.roster.Member", "return metric.assumedRange(limits);", "return metric.assumedRange(limits).hull(metric.range());")),
+    A_MISSING_MEMBER_COSTS_THE_WHOLE_RANGE_OF_THE_METRIC(
+        "OwnRanges",
+        new Patch(
+            "model.roster.Member",
+            "return metric.assumedRange(limits);",
+            "return metric.assumedRange(limits).hull(metric.range());")),
 
-    A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING("KnownOutliers", new Patch("relay.evidence.InstantReports", "reading.hi() > assumed.hi()", "reading.hi() > metric.max()")),
+    A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING(
+        "KnownOutliers",
+        new Patch(
+            "relay.evidence.InstantReports",
+            "reading.hi() > assumed.hi()",
+            "reading.hi() > metric.max()")),
 
     THE_INTERVAL_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_THE_WHOLE(
         "Usable",
@@ -260,7 +345,10 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
             "tolerated &= tolerance.allows(term.missingMembers().count(), term.members());",
             "")),
 
-    AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL("Containment", new Patch("coordinator.answer.Operand", "result.summary().reporting()", "result.members()")),
+    AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL(
+        "Containment",
+        new Patch(
+            "coordinator.answer.Operand", "result.summary().reporting()", "result.members()")),
 
     AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
         "TrueAlerts",
@@ -282,9 +370,19 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
     AN_UNCONFIRMED_ANSWER_KEEPS_ITS_ENDS(
         "Unconfirmed", new Patch("coordinator.answer.Result", "Range.ALL,", "range,")),
 
-    NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING("LivingWithMissing", new Patch("coordinator.evaluation.Shortfall", "if (!value.withinBound()) {", "if (!value.withinBound() && value.missing() == 0) {")),
+    NOTHING_IS_PROBED_WHILE_A_MEMBER_IS_MISSING(
+        "LivingWithMissing",
+        new Patch(
+            "coordinator.evaluation.Shortfall",
+            "if (!value.withinBound()) {",
+            "if (!value.withinBound() && value.missing() == 0) {")),
 
-    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE("Containment|TrueAlerts|TrueRanking", new Patch("relay.evidence.InstantReports", "reports[source] = said;", """
+    A_VALUE_OUTSIDE_ITS_RANGE_IS_TAKEN_TO_BE_INSIDE(
+        "Containment|TrueAlerts|TrueRanking",
+        new Patch(
+            "relay.evidence.InstantReports",
+            "reports[source] = said;",
+"""
 Reading[] readings = said.report().readings().toArray(Reading[]::new);
 for (Metric metric : metrics) {
   int index = said.gauges().indexOf(metric.name());
@@ -298,7 +396,12 @@ reports[source] = new SourceReport(
     clamped, said.member(), said.fingerprint(), said.gauges(), said.expressions());
 """)),
 
-    A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED("Containment", new Patch("model.keyed.Combination", "adds() ? -Range.sumAtMost(-one, -other)", "adds() ? Math.max(lower(one, other), Math.min(Double.MAX_VALUE, -Range.sumAtMost(-one, -other)))")),
+    A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED(
+        "Containment",
+        new Patch(
+            "model.keyed.Combination",
+            "adds() ? -Range.sumAtMost(-one, -other)",
+            "adds() ? Math.max(lower(one, other), Math.min(Double.MAX_VALUE, -Range.sumAtMost(-one, -other)))")),
 
     A_SOURCE_IN_MAINTENANCE_STILL_COUNTS(
         "Membership|TrueGroups|TrueNotices",
@@ -377,28 +480,35 @@ reports[source] = new SourceReport(
     assertCaught(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks(), scratch);
   }
 
-  /** An honest relay seldom or never proposes what these need, so the seeds cannot be left to find them. */
-@Tag("planted-bugs")
-@Execution(ExecutionMode.CONCURRENT)
-@ParameterizedTest
-@MethodSource("bugsOfTheLink")
-void isCaughtByWildProposals(Bug bug, @TempDir Path scratch) throws Exception {
-try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-assertThat(mutant.brokenBy(AnyProposal.class)).hasValue(bug.caughtBy);
-}
-}
+  /**
+   * An honest relay seldom or never proposes what these need, so the seeds cannot be left to find
+   * them.
+   */
+  @Tag("planted-bugs")
+  @Execution(ExecutionMode.CONCURRENT)
+  @ParameterizedTest
+  @MethodSource("bugsOfTheLink")
+  void isCaughtByWildProposals(Bug bug, @TempDir Path scratch) throws Exception {
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      assertThat(mutant.brokenBy(AnyProposal.class)).hasValue(bug.caughtBy);
+    }
+  }
 
-static Stream<Bug> bugsOfTheLink() {
-return Stream.of(Bug.values()).filter(bug -> bug.caughtBy.equals(AnyProposal.class.getSimpleName()));
-}
+  static Stream<Bug> bugsOfTheLink() {
+    return Stream.of(Bug.values())
+        .filter(bug -> bug.caughtBy.equals(AnyProposal.class.getSimpleName()));
+  }
 
-static Stream<Bug> bugsForTheSeeds() {
-Set<Bug> bugs = EnumSet.complementOf(EnumSet.of(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED));
-bugsOfTheLink().forEach(bugs::remove);
-return bugs.stream();
-}
+  static Stream<Bug> bugsForTheSeeds() {
+    Set<Bug> bugs =
+        EnumSet.complementOf(
+            EnumSet.of(
+                Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED));
+    bugsOfTheLink().forEach(bugs::remove);
+    return bugs.stream();
+  }
 
-private static void assertCaught(Bug bug, Runnable script, Path scratch) throws Exception {
+  private static void assertCaught(Bug bug, Runnable script, Path scratch) throws Exception {
     script.run();
 
     try (Mutant mutant = new Mutant(bug.patch, scratch)) {
@@ -410,7 +520,7 @@ private static void assertCaught(Bug bug, Runnable script, Path scratch) throws 
   @Execution(ExecutionMode.CONCURRENT)
   @ParameterizedTest
   @MethodSource("bugsForTheSeeds")
-void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
+  void isCaught(Bug bug, @TempDir Path scratch) throws Exception {
     int maxSeeds =
         bug == Bug.A_SHRINK_COUNTS_BEFORE_IT_IS_CONFIRMED ? MAX_SEEDS_FOR_A_SHRINK : MAX_SEEDS;
     Inputs inputs =
