@@ -79,12 +79,12 @@ final class Buckets {
   }
 
   /** Agents work out an edge in the same way, so that equal edges are equal to the last bit. */
-  private static double edge(double index, int scale) {
+  static double edge(double index, int scale) {
     double power = Math.scalb(index, -scale);
     return Math.scalb(StrictMath.pow(2, power - Math.floor(power)), (int) Math.floor(power));
   }
 
-  private static double log2(double value) {
+  static double log2(double value) {
     return StrictMath.log(value) / LOG_OF_TWO;
   }
 }

@@ -6,6 +6,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.roster.MemberSet;
@@ -14,25 +15,20 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One sum's part in a plan: a budget for each key that matters, and then the rules that its
  * subjects have from them.
  *
- * <p>Of a sum that is only ranked, only the recent leaders and their nearest rivals matter, as in
- * TPUT (Cao and Wang, 2004). Every other key need only stay behind them. The gap to the best of
- * those is shared among the subjects, each of which lists only the keys that are large beside its
- * share.
+ * 
  */
 final class SumRules {
   /**
@@ -41,11 +37,12 @@ final class SumRules {
    */
   private static final double USUAL_ERROR = 0.4;
 
-  /** Relays may hide this share of the gap behind a ranking's leaders. */
-  private static final double GAP_AT_RELAYS = 0.7;
+  /** A cell's noise counts in a claim for width up to this multiple of what the whole sum is allowed. */
+private static final double MOST_DEMAND = 1;
 
-  /** With a ranking's runners-up unknown, the gap is taken to be this share of its last leader. */
-  private static final double ASSUMED_GAP = 0.35;
+
+
+
 
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
@@ -55,10 +52,11 @@ final class SumRules {
   private final MemberSet members;
   private final TermResult latest;
   private final Allowance allowance;
+  private final Map<Key, HalfWidth> allowedByBudget = new HashMap<>();
   private final Map<Key, WidthBudget> budgets = new LinkedHashMap<>();
 
   /** The keys that matter to a ranking, or null if every key matters. */
-  private final @Nullable Set<Key> watched;
+  private final @Nullable Watchlist watched;
 
   SumRules(LiveTerm term, List<PlannedSubject> subjects, MemberSet members, TermResult latest) {
     this.term = term;
@@ -66,24 +64,26 @@ final class SumRules {
     this.members = members;
     this.latest = latest;
     this.allowance = term.allowance();
-    this.watched = term.isCoarse() ? chooseWatched() : null;
+    this.watched = term.isCoarse() ? new Watchlist(term, latest.overReported(), (double) ownMembers() / members.members()) : null;
+    allowance.byKey().forEach((key, allowed) -> allowedByBudget.put(budgetKeyOf(key), allowed));
   }
 
   /** Makes the budgets, and adds to a plan those of their cells that it does not have yet. */
   Collection<WidthBudget> findBudgets(List<Cell> cells, long nowUs, long beatUs) {
     for (PlannedSubject subject : subjects) {
-      for (KeyedValue centre : subject.centres()) {
-        HalfWidth allowed = allowance.byKey().getOrDefault(centre.key(), HalfWidth.NONE);
+      for (KeyedValue centre : budgetedCentres(subject)) {
+        HalfWidth allowed = allowedByBudget.getOrDefault(budgetKeyOf(centre.key()), HalfWidth.NONE);
         if (allowed.amount() > 0
             && centre.possibly() > 0
             && !centre.range().isOpen()
-            && (watched == null || watched.contains(centre.key()))) {
+            && (watched == null || watched.keys().contains(centre.key()))) {
           Cell cell = subject.findOrCreateCell(centre);
           if (cell.budgets.isEmpty()) {
             cell.begin(centre, nowUs, beatUs);
             cells.add(cell);
           }
-          WidthBudget budget = budgets.computeIfAbsent(centre.key(), key -> new WidthBudget());
+          WidthBudget budget =
+              budgets.computeIfAbsent(budgetKeyOf(centre.key()), key -> new WidthBudget());
           budget.cells.add(cell);
           cell.join(budget, allowed.relative());
         }
@@ -96,10 +96,16 @@ final class SumRules {
   /** Gives each subject its rule, once the cells have been granted their slacks. */
   void grant() {
     if (term.reduction() instanceof HistogramSum histogram) {
-      grantToHistogram(HistogramWindows.listingOf(term, histogram.q(), latest));
+      Range needed =
+          HistogramCells.reachOfQuantiles(
+              latest.overReported(),
+              term.term().keys(),
+              histogram.q(),
+              key -> allowedByBudget.getOrDefault(key, HalfWidth.NONE).amount());
+      grantToHistograms(HistogramWindows.around(needed, term.statistics().listing()));
       return;
     }
-    double gapPerMember = gap() / members.members();
+    
     Slack others = new Slack(term.term().hasKeys() ? unbudgeted() : HalfWidth.NONE, null);
     for (PlannedSubject subject : subjects) {
       if (watched == null) {
@@ -107,49 +113,64 @@ final class SumRules {
             term,
             new Rule(namedOf(subject, budgets.keySet(), others), others, term.firstListing()));
       } else {
-        double ceiling = GAP_AT_RELAYS * gapPerMember * subject.subject().sources().size();
-        Slack.Band band =
-            ceiling > 0 ? new Slack.Band(new Range(0, ceiling / 2), new Range(0, ceiling)) : null;
-        subject.require(
-            term,
-            new Rule(
-                namedOf(subject, watched, others),
-                new Slack(HalfWidth.of(ceiling, 0, false), band),
-                listingAbove(ceiling / 2, watched)));
+        double share = (double) subject.subject().sources().size() / members.members();
+subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), others)));
       }
     }
     term.statistics()
         .onListingChosen(
-            watched == null ? null : listingAbove(gapPerMember * ownMembers(), watched));
+            watched == null ? null : watched.ownListing());
   }
 
   /**
-   * A cell that a new window or a new bucket brings has the least slack of its subject's others.
+   * All the cells of a histogram have one slack, which is planned for the largest and so the
+   * noisiest.
    */
-  private void grantToHistogram(Listing listing) {
+  private Collection<KeyedValue> budgetedCentres(PlannedSubject subject) {
+    if (!term.term().isOfHistogram()) {
+      return subject.centres();
+    }
+    Map<Key, KeyedValue> largest = new LinkedHashMap<>();
+    BinaryOperator<KeyedValue> larger =
+        BinaryOperator.maxBy(
+            Comparator.comparingDouble(centre -> centre.range().smallestMagnitude()));
+    subject.centres().forEach(centre -> largest.merge(budgetKeyOf(centre.key()), centre, larger));
+    return largest.values();
+  }
+
+  private Key budgetKeyOf(Key key) {
+    return term.term().isOfHistogram() ? HistogramCells.histogramOf(key, term.term().keys()) : key;
+  }
+
+  /** Only the cells of the looser histograms are named, so a term with one histogram names none. */
+  private void grantToHistograms(Listing listing) {
     for (PlannedSubject subject : subjects) {
+      Map<Key, HalfWidth> granted = new HashMap<>();
+      for (KeyedValue centre : budgetedCentres(subject)) {
+        Cell cell =
+            budgets.containsKey(budgetKeyOf(centre.key())) ? subject.cell(centre.key()) : null;
+        granted.put(budgetKeyOf(centre.key()), cell == null ? HalfWidth.NONE : cell.granted());
+      }
       HalfWidth least =
-          budgets.keySet().stream()
-              .map(subject::cell)
-              .filter(Objects::nonNull)
-              .map(Cell::granted)
+          granted.values().stream()
               .min(Comparator.comparingDouble(HalfWidth::amount))
               .orElse(HalfWidth.NONE);
+      Map<Key, Slack> named = new HashMap<>();
+      subject
+          .centres()
+          .forEach(
+              centre ->
+                  named.put(
+                      centre.key(),
+                      new Slack(granted.getOrDefault(budgetKeyOf(centre.key()), least), null)));
       Slack others = new Slack(least, null);
-      subject.require(
-          term,
-          new Rule(
-              Boolean.getBoolean("unnamed") ? Map.of() : namedOf(subject, budgets.keySet(), others),
-              others,
-              listing));
+      named.values().removeIf(others::equals);
+      subject.require(term, new Rule(named, others, listing));
     }
     term.statistics().onListingChosen(listing);
   }
 
-  private static Listing listingAbove(double floor, Set<Key> wanted) {
-    return Listing.of(
-        Integer.MAX_VALUE, wanted, floor > 0 ? new Range(floor, Range.ALL.hi()) : Range.ALL);
-  }
+
 
   private Map<Key, Slack> namedOf(PlannedSubject subject, Set<Key> keys, Slack others) {
     Map<Key, Slack> named = new HashMap<>();
@@ -190,23 +211,25 @@ final class SumRules {
     if (term.hasEstimates()) {
       booked = Math.min(booked, USUAL_ERROR * Math.sqrt(members.slices().size()));
     }
-    double share = booked * term.shareBesideMissing() * claimShare();
+    
     for (KeyedValue value : latest.overReported().listed()) {
-      WidthBudget budget = budgets.get(value.key());
+      WidthBudget budget = budgets.get(budgetKeyOf(value.key()));
       if (budget != null) {
-        budget.limit = share * allowance.widthOf(value) / 2;
+        budget.limit = allowance.widthOf(value) / 2;
       }
     }
-    budgets.values().forEach(budget -> budget.limit = Math.max(budget.limit, Float.MIN_NORMAL));
+    double share = booked * term.shareBesideMissing() * claimShare();
+budgets.values().forEach(budget -> budget.limit = Math.max(share * budget.limit, Float.MIN_NORMAL));
   }
 
   /** Coordinators share a width as one would share it among all their cells: by the cube root. */
   private double claimShare() {
     TermStatistics statistics = term.statistics();
-    double demand = 0;
-    for (WidthBudget budget : budgets.values()) {
+    double demand = 0; for (WidthBudget budget : budgets.values()) { double allowed = budget.limit;
       for (Cell cell : budget.cells) {
-        demand += Math.cbrt(cell.noise * cell.noise);
+        // A cell that is far noisier than any slack it could have would otherwise claim it all.
+double noise = Math.min(cell.noise, MOST_DEMAND * allowed);
+demand += Math.cbrt(noise * noise);
       }
     }
     // The others know only the last claim. With the new one, the shares would not add up to 1.
@@ -222,37 +245,7 @@ final class SumRules {
     return subjects.stream().mapToInt(subject -> subject.subject().sources().size()).sum();
   }
 
-  /**
-   * A new set makes every group report, so the set is kept while it has the leaders and their
-   * nearest rivals.
-   */
-  private Set<Key> chooseWatched() {
-    int k = term.leadersNeeded();
-    List<Key> ranked =
-        term.foremostFirst(latest.overReported()).stream().map(KeyedValue::key).toList();
-    Set<Key> held = term.listing().wanted();
-    boolean serves = held.containsAll(ranked.subList(0, Math.min(ranked.size(), k + (k + 1) / 2)));
-    return serves
-        ? held
-        : Collections.unmodifiableSet(
-            new TreeSet<>(ranked.subList(0, Math.min(ranked.size(), 2 * k + 1))));
-  }
 
-  /**
-   * Returns how far a key that is not watched may be overstated. It is zero if the ranking is not
-   * full.
-   */
-  private double gap() {
-    Range last = watched == null ? null : term.pivotOf(latest.overReported());
-    if (watched == null || last == null || last.isOpen()) {
-      return 0;
-    }
-    double gap =
-        latest.overReported().listed().stream()
-            .filter(value -> value.possibly() > 0 && !watched.contains(value.key()))
-            .mapToDouble(value -> allowance.widthOf(value) / 2)
-            .min()
-            .orElse(ASSUMED_GAP * last.lo());
-    return Math.max(0, gap);
-  }
+
+
 }
