@@ -28,7 +28,7 @@ class SplitterTest {
         sum(sum(rate(http_requests_total[10s])){region="eu-west"})
 
       histogram_quantile(0.99, sum by (le, region) (rate(request_duration_seconds_bucket[30s]))) within 5%
-        sum(sum by (le) (rate(request_duration_seconds_bucket[30s])))
+        histogram_quantile(0.99, sum by (le) (rate(request_duration_seconds_bucket[30s])))
         for each [region]
 
       topk(10, sum by (customer) (rate(bytes_sent_total[10s]))) within 2%
@@ -57,7 +57,7 @@ class SplitterTest {
         sum(sum(m))
 
       histogram_quantile(0.5, sum by (site) (rate(native[1m]))) within 1
-        sum(sum by (bucket) (rate(native[1m])))
+        histogram_quantile(0.5, sum by (bucket) (rate(native[1m])))
         for each [site]
 
       topk(3, avg without (cpu) (rate(m{site="a"}[1m]))) within 1
