@@ -19,6 +19,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. |
 | [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents, and one-filter replaced the alarms.* |
 | [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
+| [histogram-quantiles](histogram-quantiles.md) | A histogram's quantile is Prometheus's number, and relays filter the rank that remains at each edge near it. |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
 | [many-queries](many-queries.md) | Enrolment and confirmations no longer flood the catalog, and members are listed only when asked for. 240,000 sources with 50,000 queries still do not fit. |

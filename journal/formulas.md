@@ -20,7 +20,7 @@ are not listed, such as those of a silent server. PromQL's comparisons are filte
 | 0 / 0 in one group | unknown; or left out | Left out, as Prometheus's NaN is. Otherwise one idle service keeps a whole alert unknown. A threshold on gauges stays unknown, as it was. |
 | `for` on a group that appears | unknown for a window; or the history of the unlisted groups | The history. The group was certainly absent before, so the alert is clear while it waits. |
 
-**Histograms.** The interval is the bucket, edge to edge. Interpolating would give a narrow interval that need not hold the true quantile. A bound of 5% therefore
+**Histograms.** *Replaced by [histogram-quantiles](histogram-quantiles.md).* The interval is the bucket, edge to edge. Interpolating would give a narrow interval that need not hold the true quantile. A bound of 5% therefore
 fails with Prometheus's default buckets, and the reason `buckets_too_wide` says so. It is given only if exact counts would miss the bound too.
 Adding up `le` over servers with different buckets undercounts, so a bucket that some servers lack is open above. Different buckets within one server are noticed only if the counts fall.
 

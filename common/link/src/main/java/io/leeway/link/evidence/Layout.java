@@ -59,6 +59,11 @@ public final class Layout {
       this.subject = subject;
       this.sinceUs = sinceUs;
     }
+
+    /** Returns whether it is a histogram of which a probe could tell more buckets. */
+    boolean lacksBuckets() {
+      return subject.question().histogramQuantile() != null && !rule.listing().equals(Listing.ALL);
+    }
   }
 
   /** Passing over so many subjects takes about as long as working on one cell. */
@@ -130,7 +135,10 @@ public final class Layout {
     Entry entry = entry(number);
     if (entry.filter == null) {
       KeyedSummary filters = entry.rule.filterAround(entry.centres, entry.subject);
-      boolean isSharp = entry.rule.isExact() && entry.centres.stream().noneMatch(Slack::isRounded);
+      boolean isSharp =
+          entry.rule.isExact()
+              && !entry.lacksBuckets()
+              && entry.centres.stream().noneMatch(Slack::isRounded);
       entry.filter = new Tally(entry.subject, filters, entry.unknown, Double.NaN, isSharp);
     }
     return entry.filter;
@@ -221,7 +229,8 @@ public final class Layout {
         switch (update.kind()) {
           case CHANGES -> filter(update.number()).isSharp();
           case WHOLE ->
-              entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded);
+              !entry.lacksBuckets()
+                  && (entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded));
           case PROBED -> true;
         };
     return new Tally(entry.subject, values, update.unknown(), update.peak(), isSharp);

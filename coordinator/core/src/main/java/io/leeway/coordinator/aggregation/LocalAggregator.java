@@ -186,7 +186,7 @@ public final class LocalAggregator {
     return new Request(
         term,
         probed == null ? term.listing() : probed,
-        term.isCoarse() || term.term().isOfHistogram(),
+        term.isCoarse(),
         (float) term.statistics().ownDemand());
   }
 

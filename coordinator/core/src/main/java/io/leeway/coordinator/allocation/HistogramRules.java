@@ -74,7 +74,9 @@ final class HistogramRules {
             term.term().keys(),
             q,
             key -> allowed.getOrDefault(key, HalfWidth.NONE).amount());
-    Listing listing = listingAround(needed);
+    // Without any slack a window would only cause probes.
+    boolean hasSlack = allowed.values().stream().anyMatch(width -> width.amount() > 0);
+    Listing listing = hasSlack ? listingAround(needed) : Listing.ALL;
     term.statistics().onListingChosen(listing);
     subjects.forEach(subject -> subject.require(term, ruleOf(subject, allowed, listing)));
   }

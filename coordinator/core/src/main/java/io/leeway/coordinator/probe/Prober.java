@@ -65,7 +65,7 @@ final class Prober {
 
   /** Returns the tallies whose values should bring the merged result down to a width. */
   List<Part> choose(double width) {
-    if (term.isCoarse() || (width == 0 && term.term().isOfHistogram())) {
+    if (term.isCoarse()) {
       return parts;
     }
     List<Part> blunt = parts.stream().filter(part -> !part.tally().isSharp()).toList();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.link.evidence.Digest;
@@ -63,6 +64,15 @@ class HistogramFiltersTest {
   }
 
   @Test
+  void aQuantileThatLeavesItsWindowIsProbedEvenIfItsCellsAreSharp() {
+    reportsFor("within 0.01%");
+
+    meanWait = 1.5;
+
+    assertThat(run(3)).isNotEmpty().allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
   void aQuantileThatLeavesItsWindowIsBoundedAtOnceAndFilteredAgain() {
     reportsFor("within 10%");
 
@@ -76,6 +86,16 @@ class HistogramFiltersTest {
     assertThat(last.bucket()).isEqualTo(new Range(5, 10));
     assertThat(requireNonNull(last.range()).middle()).isBetween(8.0, 9.5);
     assertThat(reports).isLessThan(SITES.size() * BEATS / 3);
+  }
+
+  @Test
+  void aQuantileThatOtherBucketsKeepWideCostsNoMoreThanAReportABeat() {
+    scene.put("p99", "histogram_quantile(0.99, sum by (le) (uneven)) within 1%");
+    run(BEATS / 2);
+    reports = 0;
+
+    assertThat(run(BEATS)).isNotEmpty().allMatch(answer -> answer.reason() == Reason.TOO_WIDE);
+    assertThat(reports).isLessThanOrEqualTo(SITES.size() * BEATS);
   }
 
   private int reportsFor(String bound) {
@@ -103,11 +123,18 @@ class HistogramFiltersTest {
     SourceHost host = scene.world.addSource(id, config.build());
     host.addInput();
     host.start();
-    scene.world.timeline().every(BEAT_US, () -> host.publish(new Page(id, Map.of(), page(), true)));
+    scene
+        .world
+        .timeline()
+        .every(BEAT_US, () -> host.publish(new Page(id, Map.of(), page(site), true)));
   }
 
-  private List<Line> page() {
+  private List<Line> page(String site) {
     List<Line> lines = new ArrayList<>();
+    double observed = 100 + random.nextGaussian();
+    for (String edge : List.of(site.equals("a") ? "0.5" : "0.7", "1", "+Inf")) {
+      lines.add(new Line("uneven", "le", edge, observed));
+    }
     for (int traffic : List.of(10, 1_000)) {
       double total = traffic * (1 + 0.01 * random.nextGaussian());
       double mean = meanWait * (1 + 0.003 * random.nextGaussian());
