@@ -118,7 +118,8 @@ public final class PlannedSubject {
     KeyedSummary before = new KeyedSummary(centres, null);
     Function<Key, @Nullable KeyedValue> centreOf =
         centres.size() > 1 ? before.byKey()::get : before::get;
-    for (KeyedValue value : isOfHistograms() ? HistogramRules.furthestFirst(before, values) : values) {
+    for (KeyedValue value :
+        isOfHistograms() ? HistogramRules.furthestFirst(before, values) : values) {
       Cell cell = cell(value.key());
       KeyedValue centre = cell == null ? null : centreOf.apply(value.key());
       if (cell != null && centre != null && centre.possibly() > 0 && value.possibly() > 0) {
