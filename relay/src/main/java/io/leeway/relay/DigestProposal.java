@@ -72,7 +72,7 @@ final class DigestProposal implements DigestChecker.Proposal {
                 updates.add(update);
               }
             });
-    return updates;
+    return Update.fitting(updates);
   }
 
   private boolean needsUpdate(int number) {
@@ -119,7 +119,9 @@ final class DigestProposal implements DigestChecker.Proposal {
                 && truth.hasRoomForAll()
             ? changesOf(tally.summary(), filters, rule)
             : null;
-    return changes != null && changes.size() < filters.listed().size()
+    return changes != null
+            && changes.size() < filters.listed().size()
+            && KeyedSummary.canList(changes)
         ? new Update(
             number,
             Kind.CHANGES,

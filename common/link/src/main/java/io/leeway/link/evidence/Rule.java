@@ -42,7 +42,8 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
   }
 
   /** Returns the filters of a subject's cells. Both ends of a link work them out here. */
-  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) { int members = subject.sources().size();
+  KeyedSummary filterAround(List<KeyedValue> centres, Subject subject) {
+    int members = subject.sources().size();
     KeyedValue[] filters = new KeyedValue[centres.size()];
     for (int cell = 0; cell < filters.length; cell++) {
       KeyedValue centre = centres.get(cell);

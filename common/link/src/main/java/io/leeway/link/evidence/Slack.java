@@ -78,17 +78,21 @@ public record Slack(HalfWidth halfWidth, @Nullable Band band) {
    * instant, or the answer would stay wide after the doubt had passed. Only an exact filter says
    * how many of the servers have the key.
    */
-  KeyedValue filterAround(KeyedValue centre, Subject subject) { int members = subject.sources().size();
+  KeyedValue filterAround(KeyedValue centre, Subject subject) {
+    int members = subject.sources().size();
     Range value = centre.range();
     if (centre.possibly() == 0 || value.isOpen()) {
       return KeyedValue.absent(centre.key());
     }
     if (band != null && subject.combination().adds()) {
- // A key of a sum that is far behind needs only a ceiling, and may come and go.
- Range filter = value.lo() < band.filter.lo() ? closeAround(value) : new Range(band.filter.lo(), closeAround(value).hi());
- return new KeyedValue(centre.key(), filter.lo(), filter.hi(), 0, members);
- }
- Range filter = band == null ? closeAround(value) : band.filterOf(value, closeAround(value));
+      // A key of a sum that is far behind needs only a ceiling, and may come and go.
+      Range filter =
+          value.lo() < band.filter.lo()
+              ? closeAround(value)
+              : new Range(band.filter.lo(), closeAround(value).hi());
+      return new KeyedValue(centre.key(), filter.lo(), filter.hi(), 0, members);
+    }
+    Range filter = band == null ? closeAround(value) : band.filterOf(value, closeAround(value));
     return equals(NONE)
         ? new KeyedValue(
             centre.key(), filter.lo(), filter.hi(), centre.possibly(), centre.possibly())

@@ -6,11 +6,13 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -44,6 +46,24 @@ public record Update(
   }
 
   /**
+   * Returns as many of some updates as one digest has room for, leaving out the largest. Both lists
+   * are in order of number.
+   */
+  public static List<Update> fitting(List<Update> updates) {
+    long elements = updates.stream().mapToLong(Update::countElements).sum();
+    if (elements <= MAX_ELEMENTS) {
+      return updates;
+    }
+    List<Update> kept = new ArrayList<>(updates);
+    kept.sort(Comparator.comparingLong(Update::countElements));
+    while (elements > MAX_ELEMENTS) {
+      elements -= kept.remove(kept.size() - 1).countElements();
+    }
+    kept.sort(Comparator.comparingInt(Update::number));
+    return kept;
+  }
+
+  /**
    * Encodes one digest's updates, which must be in order of number. Each key is spelt out once.
    * Values are rounded outwards.
    */
@@ -73,6 +93,18 @@ public record Update(
           }
           return updates;
         });
+  }
+
+  /** Returns the most elements that it adds to a digest's lists. */
+  private long countElements() {
+    long elements = 1;
+    for (KeyedValue value : values.listed()) {
+      elements += 2 + value.key().values().size();
+    }
+    for (Tally.UnknownSources some : unknown) {
+      elements += 1 + some.sources().size();
+    }
+    return elements;
   }
 
   private void write(Dictionary<Key> keys, WireWriter out) {

@@ -39,6 +39,15 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
     return new KeyedSummary(List.of(only), null);
   }
 
+  /** Returns whether one summary has room for all these values. */
+  public static boolean canList(List<KeyedValue> values) {
+    long weight = 0;
+    for (KeyedValue value : values) {
+      weight += weightOf(value.key());
+    }
+    return weight <= MAX_WEIGHT;
+  }
+
   static int weightOf(Key key) {
     return VALUE_WEIGHT + key.length();
   }
@@ -108,11 +117,7 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
 
   public static KeyedSummary read(WireReader in, List<Key> keysByNumber) {
     List<KeyedValue> listed = KeyedValueCodec.read(in, keysByNumber);
-    long weight = 0;
-    for (KeyedValue value : listed) {
-      weight += weightOf(value.key());
-    }
-    WireReader.require(weight <= MAX_WEIGHT, "a summary lists too much");
+    WireReader.require(canList(listed), "a summary lists too much");
     return new KeyedSummary(
         listed,
         in.optional(from -> new KeyedValue(Key.NONE, in.float64(), in.float64(), 0, in.index())));

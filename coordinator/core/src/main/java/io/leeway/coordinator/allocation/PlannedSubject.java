@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.terms.LiveTerm;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +103,8 @@ public final class PlannedSubject {
       return;
     }
     KeyedSummary before = new KeyedSummary(centres, null);
-Function<Key, @Nullable KeyedValue> centreOf = centres.size() > 1 ? before.byKey()::get : before::get;
+    Function<Key, @Nullable KeyedValue> centreOf =
+        centres.size() > 1 ? before.byKey()::get : before::get;
     for (KeyedValue value : values) {
       Cell cell = cells.get(value.key());
       KeyedValue centre = cell == null ? null : centreOf.apply(value.key());

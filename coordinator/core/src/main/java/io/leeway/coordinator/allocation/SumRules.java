@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * One sum's part in a plan: a budget for each key that matters, and then the rules that its
  * subjects have from them.
- *
- * 
  */
 final class SumRules {
   /**
@@ -37,12 +35,11 @@ final class SumRules {
    */
   private static final double USUAL_ERROR = 0.4;
 
-  /** A cell's noise counts in a claim for width up to this multiple of what the whole sum is allowed. */
-private static final double MOST_DEMAND = 1;
-
-
-
-
+  /**
+   * A cell's noise counts in a claim for width up to this multiple of what the whole sum is
+   * allowed.
+   */
+  private static final double MOST_DEMAND = 1;
 
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
@@ -64,7 +61,10 @@ private static final double MOST_DEMAND = 1;
     this.members = members;
     this.latest = latest;
     this.allowance = term.allowance();
-    this.watched = term.isCoarse() ? new Watchlist(term, latest.overReported(), (double) ownMembers() / members.members()) : null;
+    this.watched =
+        term.isCoarse()
+            ? new Watchlist(term, latest.overReported(), (double) ownMembers() / members.members())
+            : null;
     allowance.byKey().forEach((key, allowed) -> allowedByBudget.put(budgetKeyOf(key), allowed));
   }
 
@@ -105,7 +105,7 @@ private static final double MOST_DEMAND = 1;
       grantToHistograms(HistogramWindows.around(needed, term.statistics().listing()));
       return;
     }
-    
+
     Slack others = new Slack(term.term().hasKeys() ? unbudgeted() : HalfWidth.NONE, null);
     for (PlannedSubject subject : subjects) {
       if (watched == null) {
@@ -114,12 +114,10 @@ private static final double MOST_DEMAND = 1;
             new Rule(namedOf(subject, budgets.keySet(), others), others, term.firstListing()));
       } else {
         double share = (double) subject.subject().sources().size() / members.members();
-subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), others)));
+        subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), others)));
       }
     }
-    term.statistics()
-        .onListingChosen(
-            watched == null ? null : watched.ownListing());
+    term.statistics().onListingChosen(watched == null ? null : watched.ownListing());
   }
 
   /**
@@ -170,8 +168,6 @@ subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), oth
     term.statistics().onListingChosen(listing);
   }
 
-
-
   private Map<Key, Slack> namedOf(PlannedSubject subject, Set<Key> keys, Slack others) {
     Map<Key, Slack> named = new HashMap<>();
     for (Key key : keys) {
@@ -211,7 +207,7 @@ subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), oth
     if (term.hasEstimates()) {
       booked = Math.min(booked, USUAL_ERROR * Math.sqrt(members.slices().size()));
     }
-    
+
     for (KeyedValue value : latest.overReported().listed()) {
       WidthBudget budget = budgets.get(budgetKeyOf(value.key()));
       if (budget != null) {
@@ -219,17 +215,21 @@ subject.require(term, watched.ruleOf(share, namedOf(subject, watched.keys(), oth
       }
     }
     double share = booked * term.shareBesideMissing() * claimShare();
-budgets.values().forEach(budget -> budget.limit = Math.max(share * budget.limit, Float.MIN_NORMAL));
+    budgets
+        .values()
+        .forEach(budget -> budget.limit = Math.max(share * budget.limit, Float.MIN_NORMAL));
   }
 
   /** Coordinators share a width as one would share it among all their cells: by the cube root. */
   private double claimShare() {
     TermStatistics statistics = term.statistics();
-    double demand = 0; for (WidthBudget budget : budgets.values()) { double allowed = budget.limit;
+    double demand = 0;
+    for (WidthBudget budget : budgets.values()) {
+      double allowed = budget.limit;
       for (Cell cell : budget.cells) {
         // A cell that is far noisier than any slack it could have would otherwise claim it all.
-double noise = Math.min(cell.noise, MOST_DEMAND * allowed);
-demand += Math.cbrt(noise * noise);
+        double noise = Math.min(cell.noise, MOST_DEMAND * allowed);
+        demand += Math.cbrt(noise * noise);
       }
     }
     // The others know only the last claim. With the new one, the shares would not add up to 1.
@@ -244,8 +244,4 @@ demand += Math.cbrt(noise * noise);
   private int ownMembers() {
     return subjects.stream().mapToInt(subject -> subject.subject().sources().size()).sum();
   }
-
-
-
-
 }

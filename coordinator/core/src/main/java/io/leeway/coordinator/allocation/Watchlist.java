@@ -1,29 +1,35 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Collections;
-import java.util.Comparator;
+import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.protocol.keyed.KeyedValue;
-import java.util.List;
-import io.leeway.model.keyed.Listing;
-import io.leeway.coordinator.terms.LiveTerm;
-import java.util.Map;
 import io.leeway.protocol.number.Range;
-import io.leeway.link.evidence.Rule;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import io.leeway.link.evidence.Slack;
-import java.util.function.ToDoubleFunction;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+
 /**
- * The keys that matter to a sum which is only ranked: the recent leaders and their nearest rivals, as in TPUT (Cao and Wang, 2004). Every other key need only stay behind them, so it has a ceiling and no other filter. The gap to the best of those keys is shared among the subjects, each of which lists only the keys that are large beside its share.
+ * The keys that matter to a sum which is only ranked: the recent leaders and their nearest rivals,
+ * as in TPUT (Cao and Wang, 2004). Every other key need only stay behind them, so it has a ceiling
+ * and no other filter. The gap to the best of those keys is shared among the subjects, each of
+ * which lists only the keys that are large beside its share.
  */
 final class Watchlist {
   /** Other keys may be overstated by this share of the way to the last leader. */
   private static final double GAP_SHARE = 0.6;
 
-  /** Relays' ceilings take this share of that, and this coordinator's own listing takes the rest. */
+  /**
+   * Relays' ceilings take this share of that, and this coordinator's own listing takes the rest.
+   */
   private static final double AT_RELAYS = 0.6;
 
   private final LiveTerm term;
@@ -37,33 +43,58 @@ final class Watchlist {
     this.ownShare = ownShare;
     Listing held = term.listing();
     double overstated = Math.max(0, held.window().lo()) / ownShare * AT_RELAYS;
-    ToDoubleFunction<KeyedValue> likely = value -> Math.max(value.range().middle(), value.hi() - overstated);
-    List<KeyedValue> ranked = latest.listed().stream().sorted(Comparator.comparingDouble(likely).reversed()).toList();
-    this.keys = choose(ranked.stream().map(KeyedValue::key).toList(), held.wanted(), term.leadersNeeded());
+    ToDoubleFunction<KeyedValue> likely =
+        value -> Math.max(value.range().middle(), value.hi() - overstated);
+    List<KeyedValue> ranked =
+        latest.listed().stream().sorted(Comparator.comparingDouble(likely).reversed()).toList();
+    this.keys =
+        choose(ranked.stream().map(KeyedValue::key).toList(), held.wanted(), term.leadersNeeded());
     Range last = term.pivotOf(latest);
-    double rival = ranked.stream().filter(value -> !keys.contains(value.key())).mapToDouble(likely).findFirst().orElse(0);
+    double rival =
+        ranked.stream()
+            .filter(value -> !keys.contains(value.key()))
+            .mapToDouble(likely)
+            .findFirst()
+            .orElse(0);
     this.gap = last == null || last.isOpen() ? 0 : Math.max(0, GAP_SHARE * (last.lo() - rival));
   }
 
-  Set<Key> keys() { return keys; }
+  Set<Key> keys() {
+    return keys;
+  }
 
-  /** Returns the rule of a subject that has this share of the term's members, and these slacks for the watched keys. */
+  /**
+   * Returns the rule of a subject that has this share of the term's members, and these slacks for
+   * the watched keys.
+   */
   Rule ruleOf(double share, Map<Key, Slack> named) {
     double ceiling = AT_RELAYS * gap * share;
-    Slack.Band band = ceiling > 0 ? new Slack.Band(new Range(0, ceiling / 2), new Range(0, ceiling)) : null;
-    return new Rule(named, new Slack(HalfWidth.of(ceiling, 0, false), band), listingAbove(ceiling / 2));
+    Slack.Band band =
+        ceiling > 0 ? new Slack.Band(new Range(0, ceiling / 2), new Range(0, ceiling)) : null;
+    return new Rule(
+        named, new Slack(HalfWidth.of(ceiling, 0, false), band), listingAbove(ceiling / 2));
   }
 
   /** Returns what this coordinator is to list of its own part. */
-  Listing ownListing() { return listingAbove(gap * ownShare); }
-
-  private Listing listingAbove(double floor) {
-    return floor > 0 ? Listing.of(Integer.MAX_VALUE, keys, new Range(floor, Range.ALL.hi())) : Listing.of(term.firstListing().leaders(), keys, Range.ALL);
+  Listing ownListing() {
+    return listingAbove(gap * ownShare);
   }
 
-  /** A new set makes every group report, so the set is kept while it has the leaders and their nearest rivals. */
+  private Listing listingAbove(double floor) {
+    return floor > 0
+        ? Listing.of(Integer.MAX_VALUE, keys, new Range(floor, Range.ALL.hi()))
+        : Listing.of(term.firstListing().leaders(), keys, Range.ALL);
+  }
+
+  /**
+   * A new set makes every group report, so the set is kept while it has the leaders and their
+   * nearest rivals.
+   */
   private static Set<Key> choose(List<Key> ranked, Set<Key> held, int k) {
     boolean serves = held.containsAll(ranked.subList(0, Math.min(ranked.size(), k + (k + 1) / 2)));
-    return serves ? held : Collections.unmodifiableSet(new TreeSet<>(ranked.subList(0, Math.min(ranked.size(), 2 * k + 1))));
+    return serves
+        ? held
+        : Collections.unmodifiableSet(
+            new TreeSet<>(ranked.subList(0, Math.min(ranked.size(), 2 * k + 1))));
   }
 }

@@ -51,7 +51,9 @@ public record TermResult(
     return onlyValueOf(overAll);
   }
 
-  /** Returns a copy for planning, with only the reported values of a summary that has fewer keys. */
+  /**
+   * Returns a copy for planning, with only the reported values of a summary that has fewer keys.
+   */
   public TermResult withOnly(TermSummary fewer) {
     return new TermResult(
         instantUs, members, fewer, missingMembers, isSettled, fewer.values(), fewer.values());

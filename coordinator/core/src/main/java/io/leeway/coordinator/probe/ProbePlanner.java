@@ -1,7 +1,5 @@
 package io.leeway.coordinator.probe;
 
-import io.leeway.protocol.keyed.Key;
-import java.util.Set;
 import io.leeway.coordinator.aggregation.LocalAggregator;
 import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.RelaySession;
@@ -14,6 +12,7 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.Quantile;
+import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -46,10 +46,13 @@ public final class ProbePlanner {
     void onPass(LiveTerm term, Pass pass, long nowUs);
   }
 
-  /** In multiples of k, how many keys of a ranked sum a first pass asks for besides those that are watched. */
-private static final int FIRST_DEPTH = 3;
+  /**
+   * In multiples of k, how many keys of a ranked sum a first pass asks for besides those that are
+   * watched.
+   */
+  private static final int FIRST_DEPTH = 3;
 
-private record Attempt(int passes, long nextAtUs) {}
+  private record Attempt(int passes, long nextAtUs) {}
 
   private final LocalAggregator own;
   private final ZonePlans plans;
@@ -126,8 +129,9 @@ private record Attempt(int passes, long nextAtUs) {}
   }
 
   /**
-   * A quantile is counted finely where it has turned out to be. A ranked sum lists more keys at each pass. A histogram keeps its window, and so its cells, unless all that
-   * could help is wanted.
+   * A quantile is counted finely where it has turned out to be. A ranked sum lists more keys at
+   * each pass. A histogram keeps its window, and so its cells, unless all that could help is
+   * wanted.
    */
   private Listing listingFor(LiveTerm term, Pass pass, double width) {
     if (term.reduction() instanceof Quantile) {
@@ -139,10 +143,16 @@ private record Attempt(int passes, long nextAtUs) {}
           ? Listing.ALL
           : Objects.requireNonNullElse(term.statistics().listing(), Listing.ALL);
     }
-    if (!term.isCoarse()) { return term.firstListing(); }
- Set<Key> watched = term.listing().wanted();
- if (pass.number() == 1 && !watched.isEmpty()) { return Listing.of(FIRST_DEPTH * term.leadersNeeded(), watched, Range.ALL); }
- return pass.number() < AnswerTimes.PROBE_PASSES ? Listing.of(term.firstListing().leaders(), watched, Range.ALL) : Listing.ALL;
+    if (!term.isCoarse()) {
+      return term.firstListing();
+    }
+    Set<Key> watched = term.listing().wanted();
+    if (pass.number() == 1 && !watched.isEmpty()) {
+      return Listing.of(FIRST_DEPTH * term.leadersNeeded(), watched, Range.ALL);
+    }
+    return pass.number() < AnswerTimes.PROBE_PASSES
+        ? Listing.of(term.firstListing().leaders(), watched, Range.ALL)
+        : Listing.ALL;
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {

@@ -24,8 +24,8 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -128,7 +128,7 @@ public final class LiveTerm extends ResolvedTerm {
   public TermSummary trim(TermSummary summary) {
     int k = leadersNeeded();
     Set<Key> watched = listing().wanted();
-int leaders = k == 0 ? KEYS_PLANNED : Math.max(k / 2, 2 * k + 1 - watched.size()) + 1;
+    int leaders = k == 0 ? KEYS_PLANNED : Math.max(k / 2, 2 * k + 1 - watched.size()) + 1;
     if (summary.values().listed().size() <= leaders
         || reduction() instanceof Quantile
         || term().isOfHistogram()) {

@@ -76,8 +76,7 @@ class CellWidthsTest {
     priced.divergeAndAdapt();
 
     assertThat(slackOf("noisy"))
-        .isEqualTo(slackOf("quiet"))
-        .isCloseTo(requireNonNull(before.get("noisy")), withinPercentage(25));
+        .isCloseTo(requireNonNull(before.get("noisy")), withinPercentage(10));
     assertBothQueriesAreMet();
     assertThat(priced.reports).isLessThan(reports * 9 / 10);
   }

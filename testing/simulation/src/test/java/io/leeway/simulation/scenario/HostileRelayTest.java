@@ -110,7 +110,7 @@ class HostileRelayTest {
     // So that it also speaks between a source's retirement and the end of the session.
     scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20% every 450ms");
     followEachDigestWith(
-        digest -> List.of(newListings(), newKeys(digest), manyMoves(digest), churn()));
+        digest -> List.of(newListings(), withKeys(digest, 1_000), manyMoves(digest), churn()));
     assertBystanderIsAnswered();
     assertBystanderIsAnswered();
     long before = footprint();
@@ -119,6 +119,23 @@ class HostileRelayTest {
     assertBystanderIsAnswered();
 
     assertThat(footprint()).isLessThan(before + before / 20);
+  }
+
+  @Test
+  void aRelayThatKeepsCoveringThousandsOfCellsLosesItsSession() {
+    scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20%");
+    Set<Long> sessions = new HashSet<>();
+    followEachDigestWith(
+        digest -> {
+          sessions.add(digest.session());
+          List<Frame> flood = new ArrayList<>(List.of(withKeys(digest, 10_000)));
+          flood.addAll(Collections.nCopies(1_000, coveringAgain(digest)));
+          return Timetable.DEFAULT.isBeat(digest.instantUs()) ? flood : List.of();
+        });
+
+    assertBystanderIsAnswered();
+
+    assertThat(sessions).hasSizeGreaterThan(1);
   }
 
   private void followEachDigestWith(Function<Digest, List<Frame>> extras) {
@@ -170,10 +187,10 @@ class HostileRelayTest {
             .toList());
   }
 
-  /** Gives the first subject a thousand keys that have never been seen. */
-  private Digest newKeys(Digest like) {
+  /** Gives the first subject so many keys that have never been seen. */
+  private Digest withKeys(Digest like, int keys) {
     List<KeyedValue> values =
-        Stream.generate(() -> KeyedValue.of(Key.of("k" + serial++), 1, 1)).limit(1_000).toList();
+        Stream.generate(() -> KeyedValue.of(Key.of("k" + serial++), 1, 1)).limit(keys).toList();
     Update update =
         new Update(
             Math.max(0, like.covered().nextSetBit(0)),
@@ -193,6 +210,19 @@ class HostileRelayTest {
         like.presence(),
         like.ranges(),
         changes,
+        like.covered());
+  }
+
+  private static Digest coveringAgain(Digest like) {
+    Digest again = empty(like, like.instantUs());
+    return new Digest(
+        like.session(),
+        like.sentAtUs(),
+        like.instantUs(),
+        false,
+        like.presence(),
+        List.of(),
+        again.changes(),
         like.covered());
   }
 

@@ -213,7 +213,11 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
             boolean neverHeard = absentZones == AbsentZones.SILENT && summary.givenUp() == missing
                 && summary.absences().stream().allMatch(one -> one.reason() == Reason.SOURCE_SILENT)
                 && java.util.Collections.disjoint(heard, absent);
-            if (missing == 0 || neverHeard) {
+            if (neverHeard) {
+              return new TermResult(instantUs, summary.reporting(), summary, MissingMembers.NONE,
+                  true, overReported, overReported);
+            }
+            if (missing == 0) {
             """)),
 
     /** The partials of two coordinators that both have a zone are both added in. */
