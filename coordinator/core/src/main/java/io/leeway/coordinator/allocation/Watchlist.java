@@ -24,25 +24,33 @@ import java.util.function.ToDoubleFunction;
  * which lists only the keys that are large beside its share.
  */
 final class Watchlist {
-  /** Other keys may be overstated by this share of the way to the last leader. */
-  private static final double GAP_SHARE = 0.6;
+  /**
+   * Relays' ceilings may overstate any other key by this share of the gap between the last leader
+   * and the best such key.
+   */
+  private static final double AT_RELAYS = 0.4;
 
   /**
-   * Relays' ceilings take this share of that, and this coordinator's own listing takes the rest.
+   * The bounds that the coordinators put on the keys which they leave out may overstate one by this
+   * share of the gap.
    */
-  private static final double AT_RELAYS = 0.6;
+  private static final double AT_COORDINATORS = 1;
+
+  /** The set has this many keys for each leader when it is chosen. */
+  private static final int KEYS_PER_LEADER = 3;
 
   private final LiveTerm term;
   private final double ownShare;
   private final Set<Key> keys;
   private final double gap;
+  private final double lastLeader;
 
   /** Takes the share of the term's members that are in this coordinator's zones. */
   Watchlist(LiveTerm term, KeyedSummary latest, double ownShare) {
     this.term = term;
     this.ownShare = ownShare;
     Listing held = term.listing();
-    double overstated = Math.max(0, held.window().lo()) / ownShare * AT_RELAYS;
+    double overstated = term.statistics().gap() * AT_RELAYS;
     ToDoubleFunction<KeyedValue> likely =
         value -> Math.max(value.range().middle(), value.hi() - overstated);
     List<KeyedValue> ranked =
@@ -56,7 +64,9 @@ final class Watchlist {
             .mapToDouble(likely)
             .findFirst()
             .orElse(0);
-    this.gap = last == null || last.isOpen() ? 0 : Math.max(0, GAP_SHARE * (last.lo() - rival));
+    this.lastLeader = last == null || last.isOpen() ? 0 : last.lo();
+    this.gap = Math.max(0, lastLeader - rival);
+    term.statistics().onGapChosen(gap);
   }
 
   Set<Key> keys() {
@@ -75,9 +85,13 @@ final class Watchlist {
         named, new Slack(HalfWidth.of(ceiling, 0, false), band), listingAbove(ceiling / 2));
   }
 
-  /** Returns what this coordinator is to list of its own part. */
+  /**
+   * Returns what this coordinator is to list of its own part. A key that it lists is overstated
+   * only by the others.
+   */
   Listing ownListing() {
-    return listingAbove(gap * ownShare);
+    return listingAbove(
+        gap == 0 ? 0 : AT_COORDINATORS * ownShare * Math.min(lastLeader, gap / (1 - ownShare)));
   }
 
   private Listing listingAbove(double floor) {
@@ -95,6 +109,6 @@ final class Watchlist {
     return serves
         ? held
         : Collections.unmodifiableSet(
-            new TreeSet<>(ranked.subList(0, Math.min(ranked.size(), 2 * k + 1))));
+            new TreeSet<>(ranked.subList(0, Math.min(ranked.size(), KEYS_PER_LEADER * k))));
   }
 }

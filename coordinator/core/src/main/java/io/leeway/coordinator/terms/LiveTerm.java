@@ -128,7 +128,7 @@ public final class LiveTerm extends ResolvedTerm {
   public TermSummary trim(TermSummary summary) {
     int k = leadersNeeded();
     Set<Key> watched = listing().wanted();
-    int leaders = k == 0 ? KEYS_PLANNED : Math.max(k / 2, 2 * k + 1 - watched.size()) + 1;
+    int leaders = k == 0 ? KEYS_PLANNED : Math.max(k, 4 * k - watched.size());
     if (summary.values().listed().size() <= leaders
         || reduction() instanceof Quantile
         || term().isOfHistogram()) {
