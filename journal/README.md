@@ -147,3 +147,4 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
 | [newcomer-read](newcomer-read.md) | Twice a newcomer followed three questions from the README into the code, and what misled was mended. |
+| [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |

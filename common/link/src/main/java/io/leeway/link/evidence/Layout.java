@@ -210,10 +210,10 @@ public final class Layout {
 
   private Tally claimOf(Update update) {
     Entry entry = entry(update.number());
-    steps += entry.centres.size();
     checkUnknown(update.unknown(), entry.subject.sources());
     KeyedSummary values = update.values();
     if (update.kind() == Update.Kind.CHANGES) {
+      steps += entry.centres.size();
       KeyedSummary filters = filter(update.number()).summary();
       values = new KeyedSummary(replaced(filters.listed(), values.listed()), filters.unlisted());
     }
