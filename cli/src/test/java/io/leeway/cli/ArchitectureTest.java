@@ -8,6 +8,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noFields;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -174,12 +175,7 @@ class ArchitectureTest {
             "io.leeway.simulation..",
             "io.leeway.workload..")
         .check(LEEWAY);
-    classes()
-        .that()
-        .implement(Allocator.class)
-        .should()
-        .haveSimpleName("PooledAllocator")
-        .check(LEEWAY);
+    assertThat(Allocator.values()).containsExactly(Allocator.PRICED, Allocator.EQUAL);
   }
 
   @Test

@@ -17,7 +17,6 @@ import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
-import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import java.util.List;
@@ -62,7 +61,7 @@ class TrustedCodeTest {
                 .or(JavaClass.Predicates.resideOutsideOfPackage("io.leeway.."))
                 .or(equivalentTo(Rate.class))
                 .or(equivalentTo(Frame.class))
-                .or(equivalentTo(Probe.class))
+                .or(equivalentTo(Assignment.class))
                 .or(equivalentTo(Assignment.Enrolled.class)))
         .check(LEEWAY);
   }

@@ -31,6 +31,7 @@ import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
+import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.AnsweredQueries;
@@ -464,7 +465,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public ZonePlans plans() {
+    public SubjectNumbers subjectNumbers() {
       return plans;
     }
 

@@ -21,6 +21,9 @@ public final class PlanningTimes {
   /** While queries keep changing, relays are told of their new subjects this often. */
   public static final long LAYOUT_CHANGE_US = 100_000;
 
+  /** In a cell's noise, the weight of a move falls by a factor of e in this time. */
+  public static final long NOISE_MEMORY_US = 90_000_000;
+
   private PlanningTimes() {}
 
   static void check(long beatUs) {

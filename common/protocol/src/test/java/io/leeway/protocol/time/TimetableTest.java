@@ -105,7 +105,7 @@ class TimetableTest {
   void aBrokenInequalityIsNamedByItsPurpose() {
     assertThatIllegalStateException()
         .isThrownBy(() -> PlanningTimes.check(1_000_000))
-        .withMessageContaining("the first plan is finished before the second");
+        .withMessageContaining("a plan reaches its relay before the next beat");
   }
 
   @Example

@@ -2,6 +2,7 @@ package io.leeway.coordinator.allocation;
 
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.time.PlanningTimes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,9 +14,6 @@ import java.util.List;
  * random walk's reports add up to its variance times the time, whatever made it report.
  */
 final class Cell {
-
-  /** The weight of a move falls by a factor of e in this time. */
-  private static final double MEMORY_US = 90e6;
 
   /**
    * A jump counts as no more than this many times the usual move, or as that fraction of itself.
@@ -62,7 +60,7 @@ final class Cell {
               granted.at(magnitude),
               observedUs == 0 ? move : Math.sqrt(squaredMoves / observedUs * sinceUs));
       double counted = Math.min(move, Math.max(OUTLIER * usual, move / OUTLIER));
-      double decay = Math.exp(-sinceUs / MEMORY_US);
+      double decay = Math.exp(-sinceUs / (double) PlanningTimes.NOISE_MEMORY_US);
       squaredMoves = decay * squaredMoves + counted * counted;
       observedUs = decay * observedUs + sinceUs;
     }
@@ -79,7 +77,7 @@ final class Cell {
     double perUs = observedUs == 0 ? 0 : squaredMoves / observedUs;
     // A silent cell has moved by less than its slack.
     double unseen = Math.min(perUs * silentUs, Math.pow(granted.at(magnitude) / 2, 2));
-    double decay = Math.exp(-silentUs / MEMORY_US);
+    double decay = Math.exp(-silentUs / (double) PlanningTimes.NOISE_MEMORY_US);
     double spanUs = decay * observedUs + silentUs;
     noise = Math.sqrt(beatUs * (spanUs == 0 ? perUs : (decay * squaredMoves + unseen) / spanUs));
   }

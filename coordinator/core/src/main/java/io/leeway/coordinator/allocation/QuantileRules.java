@@ -2,6 +2,7 @@ package io.leeway.coordinator.allocation;
 
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.QuantileWindows;
 import io.leeway.coordinator.terms.TermStatistics;
 import io.leeway.link.evidence.Rule;
 import io.leeway.model.keyed.Distribution;
@@ -16,11 +17,7 @@ import io.leeway.protocol.number.Range;
  * window around the recent results. So a member costs nothing however it moves, while it stays on
  * its side of the window.
  */
-public final class QuantileRules {
-  /**
-   * A window is stretched for at most so many missing members. More are a failure that will pass.
-   */
-  public static final int MOST_MISSING = 100;
+final class QuantileRules {
 
   /**
    * A new window reaches beyond the recent results by this share of their spread, and half the
@@ -33,8 +30,6 @@ public final class QuantileRules {
    * too tight.
    */
   private static final double HYSTERESIS = 3;
-
-  private static final double SHARE_BESIDE_MISSING = 0.125;
 
   private QuantileRules() {}
 
@@ -53,7 +48,8 @@ public final class QuantileRules {
         Listing.ofBins(
             window,
             term.usualRange(roster),
-            Distribution.bitsFor(window, shareForBins(latest) * allowed, latest.members()));
+            Distribution.bitsFor(
+                window, QuantileWindows.shareForBins(latest) * allowed, latest.members()));
     Listing held = statistics.listing();
     if (held == null || !serves(held, listing, widened(needed, margin / HYSTERESIS))) {
       statistics.onListingChosen(listing);
@@ -62,19 +58,12 @@ public final class QuantileRules {
   }
 
   /**
-   * Returns the share of the allowed width that the bins may take. Missing members need the rest.
-   */
-  public static double shareForBins(TermResult result) {
-    return result.missing() == 0 ? 1 : SHARE_BESIDE_MISSING;
-  }
-
-  /**
    * Each missing member can move a quantile by one rank, and the members at those ranks must be in
    * the window.
    */
   private static Range withMissing(Range recent, TermResult latest) {
     Range whole = latest.wholeValue();
-    return whole == null || whole.isOpen() || latest.missing() > MOST_MISSING
+    return whole == null || whole.isOpen() || latest.missing() > QuantileWindows.MOST_MISSING
         ? recent
         : recent.hull(whole);
   }

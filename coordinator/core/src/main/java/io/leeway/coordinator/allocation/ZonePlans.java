@@ -3,6 +3,7 @@ package io.leeway.coordinator.allocation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Frame;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * sent its whole layout at once, since its relay can say nothing without it. After that it is sent
  * only changes.
  */
-public final class ZonePlans {
+public final class ZonePlans implements SubjectNumbers {
   /** The rest of the coordinator. */
   public interface Context {
     /** Returns the roster that relays should have now. */
@@ -72,10 +73,7 @@ public final class ZonePlans {
     return registry.version() == addedVersion ? Long.MAX_VALUE : addAtUs;
   }
 
-  /**
-   * Returns the number under which a session's relay is to know a term's question of some sources,
-   * or a negative number if it cannot. Call {@link #send} before the relay is told the number.
-   */
+  @Override
   public int require(RelaySession session, LiveTerm term, Positions sources) {
     if (hasNewSessions || registry.version() != addedVersion) {
       catchUp();
@@ -85,13 +83,13 @@ public final class ZonePlans {
     return subject == null ? -1 : subject.number();
   }
 
-  /** Returns a negative number if the session's layout no longer has the subject. */
+  @Override
   public int numberOf(RelaySession session, Subject subject) {
     ZonePlan zone = planOf(session);
     return zone == null ? -1 : zone.numberOf(subject);
   }
 
-  /** Sends every change that has been made. */
+  @Override
   public void send() {
     byZone.values().forEach(this::send);
   }

@@ -1,10 +1,10 @@
 package io.leeway.coordinator.evaluation;
 
-import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.Certifier;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.share.AnsweredQueries;
 import io.leeway.coordinator.share.Subscribers;
 import io.leeway.link.Frame;
@@ -37,5 +37,5 @@ public interface EvaluationContext extends FailureListener, Certifier.CatalogVie
   /** Does nothing if the session has ended. */
   void sendToRelay(RelaySession relaySession, Frame frame);
 
-  ZonePlans plans();
+  SubjectNumbers subjectNumbers();
 }

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evaluation;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.leeway.coordinator.allocation.QuantileRules;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -12,6 +11,7 @@ import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
+import io.leeway.coordinator.terms.QuantileWindows;
 import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Quantile;
@@ -82,7 +82,7 @@ record Shortfall(Kind kind, double share) {
           window,
           kind == Kind.UNDECIDED
               ? 0
-              : QuantileRules.shareForBins(result) * allowance.widthOf(widest));
+              : QuantileWindows.shareForBins(result) * allowance.widthOf(widest));
     }
     return new ProbeTarget(widest.key(), widest.range(), width);
   }
@@ -130,7 +130,7 @@ record Shortfall(Kind kind, double share) {
     Range whole = result.wholeValue();
     return term.reduction() instanceof Quantile
         && whole != null
-        && result.missing() <= QuantileRules.MOST_MISSING
+        && result.missing() <= QuantileWindows.MOST_MISSING
         && !term.listing().window().contains(whole);
   }
 

@@ -48,7 +48,7 @@ final class TermTuner {
     this.registry = registry;
     this.feedback = new FeedbackSender(queries.instantUs(), merger, context);
     this.roster = own.roster();
-    this.probePlanner = new ProbePlanner(own, context.plans(), feedback::addPass);
+    this.probePlanner = new ProbePlanner(own, context.subjectNumbers(), feedback::addPass);
   }
 
   ProbePlanner probePlanner() {
@@ -58,7 +58,7 @@ final class TermTuner {
   /** The evidence has been moved to another roster. */
   void onMoved(LocalAggregator own) {
     roster = own.roster();
-    probePlanner = new ProbePlanner(own, context.plans(), feedback::addPass);
+    probePlanner = new ProbePlanner(own, context.subjectNumbers(), feedback::addPass);
     feedback.discardAll();
   }
 

@@ -1,7 +1,6 @@
 package io.leeway.coordinator.probe;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
-import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.Feedback.Pass;
 import io.leeway.coordinator.frame.ProbeTarget;
@@ -55,16 +54,16 @@ public final class ProbePlanner {
   private record Attempt(int passes, long nextAtUs) {}
 
   private final LocalAggregator own;
-  private final ZonePlans plans;
+  private final SubjectNumbers numbers;
   private final PassListener listener;
   private final Map<LiveTerm, Attempt> attempts = new LinkedHashMap<>();
   private final Map<RelaySession, Map<Subject, Listing>> asked = new HashMap<>();
   private final Map<RelaySession, List<Probe.Request>> unsent = new LinkedHashMap<>();
 
-  public ProbePlanner(LocalAggregator own, ZonePlans plans, PassListener listener) {
+  public ProbePlanner(LocalAggregator own, SubjectNumbers numbers, PassListener listener) {
     this.listener = listener;
     this.own = own;
-    this.plans = plans;
+    this.numbers = numbers;
   }
 
   /** Whether the term can be probed again, or the effect of its last probe is still to come. */
@@ -156,7 +155,7 @@ public final class ProbePlanner {
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {
-    int number = plans.numberOf(session, subject);
+    int number = numbers.numberOf(session, subject);
     if (number >= 0
         && !listing.equals(
             asked.computeIfAbsent(session, first -> new HashMap<>()).put(subject, listing))) {

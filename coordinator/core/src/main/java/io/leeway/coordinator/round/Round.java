@@ -320,7 +320,7 @@ final class Round {
                   relaySession,
                   absent -> new Poll(new BitSet(), new Probe(instantUs, new ArrayList<>())));
           members.addTo(poll.sources());
-          int number = context.plans().require(relaySession, term, members);
+          int number = context.subjectNumbers().require(relaySession, term, members);
           if (number >= 0) {
             poll.wanted().requests().add(new Probe.Request(number, term.firstListing()));
           }
@@ -329,7 +329,7 @@ final class Round {
       }
     }
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));
-    context.plans().send();
+    context.subjectNumbers().send();
     polls.forEach(context::sendToRelay);
   }
 

@@ -1,0 +1,22 @@
+package io.leeway.coordinator.terms;
+
+import io.leeway.coordinator.answer.TermResult;
+
+/** How the window of a quantile's bins allows for missing members, in plans and in probes alike. */
+public final class QuantileWindows {
+  /**
+   * A window is stretched for at most so many missing members. More are a failure that will pass.
+   */
+  public static final int MOST_MISSING = 100;
+
+  private static final double SHARE_BESIDE_MISSING = 0.125;
+
+  private QuantileWindows() {}
+
+  /**
+   * Returns the share of the allowed width that the bins may take. Missing members need the rest.
+   */
+  public static double shareForBins(TermResult result) {
+    return result.missing() == 0 ? 1 : SHARE_BESIDE_MISSING;
+  }
+}
