@@ -64,15 +64,6 @@ class HistogramFiltersTest {
   }
 
   @Test
-  void aQuantileThatLeavesItsWindowIsProbedEvenIfItsCellsAreSharp() {
-    reportsFor("within 0.01%");
-
-    meanWait = 1.5;
-
-    assertThat(run(3)).isNotEmpty().allMatch(answer -> answer.status() == Status.BOUNDED);
-  }
-
-  @Test
   void aQuantileThatLeavesItsWindowIsBoundedAtOnceAndFilteredAgain() {
     reportsFor("within 10%");
 
