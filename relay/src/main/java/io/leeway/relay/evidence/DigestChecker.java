@@ -108,10 +108,10 @@ public final class DigestChecker {
   private List<RangeCheck> checkRanges(InstantReports reports) {
     List<RangeCheck> checks = new ArrayList<>();
     for (int metric = 0; metric < assignment.metrics().size(); metric++) {
-      RangeCheck ofGauges = reports.checkRange(metric);
+      RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers all = ofGauges.outliers().and(outliers.found(metric).besides(ofGauges.measured()));
       if (!ofGauges.measured().isEmpty() || !all.isEmpty()) {
-        checks.add(new RangeCheck(ofGauges.measured(), all));
+        checks.add(new RangeCheck((BitSet) ofGauges.measured().clone(), all));
       }
     }
     return checks;

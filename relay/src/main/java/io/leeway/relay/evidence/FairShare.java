@@ -10,7 +10,11 @@ final class FairShare {
 
   /** Returns the limit on each demand that keeps their sum within a total. */
   static int of(int[] demands, int total) {
-    if (Arrays.stream(demands).asLongStream().sum() <= total) {
+    long sum = 0;
+    for (int demand : demands) {
+      sum += demand;
+    }
+    if (sum <= total) {
       return UNLIMITED;
     }
     int[] rising = demands.clone();

@@ -11,6 +11,7 @@ import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The reports that a zone's sources gave for one instant, by their positions in one session. */
@@ -21,6 +22,7 @@ public final class InstantReports {
   private final @Nullable SourceReport[] reports;
   private final BitSet expected = new BitSet();
   private final BitSet present = new BitSet();
+  private final List<RangeCheck> ranges;
   private boolean isDigested;
 
   public InstantReports(long instantUs, List<Enrolled> sources, List<Metric> metrics) {
@@ -28,6 +30,10 @@ public final class InstantReports {
     this.sources = sources;
     this.metrics = metrics;
     this.reports = new SourceReport[sources.size()];
+    this.ranges =
+        IntStream.range(0, metrics.size())
+            .mapToObj(metric -> new RangeCheck(new BitSet(), Outliers.none(metric)))
+            .toList();
   }
 
   /** Takes a source's first report for the instant. */
@@ -39,6 +45,9 @@ public final class InstantReports {
     }
     reports[source] = said;
     present.set(source);
+    for (int metric = 0; metric < metrics.size(); metric++) {
+      checkRange(source, said, metrics.get(metric), ranges.get(metric));
+    }
   }
 
   public long instantUs() {
@@ -84,21 +93,20 @@ public final class InstantReports {
   }
 
   /**
-   * Compares each present source's gauge of a declared metric with the range that the roster
-   * assumes of it.
+   * Returns how the present sources' gauges of a declared metric stand to the ranges that the
+   * roster assumes of them.
    */
-  RangeCheck checkRange(int index) {
-    Metric metric = metrics.get(index);
-    RangeCheck check = new RangeCheck(new BitSet(), Outliers.none(index));
-    for (int source = present.nextSetBit(0); source >= 0; source = present.nextSetBit(source + 1)) {
-      Reading reading = report(source).gauge(metric.name());
-      if (reading.isKnown()) {
-        Range assumed = metric.assumedRange(sources.get(source).limits());
-        check.measured().set(source);
-        check.outliers().above().set(source, reading.hi() > assumed.hi());
-        check.outliers().below().set(source, reading.lo() < assumed.lo());
-      }
+  RangeCheck rangeCheck(int metric) {
+    return ranges.get(metric);
+  }
+
+  private void checkRange(int source, SourceReport said, Metric metric, RangeCheck check) {
+    Reading reading = said.gauge(metric.name());
+    if (reading.isKnown()) {
+      Range assumed = metric.assumedRange(sources.get(source).limits());
+      check.measured().set(source);
+      check.outliers().above().set(source, reading.hi() > assumed.hi());
+      check.outliers().below().set(source, reading.lo() < assumed.lo());
     }
-    return check;
   }
 }

@@ -35,6 +35,7 @@ public final class TrueTallies {
 
   private static final class Running {
     final Subject subject;
+    final Combination combination;
     Listing listing;
     Combiner combiner;
     @Nullable Map<Unknown, BitSet> unknown;
@@ -43,6 +44,7 @@ public final class TrueTallies {
 
     Running(Subject subject, Listing listing) {
       this.subject = subject;
+      this.combination = subject.combination();
       this.listing = listing;
       this.combiner = new Combiner(subject.combination(), listing);
     }
@@ -90,6 +92,8 @@ public final class TrueTallies {
   /* These hold one source's readings at a time, by column, so that only one report is ever decoded. */
   private final @Nullable ExpressionReading[] readings;
   private final int[] demands;
+  private final double[] peaks;
+  private final double[] troughs;
 
   /** Combines the subjects that have a listing, which is null for the others. */
   TrueTallies(
@@ -105,6 +109,8 @@ public final class TrueTallies {
     this.bySubject = new Running[layout.size()];
     this.readings = new ExpressionReading[columns.all().size()];
     this.demands = new int[readings.length];
+    this.peaks = new double[readings.length];
+    this.troughs = new double[readings.length];
     for (int number = 0; number < listings.length; number++) {
       Listing listing = listings[number];
       if (listing != null) {
@@ -182,7 +188,7 @@ public final class TrueTallies {
         demands[column] += reading.values().size();
         if (reason == null) {
           running.combiner.add(said.report().source(), reading.values());
-          addPeak(running, columns.all().get(column), said);
+          addPeak(running, column);
         } else {
           running.leaveOut(source, reason);
         }
@@ -201,6 +207,8 @@ public final class TrueTallies {
         if (readings[column] == null) {
           evaluated = evaluated == null ? said.expressions().decode() : evaluated;
           readings[column] = read(source, columns.all().get(column), evaluated);
+          peaks[column] = columns.all().get(column).peak(said, 1);
+          troughs[column] = columns.all().get(column).peak(said, -1);
         }
         demands[column] += requireNonNull(readings[column]).values().size();
       }
@@ -220,10 +228,12 @@ public final class TrueTallies {
     return reading;
   }
 
-  private static void addPeak(Running running, Column column, SourceReport said) {
-    Combination combination = running.subject.combination();
+  private void addPeak(Running running, int column) {
+    Combination combination = running.combination;
     if (combination == Combination.MAX || combination == Combination.MIN) {
-      running.peak = combination.further(running.peak, column.peak(said, combination.direction()));
+      running.peak =
+          combination.further(
+              running.peak, (combination == Combination.MAX ? peaks : troughs)[column]);
     }
   }
 }

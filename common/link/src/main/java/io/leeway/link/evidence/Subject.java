@@ -14,9 +14,10 @@ public record Subject(Question question, Positions sources) {
   // A record's own methods go through method handles, which the compiler leaves as calls.
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Subject that
-        && question.equals(that.question)
-        && sources.equals(that.sources);
+    return this == other
+        || (other instanceof Subject that
+            && (question == that.question || question.equals(that.question))
+            && (sources == that.sources || sources.equals(that.sources)));
   }
 
   @Override

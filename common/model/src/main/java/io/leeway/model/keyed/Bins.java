@@ -16,7 +16,7 @@ import java.util.Map;
  */
 final class Bins {
   private final Listing listing;
-  private final Map<Range, Key> keys = new HashMap<>();
+  private Map<Range, Key> keys = Map.of();
 
   Bins(Listing listing) {
     this.listing = listing;
@@ -24,6 +24,9 @@ final class Bins {
 
   /** Returns a count of one, under the key of a bin that holds the value. */
   KeyedValue countOf(KeyedValue value) {
+    if (keys.isEmpty()) {
+      keys = new HashMap<>();
+    }
     Key bin = keys.computeIfAbsent(binOf(value), Bins::keyOf);
     return new KeyedValue(bin, 1, 1, value.surely(), value.possibly());
   }

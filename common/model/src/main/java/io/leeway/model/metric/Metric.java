@@ -41,7 +41,7 @@ public record Metric(String name, String unit, double min, double max, double re
    * Returns what is assumed of a missing source's value: the range, up to the source's own limit.
    */
   public Range assumedRange(Limits limits) {
-    double limit = limits.byMetric().getOrDefault(name, max);
+    double limit = limits.isEmpty() ? max : limits.byMetric().getOrDefault(name, max);
     return new Range(Math.min(min, limit), limit);
   }
 

@@ -31,6 +31,9 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
    * too, or a large denominator could hide that most of a numerator is missing.
    */
   static Coverage ofTerms(List<Operand> terms, int inAny, Tolerance tolerance) {
+    if (terms.size() == 1) {
+      return of(inAny, terms.get(0).missingMembers(), tolerance);
+    }
     MissingMembers missing =
         MissingMembers.ofOverlapping(terms.stream().map(Operand::missingMembers).toList(), inAny);
     boolean tolerated = tolerance.allows(missing.count(), inAny);

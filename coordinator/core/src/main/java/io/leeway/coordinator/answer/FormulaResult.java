@@ -62,14 +62,19 @@ final class FormulaResult {
     this.operands = operands;
     this.instantUs = instantUs;
     this.meter = meter;
-    this.parts = expression.formula().parts().toList();
+    this.parts =
+        expression.formula() instanceof Formula.Leaf leaf
+            ? List.of(leaf)
+            : expression.formula().parts().toList();
     // A part finds its labels by asking the parts inside it.
     meter.charge((long) parts.size() * parts.size() / 2);
     this.coverage = Coverage.ofTerms(operands, members, query.tolerance());
     this.overAll = evaluate(Operand::overAll, false);
     this.overReported = coverage.isComplete() ? overAll : evaluate(Operand::overReported, false);
     boolean hasBuckets =
-        !expression.isRanking() && parts.stream().anyMatch(HistogramQuantile.class::isInstance);
+        parts.size() > 1
+            && !expression.isRanking()
+            && parts.stream().anyMatch(HistogramQuantile.class::isInstance);
     this.buckets = hasBuckets ? evaluate(Operand::overAll, true) : Vector.EMPTY;
   }
 
@@ -89,8 +94,9 @@ final class FormulaResult {
   }
 
   private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
-    Formula.Inputs inputs =
-        new Formula.Inputs(operands.stream().map(part).toList(), instantUs, meter, wholeBuckets);
+    List<Vector> terms = new ArrayList<>(operands.size());
+    operands.forEach(operand -> terms.add(part.apply(operand)));
+    Formula.Inputs inputs = new Formula.Inputs(terms, instantUs, meter, wholeBuckets);
     Vector result = expression.formula().evaluate(inputs);
     Alert alert = query.alert();
     return alert != null && alert.threshold() != null ? result.withoutNaN() : result;
