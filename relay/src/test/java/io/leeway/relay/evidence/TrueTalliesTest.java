@@ -116,7 +116,7 @@ class TrueTalliesTest {
     report(3, member(3), exactly(-1), Map.of());
     report(4, member(4), Reading.UNKNOWN, Map.of());
 
-    RangeCheck check = reports.checkRange(0);
+    RangeCheck check = reports.rangeCheck(0);
 
     assertThat(check.measured().stream()).containsExactly(0, 1, 2, 3);
     assertThat(check.outliers().above().stream()).containsExactly(1, 2);
