@@ -125,7 +125,7 @@ class DigestSizeTest {
   private Digest beat(
       Session session, IntFunction<Reading> gauges, IntFunction<List<KeyedValue>> series) {
     if (instantUs == 0) {
-      session.checker().follow(new Plan(new BitSet(), added, 0, rules, null));
+      session.checker().follow(new Plan(0, new BitSet(), added, 0, rules, null));
     }
     instantUs += Timetable.DEFAULT.beatUs();
     InstantReports reports =

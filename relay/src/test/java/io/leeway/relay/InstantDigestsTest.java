@@ -1,6 +1,7 @@
 package io.leeway.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Probe;
@@ -25,6 +26,7 @@ import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
@@ -148,6 +150,14 @@ class InstantDigestsTest {
     assertThat(beat().reports()).isZero();
   }
 
+  @Test
+  void aPlanThatFollowsALostOneIsRefused() {
+    Plan afterAGap =
+        new Plan(checker.layout().plans() + 1, new BitSet(), List.of(), 0, List.of(), null);
+    assertThatThrownBy(() -> checker.follow(afterAGap))
+        .isInstanceOf(MalformedMessageException.class);
+  }
+
   private void follow(Combination combination, Slack slack, int... sources) {
     BitSet members = new BitSet();
     IntStream.of(sources).forEach(members::set);
@@ -156,6 +166,7 @@ class InstantDigestsTest {
     int number = checker.layout().size();
     checker.follow(
         new Plan(
+            checker.layout().plans(),
             new BitSet(),
             List.of(new Plan.Addition(number, new Subject(question, Positions.of(members)))),
             0,

@@ -143,7 +143,7 @@ class LateReportsTest {
     sourceTable.roster().subList(0, alive).forEach(state -> state.await(0, Timetable.DEFAULT));
     ReportSchedule slots = ReportSchedule.of("z", SOURCES, ReportTimes.SPREAD_US);
     DigestChecker checker = new DigestChecker(assignment, new KeyPool());
-    checker.follow(new Plan(new BitSet(), List.of(), 0, List.of(), null));
+    checker.follow(new Plan(0, new BitSet(), List.of(), 0, List.of(), null));
     collector.expectAll(new Session(assignment, sourceTable.roster(), slots, checker), lagUs, 0);
   }
 

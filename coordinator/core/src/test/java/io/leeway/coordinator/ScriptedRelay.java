@@ -108,6 +108,7 @@ public final class ScriptedRelay {
     Rule rule = new Rule(Map.of(), slack, Listing.ALL);
     Plan plan =
         new Plan(
+            session.nextPlan(),
             removed,
             List.of(new Plan.Addition(number, subjectOf(term))),
             0,

@@ -8,6 +8,8 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -40,10 +42,7 @@ final class Column {
     this.encoded = encoded;
     this.expression = decode(encoded);
     this.validator = expression == null ? null : new KeyValidator(expression);
-    this.gauge =
-        expression == null || expression instanceof Aggregation
-            ? null
-            : expression.metrics().get(0);
+    this.gauge = gaugeIn(expression);
   }
 
   EncodedExpression encoded() {
@@ -113,6 +112,17 @@ final class Column {
       return false;
     }
     return validator == null || validator.accepts(values, said.member());
+  }
+
+  /** Returns null unless the expression is a gauge, or a gauge that is compared with a constant. */
+  private static @Nullable String gaugeIn(@Nullable ServerExpression expression) {
+    boolean isTest =
+        expression instanceof Binary test
+            && test.operator().kind() == Operator.Kind.BOOL
+            && test.right() instanceof Constant;
+    ServerExpression operand =
+        expression instanceof Binary test && isTest ? test.left() : expression;
+    return operand instanceof SeriesSelector selector ? selector.metrics().get(0) : null;
   }
 
   private static @Nullable ServerExpression decode(EncodedExpression encoded) {

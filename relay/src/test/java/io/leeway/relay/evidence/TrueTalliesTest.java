@@ -144,7 +144,7 @@ class TrueTalliesTest {
   }
 
   private TrueTallies tally() {
-    checker.follow(new Plan(new BitSet(), subjects, 0, List.of(), null));
+    checker.follow(new Plan(checker.layout().plans(), new BitSet(), subjects, 0, List.of(), null));
     return checker.tally(
         reports, Collections.nCopies(subjects.size(), Listing.ALL).toArray(Listing[]::new));
   }

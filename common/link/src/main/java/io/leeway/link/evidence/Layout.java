@@ -145,6 +145,7 @@ public final class Layout {
   }
 
   public void apply(Plan plan) {
+    require(plan.serial() == plans, "a plan was lost");
     plans++;
     plan.removed().stream().forEach(this::remove);
     plan.added().forEach(added -> add(added.number(), new Entry(added.subject(), plan.sinceUs())));

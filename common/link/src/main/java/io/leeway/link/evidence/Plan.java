@@ -10,23 +10,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * A change to a session's {@link Layout}, which starts empty. Its parts are applied in this order.
  *
+ * @param serial how many plans came before it in its session. A gap ends the session
  * @param removed the numbers of the subjects that are no longer wanted
  * @param added the oldest first. A source that is asked too many questions is given the oldest
  * @param sinceUs the first instant for which the added subjects are wanted
  * @param moves what to follow between beats, if that has been planned again
  */
 public record Plan(
+    long serial,
     BitSet removed,
     List<Addition> added,
     long sinceUs,
     List<NewRule> rules,
     @Nullable MovePlan moves)
     implements Frame {
-  /** Creates a plan that leaves as it is what is followed between beats. */
-  public Plan(BitSet removed, List<Addition> added, long sinceUs, List<NewRule> rules) {
-    this(removed, added, sinceUs, rules, null);
-  }
-
   /** A subject, and a number that no other subject has. */
   public record Addition(int number, Subject subject) {
     private void write(WireWriter out) {
@@ -55,12 +52,13 @@ public record Plan(
 
   @Override
   public void write(WireWriter out) {
-    out.bits(removed).list(added, Addition::write).signed(sinceUs).list(rules, NewRule::write);
-    out.optional(moves, MovePlan::write);
+    out.unsigned(serial).bits(removed).list(added, Addition::write).signed(sinceUs);
+    out.list(rules, NewRule::write).optional(moves, MovePlan::write);
   }
 
   public static Plan read(WireReader in) {
     return new Plan(
+        in.unsigned(),
         in.bits(),
         in.list(Addition::read),
         in.signed(),

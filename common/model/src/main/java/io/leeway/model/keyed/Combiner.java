@@ -150,7 +150,13 @@ public final class Combiner {
       return everything();
     }
 
-    listing.wanted().forEach(key -> runningOf(key).isWanted = true);
+    for (Key key : listing.wanted()) {
+      // Where servers are kept apart, a new key would be listed as absent although the rest may
+      // have it.
+      if (!combination.keepsServersApart() || find(key) != null) {
+        runningOf(key).isWanted = true;
+      }
+    }
     Running rest = new Running(Key.NONE);
     rest.cover(unlisted);
     boolean namesServers = combination.keepsServersApart() && listing.leaders() >= Listing.LONG;

@@ -177,7 +177,7 @@ public final class ZonePlan {
     if (hasSentAny && removed.isEmpty() && added.isEmpty() && rules.isEmpty() && moves == null) {
       return null;
     }
-    Plan plan = new Plan(removed, added, addedSinceUs, rules, moves);
+    Plan plan = new Plan(session.nextPlan(), removed, added, addedSinceUs, rules, moves);
     moves = null;
     removed = new BitSet();
     added = new ArrayList<>();

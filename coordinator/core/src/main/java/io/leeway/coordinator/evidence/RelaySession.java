@@ -86,6 +86,11 @@ public final class RelaySession {
     return translation.apply(slice.positions());
   }
 
+  /** Returns the serial that the next plan must have. */
+  public long nextPlan() {
+    return layout.plans() + inFlight.size();
+  }
+
   /** Keeps a plan that is about to be sent, until a digest shows that the relay has applied it. */
   public void record(Plan plan) {
     inFlight.add(plan);

@@ -66,6 +66,7 @@ class ProbePlannerTest {
       Rule rule = new Rule(Map.of(), new Slack(new HalfWidth(half, false), null), Listing.ALL);
       Plan plan =
           new Plan(
+              relay.session.nextPlan(),
               new BitSet(),
               List.of(),
               0,

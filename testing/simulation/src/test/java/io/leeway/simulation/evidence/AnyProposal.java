@@ -156,7 +156,7 @@ public final class AnyProposal implements Runnable {
         rules.add(new Plan.NewRule(number, anyRule(planned.get(number))));
       }
     }
-    Plan plan = new Plan(removed, added, 0, rules, null);
+    Plan plan = new Plan(coordinator.nextPlan(), removed, added, 0, rules, null);
     coordinator.record(plan);
     toRelay.add(plan);
   }
