@@ -29,4 +29,7 @@ frequent queries it would have lost its newest reports, gauges and all. Emptying
 A bug in `Layout` is the same at both ends, and the relay checks the result, so it cannot make a claim false. The planted bugs are therefore at one end only.
 Those that an honest proposal would hide are left to `AnyProposal`, which checks the coordinator's summaries against the sources' own values.
 
+One older bug, an alert that is clear if its listed groups are, was caught by seed 7 until the trials were given one more question, and then by none of 300.
+A script, `UnlistedOffender`, now arranges what it needs.
+
 Two guesses were wrong. A relative slack of zero does not change its form on the wire, and a cell with infinite noise does not spoil the market for the others.

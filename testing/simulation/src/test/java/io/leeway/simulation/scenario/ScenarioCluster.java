@@ -16,6 +16,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -94,6 +95,10 @@ final class ScenarioCluster {
         .filter(host -> catalog().placement().owns(host.config().id(), zone))
         .findAny()
         .orElseThrow();
+  }
+
+  Pages pages() {
+    return truth.pages();
   }
 
   long nowUs() {

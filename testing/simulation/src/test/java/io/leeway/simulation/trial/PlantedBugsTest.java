@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.simulation.evidence.AnyProposal;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.SteppedClocks;
+import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -480,6 +481,11 @@ reports[source] = new SourceReport(
   }
 
   @Test
+  void anOffenderThatNobodyReportedIsCaughtByAScript(@TempDir Path scratch) throws Exception {
+    assertCaught(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender(), scratch);
+  }
+
+  @Test
   void aClockThatStaysSteppedIsCaughtByAScript(@TempDir Path scratch) throws Exception {
     assertCaught(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks(), scratch);
   }
@@ -507,7 +513,9 @@ reports[source] = new SourceReport(
     Set<Bug> bugs =
         EnumSet.complementOf(
             EnumSet.of(
-                Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED));
+                Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE,
+                Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED,
+                Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE));
     bugsOfTheLink().forEach(bugs::remove);
     return bugs.stream();
   }
