@@ -8,32 +8,36 @@ Unless a file says otherwise, traffic is in percent of streaming. `kestrel`, `no
 the reference workloads, with 60,000 sources. The *referee* is a judge written outside the project, and an *offence* is a broken
 promise. Other words are in the [glossary](../docs/glossary.md). Older entries speak of *the deadline* when it was a fixed 550 ms after the beat.
 
+Entries that [cells](cells.md) supersedes describe the code at the tag `three-pipelines`, and their commands need it checked out. They speak of *ticks*, the integers in which
+gauges were held, and of *pools*, a sum's members in one zone. [../docs/allocation.md](../docs/allocation.md) says how width is allocated today.
+
 An entry with no command was decided by argument, or measured with a temporary patch or script that was not kept.
 
 ## Saving messages
 
 | entry | decision |
 | --- | --- |
-| [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and pools need nothing more from agents. |
-| [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Its rejection of overbooking was later reversed.* |
-| [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. |
-| [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Relays have since taken over these filters from agents, and one-filter replaced the alarms.* |
-| [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. |
+| [cells](cells.md) | Gauges and series share one pipeline, in which a relay filters one number for each key of each group. |
+| [readings-in-every-report](readings-in-every-report.md) | Every report carries the exact value, so probes and relays' filters need nothing more from agents. |
+| [pooled-slack](pooled-slack.md) | A relay checks a sum's members together, and not each in its own filter. *Superseded by cells, which keeps no centre for each source.* |
+| [group-reports](group-reports.md) | A relay can report a group's subtotal, max or min as one value. *Superseded by cells, in which it always does.* |
+| [ceilings](ceilings.md) | A max sets its ceilings by the lowest of its last six answers. *Superseded by the bands of cells, and by one-filter.* |
+| [quantiles](quantiles.md) | Partials count interval ends on a grid, and only members near the quantile get narrow filters. *Superseded by cells, which count members in bins.* |
 | [sharing-between-coordinators](sharing-between-coordinators.md) | In a small cluster every coordinator gets every partial. They share a sum's width by their noise. |
 | [sharing-the-queries](sharing-the-queries.md) | In a large cluster a coordinator answers its share and what its clients want, with no extra hop. |
 | [many-queries](many-queries.md) | Enrolment and confirmations no longer flood the catalog, and members are listed only when asked for. 240,000 sources with 50,000 queries still do not fit. |
 | [estimates](estimates.md) | Estimates follow the truth between beats, within a budget of messages. *They were off by default until one-budget.* |
-| [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. |
+| [series-through-the-cluster](series-through-the-cluster.md) | Relays combine server expressions for each group at every beat, with no filters, and list only the keys that may lead a ranking. *Superseded by cells, which filters them.* |
 | [one-filter](one-filter.md) | A gauge has one filter at its source, which serves estimates and notices over the layout of cells. |
 | [one-budget](one-budget.md) | Moves, alarms and polls share one budget, a relay pauses a burst, and estimates are on by default. |
-| [slack-that-is-used](slack-that-is-used.md) | A pool is charged only for the slack that it is expected to use, and groups report their noise. |
-| [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. |
+| [slack-that-is-used](slack-that-is-used.md) | A pool is charged only for the slack that it is expected to use, and groups report their noise. *Cells keeps the charge, and measures noise at the coordinator.* |
+| [rivals](rivals.md) | Rival algorithms and Prometheus are compared only after being tuned in their favour. *Cells removed the rival allocators from the cluster.* |
 
 ## What an answer means
 
 | entry | decision |
 | --- | --- |
-| [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. |
+| [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
 | [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
 | [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |
 | [planned-absence](planned-absence.md) | Maintenance ends at a stated beat, automatic retirement is capped, and an inventory can only add members. |
@@ -43,8 +47,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
 | [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
-| [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. |
-| [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. |
+| [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. *Since cells, only an infinite one opens an interval.* |
+| [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. *Superseded by cells, whose values are doubles.* |
 | [groups-and-alerts](groups-and-alerts.md) | One answer holds all of a query's groups, and an alert is unknown if a beat was not seen. |
 | [unknown-labels](unknown-labels.md) | A selector that matches nothing is accepted with a warning. |
 | [formulas](formulas.md) | A query is terms and one formula of intervals over them, with three-valued presence of groups. |
@@ -61,7 +65,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [far-clocks](far-clocks.md) | An answer that clock uncertainty keeps too wide is tried at a second instant. |
 | [hidden-sleep](hidden-sleep.md) | A relay or an agent that was paused asks the time again, since a step can hide a sleep. |
 | [lost-packets](lost-packets.md) | Long links send frames in datagrams with parity, and fall back on TCP. |
-| [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. |
+| [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. *Cells replaced the filter rules with plans.* |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
 
 ## Failover
@@ -92,7 +96,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | --- | --- |
 | [age-of-answers](age-of-answers.md) | Zones report at different times, and a coordinator builds only the answers that it can finish. |
 | [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |
-| [processor-time](processor-time.md) | The time goes in cache misses and waking. Flat arrays, less inlining and adding up as digests arrive won back a little of it. |
+| [processor-time](processor-time.md) | The time goes in cache misses and waking. Flat arrays, less inlining and adding up as digests arrive won back a little of it. *Cells replaced the code that it tuned.* |
 | [cold-start](cold-start.md) | What it took to bound 5,000 queries within 15 s of a start from nothing. |
 | [query-admission](query-admission.md) | Queries are admitted by their memory, and suspended if they stop fitting. |
 | [serving-answers](serving-answers.md) | The API has its own thread, and a slow client gets only the newest answers. |

@@ -1,5 +1,7 @@
 # Reporting a group as one value
 
+Superseded by [cells](cells.md), in which a relay always reports a group as one. This entry describes the code at the tag `three-pipelines`.
+
 ## The problem
 
 A relay could pass on only sources. On white noise every source leaves every slack at every beat, so `coordinator_reports` was

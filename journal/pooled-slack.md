@@ -1,6 +1,6 @@
 # Pooled slack, and what it took to make it pay
 
-Partly replaced by [group reports](group-reports.md).
+Superseded by [cells](cells.md), which keeps no centre for each source. This entry describes the code at the tag `three-pipelines`.
 
 ## The problem
 

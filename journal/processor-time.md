@@ -1,5 +1,7 @@
 # Where the processor time goes
 
+The code that this tuned was replaced by [cells](cells.md). This entry describes the code at the tag `three-pipelines`.
+
 ## The problem
 
 At `fa388a0`, `kestrel`'s coordinators and relays together took 1.3 to 1.75 cores. With group reports they took 2.5, and 3.1 with

@@ -1,5 +1,7 @@
 # Quantiles: counting the ends of intervals, and an exclusion band
 
+Superseded by [cells](cells.md), which count members in bins. This entry describes the code at the tag `three-pipelines`.
+
 ## What coordinators exchange
 
 Every coordinator merges every partial, so a quantile's part must be small and must merge without losing ranks.

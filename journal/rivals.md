@@ -1,5 +1,7 @@
 # The rivals, and how they were made fair
 
+Since [cells](cells.md), a cluster has no rival allocators. This entry describes the code at the tag `three-pipelines`.
+
 ## The problem
 
 A win over a rival that nobody tuned proves nothing. Our first Olston allocator, with the paper's settings, cost 24% *more*

@@ -1,5 +1,7 @@
 # Series on their way through the cluster
 
+Superseded by [cells](cells.md), which filters series as it does gauges. This entry describes the code at the tag `three-pipelines`.
+
 ## The problem
 
 Agents evaluate server expressions, and coordinators need their values for 5,000 queries over 60,000 servers. A server has about 30 expressions, some with dozens of

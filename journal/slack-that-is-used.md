@@ -1,5 +1,7 @@
 # Charging a pool for the slack that it uses
 
+Partly replaced by [cells](cells.md), which keeps the charge and measures noise at the coordinator. This entry describes the code at the tag `three-pipelines`.
+
 ## The problem
 
 Estimates add about 0.25 of reports on `kestrel` and 1.3 on `noisy`, which took both over their targets (1.8 and 4.7). So beats had to

@@ -1,5 +1,7 @@
 # A value outside its range counts as it is
 
+Since [cells](cells.md), there are no ticks, and only an infinite value opens an interval. This entry describes the code at the tag `three-pipelines`.
+
 ## The problem
 
 A relay treated a value outside its metric's declared range as unknown, and an unknown value was assumed to be inside the range. With a

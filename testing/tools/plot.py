@@ -4,8 +4,8 @@
 The first row names the columns, and the names of the first and last label the axes. For example:
 
     noise (times kestrel's),allocator,reports (% of streaming)
-    1,pooled,2.4
-    3,pooled,4.9
+    1,priced,2.4
+    3,priced,4.9
 
 Series keep the order in which they first appear; the first is drawn heaviest. The y axis includes zero.
 """

@@ -15,7 +15,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 FLEET = ["--sources", "12000", "--seconds", "90", "--seed", "5"]
-ALLOCATORS = ["pooled", "priced", "uniform"]
+ALLOCATORS = ["priced", "equal"]
 # file name -> (title, x axis, the option that varies, its unit, its values)
 SWEEPS = {
     "noise": ("Cost against noise", "noise (times everyday)", "--noise", "", [0.25, 0.5, 1, 3, 10]),

@@ -290,7 +290,7 @@ paths:
                 unit: {type: string}
                 min: {type: number}
                 max: {type: number}
-                resolution: {type: number}
+                resolution: {type: number, description: "It is kept, but rounds nothing."}
       responses:
         "200":
           description: It is declared.
@@ -1015,7 +1015,7 @@ components:
           labels:
             type: object
             additionalProperties: {type: string}
-            description: Those of a series or a group. Absent in a ranking of a gauge.
+            description: Those of a series or a group. A gauge has only its server's id, as instance.
           lo: {$ref: "#/components/schemas/End"}
           hi: {$ref: "#/components/schemas/End"}
           reported: {$ref: "#/components/schemas/Reported"}
