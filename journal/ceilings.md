@@ -1,10 +1,8 @@
 # Ceilings for a max whose highest value spikes and falls back
 
-Superseded by the bands of [cells](cells.md). This entry describes the code at the tag `three-pipelines`.
-
 This describes filters in the agents. Since d10ce801 the relay keeps one filter for each group's max, and the agents' ceilings serve for alarms.
 
-Partly replaced by [group reports](group-reports.md). The agents' ceilings and alarm margins were then replaced by [one filter](one-filter.md).
+Partly replaced by [group reports](group-reports.md). The agents' ceilings and alarm margins were then replaced by [one filter](one-filter.md), and the relay's by the bands of [cells](cells.md).
 
 ## The problem
 

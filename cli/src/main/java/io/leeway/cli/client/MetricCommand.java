@@ -45,7 +45,7 @@ public final class MetricCommand {
               names = "--resolution",
               paramLabel = "X",
               required = true,
-              description = "The step to which intervals may be rounded outwards.")
+              description = "The smallest step that matters. It is kept, but rounds nothing.")
           double resolution,
       @Mixin ClientOptions options) {
     Metric metric = new Metric(name, unit, min, max, resolution);

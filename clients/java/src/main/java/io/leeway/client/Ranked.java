@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * worstRank}: certain if those are equal.
  *
  * @param source a server's id, or the values of the labels
- * @param labels those of a series or a group; none in a ranking of a gauge
+ * @param labels those of a series or a group. A gauge has only its server's id, as {@code instance}
  * @param reported its value over the members that reported, if some are missing that may add to it
  * @param worstRank {@link #ANY_RANK} if the missing members may have any number of groups ahead
  */

@@ -1,2 +1,2 @@
-/** Tells agents which server expressions to evaluate, and decides when to pass their values on. */
+/** Tells agents which server expressions to evaluate, and reads the values in their reports. */
 package io.leeway.relay.expression;

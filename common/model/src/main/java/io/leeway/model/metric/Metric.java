@@ -9,6 +9,8 @@ import io.leeway.protocol.wire.WireWriter;
 /**
  * A declared metric. Its range is an assumption about members whose values are missing. A value
  * that is reported counts as it is, inside the range or not.
+ *
+ * @param resolution is kept for the catalog and the API, and rounds nothing
  */
 public record Metric(String name, String unit, double min, double max, double resolution) {
 

@@ -1,2 +1,2 @@
-/** Metrics, and the exact integer arithmetic in which their values are added and compared. */
+/** Declared metrics, and the ranges that are assumed of missing members. */
 package io.leeway.model.metric;

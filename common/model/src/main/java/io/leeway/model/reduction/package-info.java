@@ -1,5 +1,5 @@
 /**
- * How members' intervals combine into one: a class for each kind, which says how to reduce them,
- * how to merge two coordinators' parts, and whose readings would sharpen the result.
+ * The ways in which a term combines its members' values. Each says what a member contributes, and
+ * which {@link io.leeway.model.keyed.Combination} joins the contributions.
  */
 package io.leeway.model.reduction;

@@ -38,7 +38,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   private static final long PER_SLICE = 60;
   private static final long PER_MEMBER = 4;
 
-  /** Evidence, pools and plans, which only a zone's owner keeps. */
+  /** Evidence, layouts and plans, which only a zone's owner keeps. */
   private static final long PER_OWNED_SLICE = 500;
 
   private static final long PER_OWNED_MEMBER = 24;

@@ -1,5 +1,5 @@
 /**
- * Who gets how much of each query's width. All of it is about cost: an allocation that is wrong,
+ * Shares each query's width among cells, as docs/allocation.md says. An allocation that is wrong,
  * late or absent causes reports and probes, never a wrong answer.
  */
 package io.leeway.coordinator.allocation;

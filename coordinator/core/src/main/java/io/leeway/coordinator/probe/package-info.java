@@ -1,2 +1,2 @@
-/** Chooses which sources or groups to ask for exact values when an answer comes out too wide. */
+/** Chooses which subjects to ask for exact values when an answer comes out too wide. */
 package io.leeway.coordinator.probe;

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** A term that at least one standing query needs. */
 public final class LiveTerm extends ResolvedTerm {
   /**
-   * Below this, probes shed the rest: they cost a report for each zone, and tighter pools a report
-   * for each member.
+   * A sum gives out at least this share of its allowance beside missing members. Probes shed the
+   * rest.
    */
   private static final double LEAST_SHARE_BESIDE_MISSING = 0.4;
 

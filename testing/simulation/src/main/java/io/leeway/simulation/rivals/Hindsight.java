@@ -11,9 +11,9 @@ import java.util.stream.IntStream;
  * width, judged at beats, and recentred on a value that escapes. A source costs one report at a
  * beat where any of its values escapes. Leases, digests and orders are free.
  *
- * <p><b>What it does not.</b> Pooled slack, where moves cancel, can do better. So can widths that
- * follow changing noise, and filters centred elsewhere. Nor can a real allocator expect to reach
- * it: hindsight fits each width to the luck of its trace, the more so the shorter that is.
+ * <p><b>What it does not.</b> A group's filter, in which moves cancel, can do better. So can widths
+ * that follow changing noise, and filters centred elsewhere. Nor can a real allocator expect to
+ * reach it: hindsight fits each width to the luck of its trace, the more so the shorter that is.
  *
  * <p><b>How.</b> Put a price on each budget and let each source buy what suits it. At any prices,
  * what all pay in reports and reach, less the worth of the budgets, is at most the reports of any

@@ -112,7 +112,7 @@ final class Operator {
     return random.pick(context.world().coordinators()).config().id();
   }
 
-  /** A new range or resolution changes the size of a tick, and so the meaning of every number. */
+  /** A new declaration changes what is assumed of missing members, and ends every session. */
   private void redeclare() {
     Metric old = random.pick(fleet.metrics());
     double max = old.max() * random.count(1, 2);

@@ -111,9 +111,7 @@ final class Server {
     return () -> surge = 1;
   }
 
-  /**
-   * Its input fails: values are cleared, or are far out of range, too large for ticks, or infinite.
-   */
+  /** Its input fails: values are cleared, or are far out of range, huge, or infinite. */
   Runnable blackOut() {
     blackouts++;
     sample();
