@@ -211,6 +211,6 @@ final class DigestProposal implements DigestChecker.Proposal {
       double slack = rule.slackOf(value.key()).halfWidth().at(size);
       bits = Math.max(bits, Math.getExponent(size) - Math.getExponent(slack) + SPARE_BITS);
     }
-    return Math.min(bits, KeyedValueCodec.MOST_BITS);
+    return Math.min(bits, Math.min(rule.listing().valueBits(), KeyedValueCodec.MOST_BITS));
   }
 }

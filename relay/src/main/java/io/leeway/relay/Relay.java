@@ -294,7 +294,7 @@ public final class Relay implements StateMachine, Link.Listener {
             : null;
     moves =
         next.active()
-            ? new TrackedZone(next, roster.stream().map(SourceState::tracked).toList())
+            ? new TrackedZone(next, roster.stream().map(SourceState::tracked).toList(), nowUs)
             : null;
     collectors.attach(session);
     if (!assignedOnThisLink) {

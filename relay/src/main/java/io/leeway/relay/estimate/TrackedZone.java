@@ -43,6 +43,13 @@ public final class TrackedZone {
   private static final double MOST_OF_BUDGET = 4;
 
   private static final int SPARE_MOVES = 10;
+
+  /**
+   * A zone that never settles sends this many batches a second, besides those with an alarm or a
+   * common move.
+   */
+  private static final double BATCHES_PER_SECOND = 5;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Assignment assignment;
@@ -58,6 +65,7 @@ public final class TrackedZone {
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
   private final MoveLimiter limiter;
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
+  private final TokenBucket batches;
   private double noiseMultiple;
   private long beatUs = Long.MIN_VALUE / 2;
   private boolean isPlanned;
@@ -70,7 +78,8 @@ public final class TrackedZone {
   private long sendAtUs = Long.MIN_VALUE;
 
   /** Takes the assignment's sources, by position. */
-  public TrackedZone(Assignment assignment, List<TrackedSource> sources) {
+  public TrackedZone(Assignment assignment, List<TrackedSource> sources, long nowUs) {
+    this.batches = new TokenBucket(2 * BATCHES_PER_SECOND, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
     this.sources = sources;
     this.metrics = assignment.metrics().stream().map(Metric::name).toList();
@@ -168,7 +177,9 @@ public final class TrackedZone {
       review(nowUs);
     }
     if (hasNews() && nowUs >= sendAtUs) {
-      uplink.accept(takeNews());
+      if (isUrgent() || batches.tryTake(nowUs)) {
+        uplink.accept(takeNews());
+      }
       sendAtUs = nowUs + EstimateTimes.BATCH_US;
     }
     return Math.min(reviewAtUs, hasNews() ? sendAtUs : NEVER);
@@ -192,6 +203,10 @@ public final class TrackedZone {
   private boolean hasNews() {
     boolean heardMany = isPlanned && movesHeard + othersHeard > sources.size() / 4 + SPARE_MOVES;
     return !ofSources.isEmpty() || !ofZone.isEmpty() || heardMany;
+  }
+
+  private boolean isUrgent() {
+    return !ofZone.isEmpty() || ofSources.stream().anyMatch(move -> move.spikeAt() != null);
   }
 
   private Moves takeNews() {

@@ -27,8 +27,11 @@ public final class Sensitivity {
   /** A value that only decides a condition may be this share of its size wide. */
   private static final double CONDITION_SHARE = 0.1;
 
-  /** A group that is behind in a ranking may reach this share of the way to the last leader. */
-  private static final double GAP_SHARE = 0.5;
+  /**
+   * In multiples of k, how many groups of a ranking are kept as narrow as leaders, since they may
+   * soon lead.
+   */
+  private static final int CONTENDERS_PER_LEADER = 3;
 
   private final Formula.Inputs inputs;
   private final Map<Formula, Vector> results = new IdentityHashMap<>(4);
@@ -98,17 +101,19 @@ public final class Sensitivity {
     share(formula, none);
   }
 
+  /** A group that is far behind may reach half of the way to the last leader. */
   private Map<Labels, Double> widenBehindLeaders(Ranking ranking, Map<Labels, Double> allowed) {
     Vector groups = resultOf(ranking);
-    List<Labels> leaders = ranking.leaders(groups);
-    if (!leaders.isEmpty()) {
-      Labels last = leaders.get(leaders.size() - 1);
-      double lastValue = valueOf(groups, last);
-      double lastWidth = allowed.getOrDefault(last, 0.0);
+    List<Labels> foremost =
+        new Ranking(CONTENDERS_PER_LEADER * ranking.k(), ranking.direction(), ranking.operand())
+            .leaders(groups);
+    if (foremost.size() > ranking.k()) {
+      Set<Labels> contenders = Set.copyOf(foremost);
+      double lastLeader = valueOf(groups, foremost.get(ranking.k() - 1));
       allowed.replaceAll(
           (group, width) -> {
-            double gap = ranking.direction() * (lastValue - valueOf(groups, group));
-            return gap > 0 ? Math.max(lastWidth, 2 * GAP_SHARE * gap) : width;
+            double gap = ranking.direction() * (lastLeader - valueOf(groups, group));
+            return gap > width && !contenders.contains(group) ? gap : width;
           });
     }
     return allowed;

@@ -1,5 +1,6 @@
 package io.leeway.model.keyed;
 
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -182,7 +183,30 @@ public final class Combiner {
         rest.cover(running);
       }
     }
-    return new KeyedSummary(listed, rest.possibly == 0 ? null : rest.value());
+    return new KeyedSummary(
+        coarsened(listed, listing.valueBits()), rest.possibly == 0 ? null : rest.value());
+  }
+
+  /**
+   * Rounds values outwards, and gives them like numbers of holders, which halves their size on the
+   * wire.
+   */
+  private static List<KeyedValue> coarsened(List<KeyedValue> values, int bits) {
+    if (bits == FloatGrid.BITS_OF_A_DOUBLE) {
+      return values;
+    }
+    FloatGrid grid = new FloatGrid(bits);
+    int most = values.stream().mapToInt(KeyedValue::possibly).max().orElse(0);
+    List<KeyedValue> coarse = new ArrayList<>(values.size());
+    for (KeyedValue value : values) {
+      double lo = grid.valueAt(grid.floor(value.lo()));
+      double hi = grid.valueAt(grid.ceiling(value.hi()));
+      coarse.add(
+          value.possibly() == 0
+              ? value
+              : new KeyedValue(value.key(), lo, hi, Math.min(1, value.surely()), most));
+    }
+    return coarse;
   }
 
   private KeyedSummary everything() {

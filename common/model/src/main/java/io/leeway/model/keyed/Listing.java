@@ -19,8 +19,11 @@ import java.util.TreeSet;
  *     Distribution} tells apart only the values that do
  * @param limits a distribution's first and last bins end here, unless a value is further out
  * @param bits the precision of a distribution's bins inside the window
+ * @param valueBits the precision of the listed values. If it is less than a double's, the summary
+ *     also leaves open how many servers have each key
  */
-public record Listing(int leaders, Set<Key> wanted, Range window, Range limits, int bits) {
+public record Listing(
+    int leaders, Set<Key> wanted, Range window, Range limits, int bits, int valueBits) {
   /**
    * A listing of servers' series that has this many leaders also has the foremost series of as many
    * servers, so that one server with many series cannot hide all the others.
@@ -31,8 +34,8 @@ public record Listing(int leaders, Set<Key> wanted, Range window, Range limits, 
   public static final Listing ALL = of(Integer.MAX_VALUE);
 
   public Listing {
-    if (bits > FloatGrid.BITS_OF_A_DOUBLE) {
-      throw new IllegalArgumentException("no double has " + bits + " bits");
+    if (Math.max(bits, valueBits) > FloatGrid.BITS_OF_A_DOUBLE) {
+      throw new IllegalArgumentException("no double has so many bits");
     }
   }
 
@@ -41,12 +44,19 @@ public record Listing(int leaders, Set<Key> wanted, Range window, Range limits, 
   }
 
   public static Listing of(int leaders, Set<Key> wanted, Range window) {
-    return new Listing(leaders, wanted, window, Range.ALL, Distribution.USUAL_BITS);
+    return new Listing(
+        leaders, wanted, window, Range.ALL, Distribution.USUAL_BITS, FloatGrid.BITS_OF_A_DOUBLE);
   }
 
   /** Returns a listing of a distribution. */
   public static Listing ofBins(Range window, Range limits, int bits) {
-    return new Listing(Integer.MAX_VALUE, Set.of(), window, limits, bits);
+    return new Listing(
+        Integer.MAX_VALUE, Set.of(), window, limits, bits, FloatGrid.BITS_OF_A_DOUBLE);
+  }
+
+  /** Returns the same listing with values of another precision. */
+  public Listing withValueBits(int precision) {
+    return new Listing(leaders, wanted, window, limits, bits, precision);
   }
 
   /** Returns a listing that serves both. */
@@ -61,7 +71,8 @@ public record Listing(int leaders, Set<Key> wanted, Range window, Range limits, 
         Collections.unmodifiableSet(both),
         window.hull(other.window),
         limits.hull(other.limits),
-        Math.max(bits, other.bits));
+        Math.max(bits, other.bits),
+        Math.max(valueBits, other.valueBits));
   }
 
   boolean reaches(double lo, double hi) {
@@ -69,11 +80,17 @@ public record Listing(int leaders, Set<Key> wanted, Range window, Range limits, 
   }
 
   public void write(WireWriter out) {
-    out.unsigned(leaders).list(wanted, Key::writeShared).range(window).range(limits).unsigned(bits);
+    out.unsigned(leaders).list(wanted, Key::writeShared).range(window).range(limits);
+    out.unsigned(bits).unsigned(valueBits);
   }
 
   public static Listing read(WireReader in) {
     return new Listing(
-        in.index(), new TreeSet<>(in.list(Key::readShared)), in.range(), in.range(), in.index());
+        in.index(),
+        new TreeSet<>(in.list(Key::readShared)),
+        in.range(),
+        in.range(),
+        in.index(),
+        in.index());
   }
 }

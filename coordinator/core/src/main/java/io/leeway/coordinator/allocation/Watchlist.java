@@ -1,13 +1,16 @@
 package io.leeway.coordinator.allocation;
 
+import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.protocol.datagram.HalfWidth;
+import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,22 +31,26 @@ final class Watchlist {
    * Relays' ceilings may overstate any other key by this share of the gap between the last leader
    * and the best such key.
    */
-  private static final double AT_RELAYS = 0.4;
+  private static final double AT_RELAYS = 0.25;
 
   /**
    * The bounds that the coordinators put on the keys which they leave out may overstate one by this
    * share of the gap.
    */
-  private static final double AT_COORDINATORS = 1;
+  private static final double AT_COORDINATORS = 0.7;
 
   /** The set has this many keys for each leader when it is chosen. */
   private static final int KEYS_PER_LEADER = 3;
+
+  /** Rounding may take one part in two to this power of a leader's width. */
+  private static final int SPARE_BITS = 6;
 
   private final LiveTerm term;
   private final double ownShare;
   private final Set<Key> keys;
   private final double gap;
   private final double lastLeader;
+  private final int valueBits;
 
   /** Takes the share of the term's members that are in this coordinator's zones. */
   Watchlist(LiveTerm term, KeyedSummary latest, double ownShare) {
@@ -66,6 +73,8 @@ final class Watchlist {
             .orElse(0);
     this.lastLeader = last == null || last.isOpen() ? 0 : last.lo();
     this.gap = Math.max(0, lastLeader - rival);
+    this.valueBits =
+        bitsFor(ranked.subList(0, Math.min(ranked.size(), term.leadersNeeded())), term.allowance());
     term.statistics().onGapChosen(gap);
   }
 
@@ -95,9 +104,24 @@ final class Watchlist {
   }
 
   private Listing listingAbove(double floor) {
-    return floor > 0
-        ? Listing.of(Integer.MAX_VALUE, keys, new Range(floor, Range.ALL.hi()))
-        : Listing.of(term.firstListing().leaders(), keys, Range.ALL);
+    Listing listing =
+        floor > 0
+            ? Listing.of(Integer.MAX_VALUE, keys, new Range(floor, Range.ALL.hi()))
+            : Listing.of(term.firstListing().leaders(), keys, Range.ALL);
+    return listing.withValueBits(valueBits);
+  }
+
+  private static int bitsFor(List<KeyedValue> leaders, Allowance allowance) {
+    int bits = KeyedValueCodec.COARSEST_BITS;
+    for (KeyedValue leader : leaders) {
+      bits =
+          Math.max(
+              bits,
+              Math.getExponent(leader.hi())
+                  - Math.getExponent(allowance.widthOf(leader))
+                  + SPARE_BITS);
+    }
+    return Math.min(bits, FloatGrid.BITS_OF_A_DOUBLE);
   }
 
   /**

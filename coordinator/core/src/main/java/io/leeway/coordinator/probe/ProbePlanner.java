@@ -11,7 +11,6 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.Quantile;
-import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import java.util.ArrayList;
@@ -20,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -145,13 +143,15 @@ public final class ProbePlanner {
     if (!term.isCoarse()) {
       return term.firstListing();
     }
-    Set<Key> watched = term.listing().wanted();
-    if (pass.number() == 1 && !watched.isEmpty()) {
-      return Listing.of(FIRST_DEPTH * term.leadersNeeded(), watched, Range.ALL);
+    Listing planned = term.listing();
+    if (pass.number() == AnswerTimes.PROBE_PASSES) {
+      return Listing.ALL;
     }
-    return pass.number() < AnswerTimes.PROBE_PASSES
-        ? Listing.of(term.firstListing().leaders(), watched, Range.ALL)
-        : Listing.ALL;
+    int leaders =
+        pass.number() == 1 && !planned.wanted().isEmpty()
+            ? FIRST_DEPTH * term.leadersNeeded()
+            : term.firstListing().leaders();
+    return Listing.of(leaders, planned.wanted(), Range.ALL).withValueBits(planned.valueBits());
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {
