@@ -44,11 +44,10 @@ public final class TrackedZone {
 
   private static final int SPARE_MOVES = 10;
 
-  /**
-   * A zone that never settles sends this many batches a second, besides those with an alarm or a
-   * common move.
-   */
-  private static final double BATCHES_PER_SECOND = 5;
+  /** A zone that keeps sending more batches than this in a second sends them further apart. */
+  private static final double BATCHES_PER_SECOND = 2;
+
+  private static final double BATCHES_AT_ONCE = 10;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -79,7 +78,7 @@ public final class TrackedZone {
 
   /** Takes the assignment's sources, by position. */
   public TrackedZone(Assignment assignment, List<TrackedSource> sources, long nowUs) {
-    this.batches = new TokenBucket(2 * BATCHES_PER_SECOND, BATCHES_PER_SECOND, nowUs);
+    this.batches = new TokenBucket(BATCHES_AT_ONCE, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
     this.sources = sources;
     this.metrics = assignment.metrics().stream().map(Metric::name).toList();
@@ -177,10 +176,9 @@ public final class TrackedZone {
       review(nowUs);
     }
     if (hasNews() && nowUs >= sendAtUs) {
-      if (isUrgent() || batches.tryTake(nowUs)) {
-        uplink.accept(takeNews());
-      }
-      sendAtUs = nowUs + EstimateTimes.BATCH_US;
+      uplink.accept(takeNews());
+      sendAtUs =
+          nowUs + (batches.tryTake(nowUs) ? EstimateTimes.BATCH_US : EstimateTimes.SLOW_BATCH_US);
     }
     return Math.min(reviewAtUs, hasNews() ? sendAtUs : NEVER);
   }
@@ -203,10 +201,6 @@ public final class TrackedZone {
   private boolean hasNews() {
     boolean heardMany = isPlanned && movesHeard + othersHeard > sources.size() / 4 + SPARE_MOVES;
     return !ofSources.isEmpty() || !ofZone.isEmpty() || heardMany;
-  }
-
-  private boolean isUrgent() {
-    return !ofZone.isEmpty() || ofSources.stream().anyMatch(move -> move.spikeAt() != null);
   }
 
   private Moves takeNews() {

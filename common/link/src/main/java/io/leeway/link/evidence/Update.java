@@ -75,7 +75,8 @@ public record Update(
       update.write(keys, body.unsigned(update.number - next));
       next = update.number + 1;
     }
-    return Bytes.of(new WireWriter().list(keys.from(0), Key::write).append(body).toBytes());
+    return Bytes.of(
+        new WireWriter().list(keys.from(0), Key::writeFrontCoded).append(body).toBytes());
   }
 
   /** Throws {@link io.leeway.protocol.wire.MalformedMessageException}, which ends the session. */
@@ -83,7 +84,7 @@ public record Update(
     return encoded.decode(
         MAX_ELEMENTS,
         in -> {
-          List<Key> keys = in.list(from -> pool.intern(Key.read(from)));
+          List<Key> keys = in.list(from -> pool.intern(Key.readFrontCoded(from)));
           List<Update> updates = new ArrayList<>();
           long next = 0;
           for (int left = in.length(); left > 0; left--) {

@@ -71,7 +71,20 @@ public final class Key implements Comparable<Key> {
 
   /** Refuses a key that is larger than a reportable one with a server's id in front of it. */
   public static Key read(WireReader in) {
-    Key key = new Key(in.texts());
+    return checked(in.texts());
+  }
+
+  /** For a message that has many keys, which mostly begin alike. */
+  public void writeFrontCoded(WireWriter out) {
+    out.list(values, (value, to) -> to.frontCoded(value));
+  }
+
+  public static Key readFrontCoded(WireReader in) {
+    return checked(in.list(WireReader::frontCoded));
+  }
+
+  private static Key checked(List<String> values) {
+    Key key = new Key(values);
     WireReader.require(
         key.values.size() <= 1 + MAX_VALUES && key.length <= 1 + Names.MAX_LENGTH + MAX_LENGTH,
         "a key is too large");
@@ -80,11 +93,11 @@ public final class Key implements Comparable<Key> {
 
   /** For a message in which the same keys come again and again. */
   public void writeShared(WireWriter out) {
-    out.shared(this, Key::write);
+    out.shared(this, Key::writeFrontCoded);
   }
 
   public static Key readShared(WireReader in) {
-    return in.shared(Key.class, Key::read);
+    return in.shared(Key.class, Key::readFrontCoded);
   }
 
   @Override

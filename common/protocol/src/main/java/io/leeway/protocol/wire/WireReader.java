@@ -27,6 +27,7 @@ public final class WireReader {
 
   private int elementsLeft;
   private final List<Object> sharedItems = new ArrayList<>();
+  private byte[] lastFrontCoded = {};
 
   private WireReader(ByteBuffer bytes, int maxElements) {
     this.bytes = bytes;
@@ -176,7 +177,22 @@ public final class WireReader {
 
   /** Refuses bytes that are not UTF-8, since different ones would decode to the same text. */
   public String text() {
-    byte[] encoded = bytes();
+    return textOf(bytes());
+  }
+
+  /** Reads what {@link WireWriter#frontCoded} wrote. */
+  public String frontCoded() {
+    int prefix = index();
+    require(
+        prefix <= Math.min(WireWriter.LONGEST_PREFIX, lastFrontCoded.length),
+        "a prefix is too long");
+    byte[] rest = bytes();
+    lastFrontCoded = Arrays.copyOf(lastFrontCoded, prefix + rest.length);
+    System.arraycopy(rest, 0, lastFrontCoded, prefix, rest.length);
+    return textOf(lastFrontCoded);
+  }
+
+  private static String textOf(byte[] encoded) {
     String text = new String(encoded, StandardCharsets.UTF_8);
     require(
         text.indexOf(REPLACEMENT) < 0

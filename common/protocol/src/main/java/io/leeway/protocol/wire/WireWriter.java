@@ -17,10 +17,17 @@ import org.jspecify.annotations.Nullable;
  * floating point is big-endian IEEE 754; text, bytes and lists start with their length.
  */
 public final class WireWriter {
+  /**
+   * A front-coded text takes at most so many bytes from the one before, so a short message stays
+   * small in memory.
+   */
+  static final int LONGEST_PREFIX = 64;
+
   private byte[] bytes = new byte[128];
   private int size;
   private final int version;
   private @Nullable Map<Object, Integer> sharedNumbers;
+  private byte[] lastFrontCoded = {};
 
   /** Writes the oldest supported version, so that different builds produce the same bytes. */
   public WireWriter() {
@@ -97,6 +104,18 @@ public final class WireWriter {
     return bytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
+  /**
+   * Writes how many bytes a text begins with in common with the last one so written, and then the
+   * rest of it.
+   */
+  public WireWriter frontCoded(String value) {
+    byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+    int mismatch = Arrays.mismatch(lastFrontCoded, encoded);
+    int prefix = Math.min(LONGEST_PREFIX, mismatch < 0 ? encoded.length : mismatch);
+    lastFrontCoded = encoded;
+    return unsigned(prefix).bytes(Arrays.copyOfRange(encoded, prefix, encoded.length));
+  }
+
   public WireWriter bits(BitSet value) {
     return bytes(value.toByteArray());
   }
@@ -150,7 +169,10 @@ public final class WireWriter {
     return this;
   }
 
-  /** Adds all that another has written, which must have {@link #shared} nothing. */
+  /**
+   * Adds all that another has written, which must have {@link #shared} and {@linkplain #frontCoded
+   * front-coded} nothing.
+   */
   public WireWriter append(WireWriter other) {
     makeRoom(other.size);
     System.arraycopy(other.bytes, 0, bytes, size, other.size);
