@@ -34,7 +34,8 @@ import java.util.function.Supplier;
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
  * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
  * They are awaited only for a while after one has come late. Nothing says which series to await in
- * the first collection, so that one is never taken to be whole.
+ * the first collection, so that one is never taken to be whole, and a counter that it lacks may
+ * be old.
  */
 final class MetricStream {
   enum Kind {
@@ -125,8 +126,10 @@ final class MetricStream {
   /** Whether the request that is being taken began its collection. */
   private boolean isInFirstRequest;
 
-  /** Whether a counter that was not in the collection before is surely new. */
+  /** Whether nothing has ever suggested that one of the sender's requests lacks a counter. */
   private boolean showsEveryCounter = true;
+
+  private boolean hasClosedWhole;
 
   private long awaitsDeltasUntilUs = Long.MIN_VALUE;
   private boolean mustRestartWindows;
@@ -177,6 +180,12 @@ final class MetricStream {
   /** Notes that the rest of a collection may have been waiting for the agent until now. */
   void onPauseEnded(long nowUs) {
     lastRequestAtUs = nowUs;
+  }
+
+  /** Notes that a request may have been lost, with counters that have never been seen. */
+  void onRequestLost() {
+    showsEveryCounter = false;
+    restartWindows();
   }
 
   /** Says that the windows lack something which the sender has sent, so that they must refill. */
@@ -272,6 +281,7 @@ final class MetricStream {
     if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= staleness.maxSilenceUs()) {
       addClosed(new Closed(scrapeOf(own), true, timeNs));
       isOpen = false;
+      hasClosedWhole = true;
     }
   }
 
@@ -303,7 +313,7 @@ final class MetricStream {
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     if (kind() == Kind.DELTA_OF_A_LEVEL) {
       scrape.unknown(name(), Unknown.INPUT_FAILED);
-    } else if (kind() == Kind.CUMULATIVE && !showsEveryCounter) {
+    } else if (kind() == Kind.CUMULATIVE && !(showsEveryCounter && hasClosedWhole)) {
       scrape.mayRevealOldCounters();
     }
     for (Point point : own) {

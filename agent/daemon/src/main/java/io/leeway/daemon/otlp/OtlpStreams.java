@@ -72,7 +72,7 @@ final class OtlpStreams {
 
   synchronized void onRequestTooLarge(long nowUs) {
     tooLargeAtUs = nowUs;
-    streams.values().forEach(MetricStream::restartWindows);
+    streams.values().forEach(MetricStream::onRequestLost);
   }
 
   /**
@@ -94,7 +94,7 @@ final class OtlpStreams {
     }
     if (longPauseEndedAtUs >= nowUs - staleness.maxSilenceUs()) {
       // The requests that waited may be followed by a gap, so no window may start with them.
-      streams.values().forEach(MetricStream::restartWindows);
+      streams.values().forEach(MetricStream::onRequestLost);
     }
     streams.values().stream()
         .filter(stream -> stream.hasStoppedClock(nowUs))

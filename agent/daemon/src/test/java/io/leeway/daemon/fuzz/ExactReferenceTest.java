@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Holds the daemon's inputs and evaluator to an exact reference, over messy histories. Whatever the
@@ -57,6 +59,13 @@ class ExactReferenceTest {
         readings, checked, values, narrow);
     assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
     assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
+  }
+
+  /** In these the sender's first collection loses its second request. */
+  @ParameterizedTest
+  @ValueSource(longs = {5269, 5463})
+  void historiesThatOnceFailedPass(long seed) {
+    run(seed);
   }
 
   private void run(long seed) {

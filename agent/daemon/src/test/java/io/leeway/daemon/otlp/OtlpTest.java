@@ -249,6 +249,31 @@ class OtlpTest {
     assertThat(probe.read(rate)).isEqualTo("100.0");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false, 0", "4, false, 100000", "4, true, 0"})
+  void aCounterIsSurelyNewOnlyIfTheCollectionBeforeItWasWhole(
+      int collectionsBefore, boolean wasRequestRefused, double leastRate) throws IOException {
+    ServerExpression rate = rateOf("hits_total", 10);
+    probe.want(rate);
+    publishAfter(10);
+    String other = "'attributes':[{'key':'code','value':{'stringValue':'500'}}]";
+    int timeS = 100;
+    for (int i = 0; i < collectionsBefore; i++, timeS += 5) {
+      pushAfter(5, "a", counter(CUMULATIVE, timeS, 7));
+      if (wasRequestRefused && i == 1) {
+        streams.onRequestTooLarge(probe.nowUs);
+      }
+    }
+    for (int i = 0; i < 2; i++, timeS += 5) {
+      pushAfter(
+          5, "a", counter(CUMULATIVE, timeS, 7), with(other, counter(CUMULATIVE, timeS, 1_000_000)));
+    }
+    assertThat(probe.store.read(rate, probe.nowUs + 1, probe.nowUs + 1).values())
+        .singleElement()
+        .returns(leastRate, value -> value.lo())
+        .returns(100_000.0, value -> value.hi());
+  }
+
   @Test
   void aRestartThatATotalDoesNotShowStartsTheWindowAgain() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
