@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
+import io.leeway.link.GaugeRequest;
 import io.leeway.link.Link;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
@@ -324,6 +325,8 @@ public final class Relay implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof Probe probe) {
       collectors.onProbe(probe, uplink::send);
+    } else if (frame instanceof GaugeRequest request) {
+      uplink.send(requireNonNull(moves).statistics(request));
     } else if (frame instanceof Poll poll && now != null) {
 
       collectors.onPoll(poll, now);

@@ -26,6 +26,8 @@ public interface Frame extends MessageCodec.Message {
         .with(17, ShortAssignment.class, ShortAssignment::read)
         .with(19, Moves.class, Moves::read)
         .with(45, RelayKeys.class, RelayKeys::read)
+        .with(46, GaugeRequest.class, GaugeRequest::read)
+        .with(47, GaugeStatistics.class, GaugeStatistics::read)
         .with(20, PeerHello.class, PeerHello::read);
   }
 

@@ -42,6 +42,7 @@ import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.RosterUpdater;
 import io.leeway.coordinator.zone.SilenceRetirer;
 import io.leeway.link.Frame;
+import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
@@ -164,7 +165,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             failures);
     this.movePlanner = new MovePlanner(registry, plans, estimator::onPlanned);
     this.planner = new Planner(config.allocator(), registry, plans, movePlanner, failures);
-    this.statisticsRequests = new StatisticsRequests(wiring, peers, random);
+    this.statisticsRequests = new StatisticsRequests(wiring, registry, peers, random);
     this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
     this.peerFrames =
         new PeerFrameRouter(
@@ -357,6 +358,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
         movePlanner.count(moves);
         estimator.onMoves(zone, moves);
       }
+    }
+
+    @Override
+    public void onGauges(RelaySession relaySession, GaugeStatistics statistics) {
+      statisticsRequests.onGauges(relaySession, statistics);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.explain.FilterSurvey;
 import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
@@ -46,6 +47,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -228,8 +230,9 @@ public final class CoordinatorApi {
   }
 
   /**
-   * Gathers what it takes to explain a query, and calls back once: with nothing if it is busy. The
-   * probes come out of the budget for fresh answers, and without them older readings are used.
+   * Gathers what it takes to explain a query, and calls back once: with nothing if it is busy.
+   * Asking the relays draws on the budget for fresh answers, and without it older readings are
+   * used.
    */
   public void gatherStatistics(Query query, Consumer<Optional<QueryStatistics>> done) {
     TimeFix now = wallClock.read();
@@ -304,22 +307,13 @@ public final class CoordinatorApi {
         rounds.outliers().breaches(silentSources.roster()));
   }
 
-  /**
-   * Empty if there is no such query. Relays report most sources only as groups, so a small query's
-   * members are also probed, which brings the next survey up to date.
-   */
+  /** Empty if there is no such query. It draws on the same budget as an explanation. */
   public Optional<FilterSurvey> surveyFilters(String queryId) {
-    LiveQuery query = registry.query(queryId);
-    if (query == null) {
-      return Optional.empty();
-    }
-    Roster roster = rounds.rosterInFocus(wallClock.read());
-    FilterSurvey survey =
-        FilterSurvey.of(id, query, roster, replica.scanner(), relayManager.relaySessions());
-    if (survey.ownedMembers() > 0 && survey.members() <= FilterSurvey.MAX_LISTED) {
-      gatherStatistics(query.standing().query(), unused -> {});
-    }
-    return Optional.of(survey);
+    TimeFix now = wallClock.read();
+    Roster roster = rounds.rosterInFocus(now);
+    IntPredicate mayAsk = members -> refreshBudget.tryTake(members, roster, now.monotonicUs());
+    return Optional.ofNullable(registry.query(queryId))
+        .map(query -> statisticsRequests.surveyFilters(query, roster, mayAsk));
   }
 
   /** In sources polled. A query with few members can still take long to evaluate. */

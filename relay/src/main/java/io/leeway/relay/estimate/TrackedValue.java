@@ -1,9 +1,12 @@
 package io.leeway.relay.estimate;
 
+import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Moves;
 import io.leeway.model.keyed.Combination;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MoveRule;
+import io.leeway.protocol.datagram.Reading;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +25,9 @@ final class TrackedValue {
   /** A max that is not followed goes wrong far more often than a sum, so sums are widened first. */
   private static final double EXTREME_WEIGHT = 0.06;
 
+  /** A normal move's deviation is this many times its mean size. */
+  private static final double DEVIATION = Math.sqrt(Math.PI / 2);
+
   private final List<GroupFilter> groups = new ArrayList<>();
 
   private int position;
@@ -36,6 +42,9 @@ final class TrackedValue {
   private double passedOn = Double.NaN;
   private long beatUs = Long.MIN_VALUE;
   private double atBeat = Double.NaN;
+
+  /** The width of the last beat's reading, which comes from the uncertainty about the time. */
+  private double widthAtBeat;
 
   /** Its change since the beat, less the zone's common move; and how much of that was passed on. */
   private double change;
@@ -92,6 +101,16 @@ final class TrackedValue {
     return (kind == Combination.SUM ? 1 : EXTREME_WEIGHT) * (meanMove + LEAST_NOISE * bound);
   }
 
+  GaugeStatistics.OfSource statistics() {
+    if (movesSeen < 2 || Double.isNaN(heard) || !Double.isFinite(atBeat + widthAtBeat)) {
+      return GaugeStatistics.OfSource.unknown(position);
+    }
+    Range reading = new Range(atBeat - widthAtBeat / 2, atBeat + widthAtBeat / 2);
+    double room = Math.min(rule.upperLimit(heard) - heard, heard - rule.lowerLimit(heard));
+    return new GaugeStatistics.OfSource(
+        position, reading, (float) (DEVIATION * meanMove), (float) (2 * room));
+  }
+
   /** The ratio of the value to what it was at a beat; NaN if there is none. */
   double ratioSince(long sinceUs) {
     return beatUs == sinceUs && atBeat > 0 ? heard / atBeat : Double.NaN;
@@ -108,10 +127,12 @@ final class TrackedValue {
   }
 
   /** A move that overtook the report is newer, and stands. */
-  void onReport(double reading, long instantUs) {
+  void onReport(Reading reported, long instantUs) {
     if (instantUs == beatUs) {
       return;
     }
+    double reading = reported.middle();
+    widthAtBeat = reported.hi() - reported.lo();
     learnNoise(Math.abs(reading - atBeat));
     beatRatio = atBeat > 0 ? reading / atBeat : Double.NaN;
     beatUs = instantUs;

@@ -2,6 +2,8 @@ package io.leeway.relay.estimate;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
+import io.leeway.link.GaugeRequest;
+import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Moves;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.MovePlan;
@@ -133,7 +135,7 @@ public final class TrackedZone {
     for (int gauge = 0; gauge < gauges.size(); gauge++) {
       TrackedValue value = source.value(gauges.get(gauge));
       if (value != null) {
-        value.onReport(report.readings().get(gauge).middle(), beatUs);
+        value.onReport(report.readings().get(gauge), beatUs);
       }
     }
     reviewAtUs = now.monotonicUs() + EstimateTimes.REVIEW_LULL_US;
@@ -159,6 +161,17 @@ public final class TrackedZone {
     source.countMove();
     movesHeard++;
     return limiter.onMove(beatUs, now.monotonicUs()) ? unsampledSources() : IntStream.empty();
+  }
+
+  public GaugeStatistics statistics(GaugeRequest request) {
+    WireReader.require(
+        request.metric() < metrics.size() && request.sources().allBelow(sources.size()),
+        "an unknown gauge");
+    List<TrackedValue> values = values(request.metric(), request.sources().stream());
+    return new GaugeStatistics(
+        assignment.session(),
+        request.metric(),
+        values.stream().map(TrackedValue::statistics).toList());
   }
 
   /** Sends what is due, and returns when to be called again. */

@@ -34,8 +34,8 @@ import java.util.function.Supplier;
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
  * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
  * They are awaited only for a while after one has come late. Nothing says which series to await in
- * the first collection, so that one is never taken to be whole, and a counter that it lacks may
- * be old.
+ * the first collection, so that one is never taken to be whole, and a counter that it lacks may be
+ * old.
  */
 final class MetricStream {
   enum Kind {

@@ -266,7 +266,10 @@ class OtlpTest {
     }
     for (int i = 0; i < 2; i++, timeS += 5) {
       pushAfter(
-          5, "a", counter(CUMULATIVE, timeS, 7), with(other, counter(CUMULATIVE, timeS, 1_000_000)));
+          5,
+          "a",
+          counter(CUMULATIVE, timeS, 7),
+          with(other, counter(CUMULATIVE, timeS, 1_000_000)));
     }
     assertThat(probe.store.read(rate, probe.nowUs + 1, probe.nowUs + 1).values())
         .singleElement()

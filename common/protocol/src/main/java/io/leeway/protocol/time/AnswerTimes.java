@@ -55,9 +55,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
   /** Work on an instant may be requested this long before it, by a peer whose clock is ahead. */
   public static final long LEAD_US = 1_000_000;
 
-  /** An explanation probes the previous beat until the present beat's reports are in. */
-  public static final long EXPLAIN_REPORTS_US = 2 * ReportTimes.SPREAD_US;
-
   public AnswerTimes {
     relayRoundTripUs = designedFor(relayRoundTripUs);
     peerRoundTripUs = designedFor(peerRoundTripUs);
@@ -134,7 +131,6 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
         LOCAL_DUE_US,
         "over short links every pass of probes is answered when evidence is due");
     require(AMENDMENT_US, PROBE_WORK_US, "a probe's effect is published before the next pass");
-    require(EXPLAIN_REPORTS_US, GRACE_US, "a relay still has the beat that is probed");
   }
 
   void checkOrder() {

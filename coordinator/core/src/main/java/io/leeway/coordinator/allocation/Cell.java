@@ -12,7 +12,7 @@ import java.util.List;
  * <p>The noise is measured from the reports alone. By Wald's identity, the squared moves between a
  * random walk's reports add up to its variance times the time, whatever made it report.
  */
-final class Cell {
+public final class Cell {
 
   /** The weight of a move falls by a factor of e in this time. */
   private static final double MEMORY_US = 90e6;
@@ -53,6 +53,16 @@ final class Cell {
   }
 
   /** Only the first report of an instant counts. */
+  /** Returns the deviation of its move from one beat to the next, as of its last plan. */
+  public double noise() {
+    return noise;
+  }
+
+  /** Returns the half-width that its last plan allotted it. A quiet cell is granted less. */
+  public double slack() {
+    return slack;
+  }
+
   void onReported(KeyedValue centre, KeyedValue value, long instantUs) {
     double move = Math.abs(value.range().middle() - centre.range().middle());
     double sinceUs = (double) (instantUs - reportedAtUs);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
 import io.leeway.model.formula.HistogramCells;
@@ -64,6 +65,16 @@ public final class PlannedSubject {
     return zone.session().centresOf(subject);
   }
 
+  /** Returns the cells that have been given slack, which only those of a sum are. */
+  public Collection<Cell> cells() {
+    return cells.values();
+  }
+
+  /** Returns a key's slack in the rule that the relay was last sent. */
+  public Slack slackOf(Key key) {
+    return sent.slackOf(key);
+  }
+
   /** Returns null if the key has never been given any slack. */
   @Nullable Cell cell(Key key) {
     return cells.get(plannedKeyOf(key));
@@ -118,7 +129,8 @@ public final class PlannedSubject {
     KeyedSummary before = new KeyedSummary(centres, null);
     Function<Key, @Nullable KeyedValue> centreOf =
         centres.size() > 1 ? before.byKey()::get : before::get;
-    for (KeyedValue value : isOfHistograms() ? HistogramRules.furthestFirst(before, values) : values) {
+    for (KeyedValue value :
+        isOfHistograms() ? HistogramRules.furthestFirst(before, values) : values) {
       Cell cell = cell(value.key());
       KeyedValue centre = cell == null ? null : centreOf.apply(value.key());
       if (cell != null && centre != null && centre.possibly() > 0 && value.possibly() > 0) {

@@ -1,8 +1,10 @@
 package io.leeway.coordinator.explain;
 
 import io.leeway.coordinator.explain.Explanation.Cost;
+import io.leeway.coordinator.explain.Explanation.Costly;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsReply.Row;
+import io.leeway.link.GaugeStatistics.OfSource;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
@@ -16,16 +18,21 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * What all the coordinators have measured of one query's members. Once it is handed over, any one
  * thread may use it.
  */
 public final class QueryStatistics {
-  private static final List<Integer> LOOSER_BY = List.of(2, 5, 10);
+  /** Costs are given at these multiples of the query's bound. */
+  static final List<Integer> FACTORS = List.of(1, 2, 5, 10);
+
   private static final int COSTLIEST = 10;
 
   private final Query query;
@@ -37,6 +44,7 @@ public final class QueryStatistics {
   private final Map<Integer, BitSet> membersByZone;
   private final int members;
   private final List<Row> rows = new ArrayList<>();
+  private final List<List<Double>> cellReports = new ArrayList<>();
 
   QueryStatistics(Query query, Roster roster, RosterScanner scanner, Timetable timetable) {
     this.query = query;
@@ -62,19 +70,17 @@ public final class QueryStatistics {
             row.term() < terms().size()
                 && roster.metricIndex(terms().get(row.term()).metric()) >= 0;
         WireReader.require(
-            known && zone != null && row.position() < zone.size(), "an unknown member");
+            known && zone != null && row.source().position() < zone.size(), "an unknown member");
       }
       rows.addAll(reply.rows());
+      if (reply.cellReports().size() == FACTORS.size()) {
+        cellReports.add(reply.cellReports());
+      }
     }
   }
 
   /** Slow for a large fleet, so not for the coordinator's thread. */
   public Explanation explain() {
-    return explainSeries();
-  }
-
-  /** Relays pass on each group's part in each zone for every answer, whatever the bound. */
-  private Explanation explainSeries() {
     Set<List<String>> groups = new HashSet<>();
     int parts = 0;
     for (Map.Entry<Integer, BitSet> inZone : membersByZone.entrySet()) {
@@ -84,17 +90,104 @@ public final class QueryStatistics {
       groups.addAll(here);
       parts += here.size();
     }
+    return query.expression().isOfGauges()
+        ? explainGauges(parts)
+        : explainSeries(groups.size(), parts);
+  }
+
+  /**
+   * Nothing is known of series until agents evaluate them. So unless the query has cells already,
+   * this gives the most that it can cost: a report of each group in each zone for every answer.
+   */
+  private Explanation explainSeries(int groups, int parts) {
     return new Explanation(
         query.toString(),
         terms().stream().map(QueryStatistics::describe).distinct().toList(),
         members,
         members,
+        query.expression().isGrouped() ? groups : null,
+        members * answersPerBeat * beatsPerS,
+        members * (answersPerBeat - 1) * beatsPerS,
+        cellReports.isEmpty()
+            ? List.of(new Cost(query.bound().toString(), parts * answersPerBeat * beatsPerS))
+            : costs(
+                parts, index -> cellReports.stream().mapToDouble(part -> part.get(index)).sum()),
+        List.of(),
+        0);
+  }
+
+  private Explanation explainGauges(int parts) {
+    List<MeasuredGroup> groups = measuredGroups();
+    int measured = (int) rows.stream().map(this::memberOf).map(Member::id).distinct().count();
+    double scale = (double) members / Math.max(1, measured);
+    List<CostModel> models =
+        FACTORS.stream().map(factor -> new CostModel(groups, query.bound().times(factor))).toList();
+    return new Explanation(
+        query.toString(),
+        List.of(),
+        members,
+        measured,
         query.expression().isGrouped() ? groups.size() : null,
         members * answersPerBeat * beatsPerS,
         members * (answersPerBeat - 1) * beatsPerS,
-        List.of(new Cost(query.bound().toString(), parts * answersPerBeat * beatsPerS)),
-        List.of(),
-        0);
+        costs(parts, index -> scale * models.get(index).reportsPerBeat()),
+        costliest(models.get(0).byMember()),
+        groups.stream().mapToDouble(group -> group.clockShare(query.bound())).max().orElse(0));
+  }
+
+  /**
+   * Returns the costs at the query's bound, and at any that are looser.
+   *
+   * @param parts how many groups the zones have in all, each of which is sent exactly between beats
+   * @param atBeats gives the reports for one beat, by the index of the bound's factor
+   */
+  private List<Cost> costs(int parts, IntToDoubleFunction atBeats) {
+    return IntStream.range(0, FACTORS.size())
+        .mapToObj(
+            index ->
+                new Cost(
+                    query.bound().times(FACTORS.get(index)).toString(),
+                    beatsPerS * (atBeats.applyAsDouble(index) + parts * (answersPerBeat - 1))))
+        .distinct()
+        .toList();
+  }
+
+  private List<Costly> costliest(Map<MeasuredMember, Double> rates) {
+    Set<String> seen = new HashSet<>();
+    return rates.entrySet().stream()
+        .filter(entry -> entry.getValue() > 0)
+        .sorted(Map.Entry.<MeasuredMember, Double>comparingByValue().reversed())
+        .filter(entry -> seen.add(entry.getKey().id()))
+        .limit(COSTLIEST)
+        .map(
+            entry -> {
+              MeasuredMember member = entry.getKey();
+              return new Costly(
+                  member.id(), entry.getValue() * beatsPerS, member.value(), member.noise());
+            })
+        .toList();
+  }
+
+  private List<MeasuredGroup> measuredGroups() {
+    Map<List<String>, List<List<MeasuredMember>>> byLabels = new LinkedHashMap<>();
+    for (Row row : rows) {
+      Member member = memberOf(row);
+      OfSource source = row.source();
+      byLabels
+          .computeIfAbsent(
+              groupOf(member),
+              first ->
+                  terms().stream().<List<MeasuredMember>>map(term -> new ArrayList<>()).toList())
+          .get(row.term())
+          .add(new MeasuredMember(member.id(), row.zone(), source.reading(), source.noise()));
+    }
+    return byLabels.values().stream()
+        .map(byTerm -> new MeasuredGroup(query.expression(), byTerm))
+        .toList();
+  }
+
+  private Member memberOf(Row row) {
+    return roster.zones().get(row.zone()).members().get(row.source().position());
   }
 
   private static String describe(Term term) {

@@ -3,14 +3,17 @@ package io.leeway.coordinator.explain;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.explain.GaugeCache.ZoneMembers;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsReply.Row;
 import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.round.RoundContext;
-import io.leeway.link.evidence.SourceSet;
+import io.leeway.coordinator.terms.LiveQuery;
+import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.link.GaugeStatistics;
+import io.leeway.link.GaugeStatistics.OfSource;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -30,8 +33,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Gathers the facts for explanations. Each coordinator knows only its own zones, so the one that
- * was asked asks them all to measure their members. They probe first: of a metric that no query
- * needs, a coordinator has heard nothing since the session began.
+ * was asked asks them all to measure their members. Each asks its relays first, since digests speak
+ * only of groups.
  */
 public final class StatisticsRequests {
 
@@ -46,16 +49,19 @@ public final class StatisticsRequests {
 
   private record Owed(long dueAtUs, String to, StatisticsRequest request, Roster roster) {}
 
-  private record ZoneMembers(int term, RelaySession relaySession, SourceSet group) {}
-
   private final RoundContext context;
+  private final TermRegistry registry;
+  private final GaugeCache gauges;
   private final Peers peers;
   private final RandomGenerator random;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
   private final Deque<Owed> owed = new ArrayDeque<>();
 
-  public StatisticsRequests(RoundContext context, Peers peers, RandomGenerator random) {
+  public StatisticsRequests(
+      RoundContext context, TermRegistry registry, Peers peers, RandomGenerator random) {
     this.context = context;
+    this.registry = registry;
+    this.gauges = new GaugeCache(context);
     this.peers = peers;
     this.random = random;
   }
@@ -63,12 +69,12 @@ public final class StatisticsRequests {
   /**
    * Calls back once: with nothing if too many are under way.
    *
-   * @param mayProbe tells whether so many members' readings can be afforded
+   * @param mayAsk tells whether so many members' readings can be afforded
    */
   public void ask(
       Query query,
       Roster roster,
-      IntPredicate mayProbe,
+      IntPredicate mayAsk,
       TimeFix now,
       Consumer<Optional<QueryStatistics>> done) {
     if (asked.size() >= MAX_ASKED) {
@@ -76,8 +82,8 @@ public final class StatisticsRequests {
       return;
     }
     QueryStatistics statistics = new QueryStatistics(query, roster, context.scanner(), timetable());
-    StatisticsRequest request =
-        new StatisticsRequest(random.nextLong(), query, mayProbe.test(statistics.members()));
+    boolean asksRelays = query.expression().isOfGauges() && mayAsk.test(statistics.members());
+    StatisticsRequest request = new StatisticsRequest(random.nextLong(), query, asksRelays);
     Set<String> awaited = new HashSet<>();
     context.catalog().placement().coordinators().stream()
         .map(CoordinatorEntry::id)
@@ -98,6 +104,21 @@ public final class StatisticsRequests {
     owed.add(
         new Owed(
             now.monotonicUs() + context.answerTimes().explainProbeUs(), asker, request, roster));
+    if (request.asksRelays()) {
+      request.query().expression().terms().stream()
+          .flatMap(term -> ownedMembers(term, roster).stream())
+          .distinct()
+          .forEach(gauges::refresh);
+    }
+  }
+
+  public void onGauges(RelaySession session, GaugeStatistics statistics) {
+    gauges.put(session, statistics);
+  }
+
+  /** The predicate tells whether so many members' readings can be afforded. */
+  public FilterSurvey surveyFilters(LiveQuery query, Roster roster, IntPredicate mayAsk) {
+    return new FilterSurveyor(context, gauges, roster).survey(query, mayAsk);
   }
 
   public void onReply(String sender, StatisticsReply reply) {
@@ -126,9 +147,13 @@ public final class StatisticsRequests {
   }
 
   private void reply(Owed debt) {
-    List<Row> rows = new ArrayList<>();
-
-    StatisticsReply reply = new StatisticsReply(debt.request().id(), debt.roster().version(), rows);
+    Query query = debt.request().query();
+    StatisticsReply reply =
+        new StatisticsReply(
+            debt.request().id(),
+            debt.roster().version(),
+            query.expression().isOfGauges() ? rowsOf(query, debt.roster()) : List.of(),
+            query.expression().isOfGauges() ? List.of() : cellReportsOf(query));
     if (debt.to().equals(context.self())) {
       onReply(debt.to(), reply);
     } else {
@@ -136,21 +161,29 @@ public final class StatisticsRequests {
     }
   }
 
-  /** The members in each of this coordinator's zones, for each term. */
-  private List<ZoneMembers> ownedMembers(Query query, Roster roster) {
-    List<ZoneMembers> ownedMembers = new ArrayList<>();
+  private List<Row> rowsOf(Query query, Roster roster) {
+    List<Row> rows = new ArrayList<>();
     List<Term> terms = query.expression().terms();
     for (int term = 0; term < terms.size(); term++) {
-      int metric = roster.metricIndex(terms.get(term).metric());
-      for (Slice slice : context.scanner().findMembers(terms.get(term), roster).slices()) {
-        RelaySession relaySession = context.relaySessions().get(slice.zone().number());
-        if (metric >= 0 && relaySession != null && relaySession.matches(roster)) {
-          ownedMembers.add(
-              new ZoneMembers(term, relaySession, new SourceSet(metric, slice.positions())));
+      for (ZoneMembers members : ownedMembers(terms.get(term), roster)) {
+        for (OfSource source : gauges.get(members).toList()) {
+          rows.add(new Row(term, members.session().zone().number(), source));
         }
       }
     }
-    return ownedMembers;
+    return rows;
+  }
+
+  private List<Double> cellReportsOf(Query query) {
+    return registry.queries().stream()
+        .filter(live -> live.standing().query().equals(query))
+        .findFirst()
+        .map(live -> CellCosts.reportsPerBeat(live, context.plans().all()))
+        .orElse(List.of());
+  }
+
+  private List<ZoneMembers> ownedMembers(Term term, Roster roster) {
+    return gauges.ownedAmong(context.scanner().findMembers(term, roster), term, roster);
   }
 
   private Timetable timetable() {

@@ -9,12 +9,12 @@ import io.leeway.protocol.wire.WireWriter;
  * Asks a coordinator for a {@link StatisticsReply} of a query's members, so that it can be
  * explained.
  *
- * @param probe whether relays may first be asked for the members' latest readings
+ * @param asksRelays whether relays may first be asked for the members' latest readings
  */
-public record StatisticsRequest(long id, Query query, boolean probe) implements Frame {
+public record StatisticsRequest(long id, Query query, boolean asksRelays) implements Frame {
   @Override
   public void write(WireWriter out) {
-    out.fixed64(id).text(query.storedText()).flag(probe);
+    out.fixed64(id).text(query.storedText()).flag(asksRelays);
   }
 
   static StatisticsRequest read(WireReader in) {

@@ -15,6 +15,7 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
+import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.RelayHeartbeat;
@@ -52,6 +53,8 @@ public final class RelayManager {
 
     /** The spikes are those of the moves that may make notices. */
     void onMoves(RelaySession relaySession, Moves moves, List<Moves.OfSource> spikes);
+
+    void onGauges(RelaySession relaySession, GaugeStatistics statistics);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -269,6 +272,11 @@ public final class RelayManager {
       ownedZone.onDirectory(connection, directory);
     } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
       rosterUpdater.onApplications(connection.hello().zone(), applications, nowUs);
+    } else if (frame instanceof GaugeStatistics statistics) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());
+      if (relaySession != null) {
+        listener.onGauges(relaySession, statistics);
+      }
     } else if (frame instanceof Moves moves) {
       RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
       if (relaySession != null) {
