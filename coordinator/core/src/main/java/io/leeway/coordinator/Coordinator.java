@@ -166,7 +166,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             failures);
     this.movePlanner = new MovePlanner(registry, plans, estimator::onPlanned);
     this.planner = new Planner(config.allocator(), registry, plans, movePlanner, failures);
-    this.statisticsRequests = new StatisticsRequests(wiring, registry, peers, random);
+    this.statisticsRequests = new StatisticsRequests(wiring, registry, plans, peers, random);
     this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
     this.peerFrames =
         new PeerFrameRouter(

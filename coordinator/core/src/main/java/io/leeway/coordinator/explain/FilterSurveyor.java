@@ -2,6 +2,7 @@ package io.leeway.coordinator.explain;
 
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
+import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.explain.FilterSurvey.SourceFilter;
 import io.leeway.coordinator.explain.FilterSurvey.ZonePool;
 import io.leeway.coordinator.explain.GaugeCache.ZoneMembers;
@@ -22,7 +23,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /** Makes a {@link FilterSurvey} from the planner's cells, and from what relays say of sources. */
-record FilterSurveyor(RoundContext context, GaugeCache gauges, Roster roster) {
+record FilterSurveyor(RoundContext context, ZonePlans plans, GaugeCache gauges, Roster roster) {
   private static final int MAX_LISTED = 400;
 
   /** The noise of a steady value decays for ever. Below this share of a resolution it is zero. */
@@ -87,7 +88,7 @@ record FilterSurveyor(RoundContext context, GaugeCache gauges, Roster roster) {
 
   /** The planner measures only the noise of sums, so a max or a min has its noisiest member's. */
   private Stream<ZonePool> cellsOf(LiveTerm term, ZoneMembers members) {
-    ZonePlan plan = context.plans().planOf(members.session());
+    ZonePlan plan = plans.planOf(members.session());
     PlannedSubject subject = plan == null ? null : plan.subjectOf(term);
     if (subject == null) {
       return Stream.empty();

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.explain;
 
 import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.coordinator.allocation.ZonePlans;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.GaugeCache.ZoneMembers;
@@ -51,6 +52,7 @@ public final class StatisticsRequests {
 
   private final RoundContext context;
   private final TermRegistry registry;
+  private final ZonePlans plans;
   private final GaugeCache gauges;
   private final Peers peers;
   private final RandomGenerator random;
@@ -58,9 +60,14 @@ public final class StatisticsRequests {
   private final Deque<Owed> owed = new ArrayDeque<>();
 
   public StatisticsRequests(
-      RoundContext context, TermRegistry registry, Peers peers, RandomGenerator random) {
+      RoundContext context,
+      TermRegistry registry,
+      ZonePlans plans,
+      Peers peers,
+      RandomGenerator random) {
     this.context = context;
     this.registry = registry;
+    this.plans = plans;
     this.gauges = new GaugeCache(context);
     this.peers = peers;
     this.random = random;
@@ -118,7 +125,7 @@ public final class StatisticsRequests {
 
   /** The predicate tells whether so many members' readings can be afforded. */
   public FilterSurvey surveyFilters(LiveQuery query, Roster roster, IntPredicate mayAsk) {
-    return new FilterSurveyor(context, gauges, roster).survey(query, mayAsk);
+    return new FilterSurveyor(context, plans, gauges, roster).survey(query, mayAsk);
   }
 
   public void onReply(String sender, StatisticsReply reply) {
@@ -178,7 +185,7 @@ public final class StatisticsRequests {
     return registry.queries().stream()
         .filter(live -> live.standing().query().equals(query))
         .findFirst()
-        .map(live -> CellCosts.reportsPerBeat(live, context.plans().all()))
+        .map(live -> CellCosts.reportsPerBeat(live, plans.all()))
         .orElse(List.of());
   }
 

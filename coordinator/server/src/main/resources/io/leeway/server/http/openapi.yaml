@@ -169,7 +169,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Id"]
     get:
       operationId: getFilters
-      summary: See a query's filters and pools beside their noise, in this coordinator's zones.
+      summary: See a query's filters beside their noise, in this coordinator's zones.
       responses:
         "200":
           description: For operators. No answer depends on it.
@@ -1073,7 +1073,9 @@ components:
         extra_source_messages_per_s: {type: number, description: What "every" makes sources send.}
         costs:
           type: array
-          description: The reports that reach coordinators, at its own bound and then at looser ones.
+          description: >-
+            The reports that reach coordinators, at its own bound and then at looser ones. A query
+            of series has only the most that it can cost, unless it is a registered sum.
           items:
             type: object
             required: [bound, reports_per_s]
@@ -1287,7 +1289,7 @@ components:
         owned_members: {type: integer, description: The members in this coordinator's zones.}
         sources:
           type: array
-          description: Owned members' own filters, which all their queries share. Thinned if many.
+          description: Owned members' filters between beats, which their queries share. Thinned if many.
           maxItems: 400
           items:
             type: object
@@ -1298,7 +1300,9 @@ components:
               width: {type: number}
         pools:
           type: array
-          description: If the query is a pooled sum, its width is spent on these, not on filters.
+          description: >-
+            The cells of a sum, or of a gauge's max or min. The width of a sum's cell is its share
+            of the bound, of which a quiet one uses only a part.
           maxItems: 400
           items:
             type: object

@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.explain.Explanation;
 import io.leeway.coordinator.explain.Explanation.Cost;
+import io.leeway.coordinator.explain.FilterSurvey;
+import io.leeway.link.GaugeRequest;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +59,72 @@ class ExplainTest {
     scene.run(SECOND_US / 5);
 
     assertThat(explain("sum(load) within 10").clockShare()).isBetween(4.9, 5.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "avg(load) by (site) within 1",
+        "min(load) within 1%",
+        "quantile(0.5, load) within 1%",
+        "count(load > 105) within 1",
+        "bottomk(2, load) within 1",
+        "sum(load) / max(load) within 0.5%"
+      })
+  void everyKindOfQueryCostsLessUnderALooserBound(String query) {
+    List<Cost> costs = explain(query).costs();
+
+    assertThat(costs).hasSize(4);
+    assertThat(costs.get(3).reportsPerS()).isPositive().isLessThan(costs.get(0).reportsPerS());
+  }
+
+  @Test
+  void aQueryOfSeriesHasLooserBoundsOnlyOnceItHasCells() {
+    String query = "sum(load * 2) within 0.5%";
+    List<Cost> before = explain(query).costs();
+    scene.put("doubled", query);
+    scene.run(20 * BEAT_US);
+
+    assertThat(before).hasSize(1);
+    assertThat(explain(query).costs().stream().map(Cost::reportsPerS))
+        .hasSize(4)
+        .allMatch(reports -> reports < before.get(0).reportsPerS())
+        .isSortedAccordingTo(Comparator.reverseOrder())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aClientThatAsksTooOftenIsGivenOlderReadings() {
+    List<GaugeRequest> requests = new ArrayList<>();
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, Message message) {
+                if (message instanceof GaugeRequest request) {
+                  requests.add(request);
+                }
+              }
+            });
+    int surveys = 1_000;
+    scene
+        .ownerOf("a")
+        .request(
+            coordinatorApi ->
+                IntStream.range(0, surveys).forEach(i -> coordinatorApi.surveyFilters("a")));
+    scene.run(SECOND_US / 10);
+
+    assertThat(requests).isNotEmpty().hasSizeLessThan(surveys);
+    assertThat(surveyFilters("a").sources()).hasSize(2).allMatch(source -> source.noise() > 0);
+  }
+
+  private FilterSurvey surveyFilters(String query) {
+    List<FilterSurvey> surveys = new ArrayList<>();
+    scene.ownerOf("a").request(api -> surveys.add(api.surveyFilters(query).orElseThrow()));
+    scene.run(SECOND_US / 10);
+    return surveys.get(0);
   }
 
   /** Overrides the scene's own values just before each beat, and ends on the second. */

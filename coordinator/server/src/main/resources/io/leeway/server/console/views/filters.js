@@ -1,4 +1,4 @@
-// How a query's width is spent: the leeway that each pool or server has, against how much it moves.
+// How a query's width is spent: the leeway that each cell or server has, against how much it moves.
 
 import { pointedTitle, scatterChart } from "../charts/scatter.js";
 import { queryPath } from "../data/api.js";
@@ -9,7 +9,7 @@ import { choice, empty } from "../ui/parts.js";
 
 const EVERY_MS = 3600;
 const LEVELS = [
-  ["pools", "Pools"],
+  ["pools", "Cells"],
   ["sources", "Servers"],
 ];
 
@@ -35,7 +35,7 @@ export class Filters {
     show(chart, dots.length > 0 ? scatterChart(dots) : this.#whyEmpty(reply));
     show(
       byId("filters-foot"),
-      dots.length > 0 && html("p.note", pointedTitle(chart, dots) ?? caption(reply, level, pooled)),
+      dots.length > 0 && html("p.note", pointedTitle(chart, dots) ?? caption(reply, level)),
     );
   }
 
@@ -44,11 +44,8 @@ export class Filters {
       return this.#poll.problem && empty("Not known", this.#poll.problem);
     }
     return reply.owned_members > 0
-      ? empty("Steady", "No server has been seen to move lately, so there is no noise to show.")
-      : empty(
-          "None here",
-          `${reply.coordinator} owns none of its servers, or it is a query of series, which have no filters.`,
-        );
+      ? empty("Steady", "Nothing that it can chart has been seen to move lately.")
+      : empty("None here", `${reply.coordinator} owns none of its servers.`);
   }
 }
 
@@ -57,16 +54,13 @@ function dotOf({ source, zone, noise, width }, unit) {
   return { noise, width, title: `${source ?? zone}: ${figures}` };
 }
 
-function caption(reply, level, pooled) {
+function caption(reply, level) {
   const { coordinator, members, owned_members: owned, sources } = reply;
   const axes = "Below the dashes, it is narrower than its noise.";
   const scope = `${coordinator} sees only its own zones: ${fixed(owned)} of ${counted(members, "server")}.`;
   if (level === "pools") {
-    return `A dot is a zone's pool, whose slack its servers share. ${axes} ${scope}`;
+    return `A dot is a cell: one value of a zone's servers. ${axes} ${scope}`;
   }
   const some = sources.length < owned ? `, for ${fixed(sources.length)} of them` : "";
-  const setBy = pooled
-    ? "set by other queries, as this one uses pools"
-    : "shared by all its queries";
-  return `A dot is a server's own filter${some}, ${setBy}. ${axes} ${scope}`;
+  return `A dot is a server's filter between beats${some}, which its queries share. ${axes} ${scope}`;
 }
