@@ -66,7 +66,9 @@ The fleet's processor time is back where it was. **These runs do not show that t
 - A profile gave 7% of the feeding thread to `StepWindow.restartTotal`. That vanished with `-XX:+DebugNonSafepoints`, without which samples are charged to the wrong method.
 - We expected the collector's stalls to be in the fleet. Most were in the relays, at 96d8d71b too.
 
-## A fault that remains
+## A fault that was found
 
 Of the fuzzer's seeds 5000 to 5499 (those from 5269 on were run before the cheaper first scrape), two fail, and they fail in the same way at 4751128b: 5269 and 5463. In each, an OTLP counter's whole first value of a million is taken for a rise.
 It seems that the second request of the sender's first collection was lost or late, so that the agent took its counters to be new when it first saw them.
+
+*That was so, and it is mended ([exact-agent](exact-agent.md#a-counter-that-the-first-collection-lacked)).*

@@ -34,8 +34,8 @@ import java.util.function.Supplier;
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
  * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
  * They are awaited only for a while after one has come late. Nothing says which series to await in
- * the first collection, so that one is never taken to be whole, and a counter that it lacks may be
- * old.
+ * the first collection, so that one is never taken to be whole. Any counter may have been left out
+ * of it, so none is surely new until the sender has gone on for {@code max_silence}.
  */
 final class MetricStream {
   enum Kind {
@@ -129,7 +129,10 @@ final class MetricStream {
   /** Whether nothing has ever suggested that one of the sender's requests lacks a counter. */
   private boolean showsEveryCounter = true;
 
-  private boolean hasClosedWhole;
+  private long firstHeardAtUs = Long.MAX_VALUE;
+
+  /** Whether a whole collection began more than {@code max_silence} after the first. */
+  private boolean isEstablished;
 
   private long awaitsDeltasUntilUs = Long.MIN_VALUE;
   private boolean mustRestartWindows;
@@ -152,6 +155,7 @@ final class MetricStream {
   void onRequest(long requestTimeNs, long nowUs) {
     isInFirstRequest = beginsACollection(requestTimeNs);
     heardAtUs = nowUs;
+    firstHeardAtUs = Math.min(firstHeardAtUs, nowUs);
     advanceTo(requestTimeNs, nowUs);
   }
 
@@ -281,7 +285,7 @@ final class MetricStream {
     if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= staleness.maxSilenceUs()) {
       addClosed(new Closed(scrapeOf(own), true, timeNs));
       isOpen = false;
-      hasClosedWhole = true;
+      isEstablished = beganAtUs - firstHeardAtUs > staleness.maxSilenceUs();
     }
   }
 
@@ -313,7 +317,7 @@ final class MetricStream {
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     if (kind() == Kind.DELTA_OF_A_LEVEL) {
       scrape.unknown(name(), Unknown.INPUT_FAILED);
-    } else if (kind() == Kind.CUMULATIVE && !(showsEveryCounter && hasClosedWhole)) {
+    } else if (kind() == Kind.CUMULATIVE && mayRevealOldCounters(own)) {
       scrape.mayRevealOldCounters();
     }
     for (Point point : own) {
@@ -322,6 +326,11 @@ final class MetricStream {
       }
     }
     return scrape.build();
+  }
+
+  /** A data point comes whole, so a new bucket of a known histogram needs no waiting. */
+  private boolean mayRevealOldCounters(List<Point> own) {
+    return !showsEveryCounter || (!isEstablished && own.stream().anyMatch(Point::isNew));
   }
 
   private boolean isAwaited(Point point) {

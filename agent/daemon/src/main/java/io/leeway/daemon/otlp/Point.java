@@ -52,6 +52,7 @@ final class Point {
   private @Nullable ExponentialHistogramDataPoint lastCumulative;
   private @Nullable Unknown problem;
   private boolean seemsToGoOn;
+  private boolean isNew = true;
 
   Point(MetricStream stream, Labels labels) {
     this.stream = stream;
@@ -137,7 +138,13 @@ final class Point {
     }
   }
 
+  /** Whether no collection that has closed has had it. */
+  boolean isNew() {
+    return isNew;
+  }
+
   void collect(Scrape.Builder scrape) {
+    isNew = false;
     values.forEach((part, value) -> collect(part, value, scrape));
   }
 

@@ -61,9 +61,9 @@ class ExactReferenceTest {
     assertThat(narrow).as("values within a billionth").isGreaterThan(values * 8 / 10);
   }
 
-  /** In these the sender's first collection loses its second request. */
+  /** In these some counters are missing from the sender's first collections. */
   @ParameterizedTest
-  @ValueSource(longs = {5269, 5463})
+  @ValueSource(longs = {5269, 5463, 7504})
   void historiesThatOnceFailedPass(long seed) {
     run(seed);
   }

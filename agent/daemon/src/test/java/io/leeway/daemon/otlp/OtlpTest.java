@@ -250,8 +250,8 @@ class OtlpTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false, 0", "4, false, 100000", "4, true, 0"})
-  void aCounterIsSurelyNewOnlyIfTheCollectionBeforeItWasWhole(
+  @CsvSource({"1, false, 0", "2, false, 0", "4, false, 100000", "4, true, 0"})
+  void aCounterIsSurelyNewOnlyIfItsSenderHasLongGoneOnWithoutIt(
       int collectionsBefore, boolean wasRequestRefused, double leastRate) throws IOException {
     ServerExpression rate = rateOf("hits_total", 10);
     probe.want(rate);
