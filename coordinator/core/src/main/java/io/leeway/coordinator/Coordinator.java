@@ -192,7 +192,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
             new Admission(replica, budget),
             peers,
             health,
-            relayManager,
             registry,
             latestAnswers,
             sharing,

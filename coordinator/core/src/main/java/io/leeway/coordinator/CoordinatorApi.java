@@ -30,7 +30,6 @@ import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
-import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.coordinator.zone.SilenceRetirer;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
@@ -62,7 +61,6 @@ public final class CoordinatorApi {
   private final Admission admission;
   private final Peers peers;
   private final Health health;
-  private final RelayManager relayManager;
   private final TermRegistry registry;
   private final LatestAnswers latestAnswers;
   private final Sharing sharing;
@@ -79,7 +77,6 @@ public final class CoordinatorApi {
       Admission admission,
       Peers peers,
       Health health,
-      RelayManager relayManager,
       TermRegistry registry,
       LatestAnswers latestAnswers,
       Sharing sharing,
@@ -93,7 +90,6 @@ public final class CoordinatorApi {
     this.admission = admission;
     this.peers = peers;
     this.health = health;
-    this.relayManager = relayManager;
     this.registry = registry;
     this.latestAnswers = latestAnswers;
     this.sharing = sharing;
@@ -313,7 +309,7 @@ public final class CoordinatorApi {
     Roster roster = rounds.rosterInFocus(now);
     IntPredicate mayAsk = members -> refreshBudget.tryTake(members, roster, now.monotonicUs());
     return Optional.ofNullable(registry.query(queryId))
-        .map(query -> statisticsRequests.surveyFilters(query, roster, mayAsk));
+        .map(query -> statisticsRequests.surveyFilters(query, roster, mayAsk, now.monotonicUs()));
   }
 
   /** In sources polled. A query with few members can still take long to evaluate. */

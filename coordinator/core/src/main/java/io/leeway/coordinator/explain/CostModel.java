@@ -21,10 +21,17 @@ final class CostModel {
   /** A filter near a result reaches about this share of the allowed width either way. */
   private static final double CLOSE = 0.43;
 
+  /**
+   * A sum that has estimates gives out no more of its bound than this times the root of its cells.
+   */
+  private static final double BESIDE_ESTIMATES = 0.4;
+
+  private final boolean hasEstimates;
   private final Map<MeasuredMember, Double> byMember = new LinkedHashMap<>();
   private double reportsPerBeat;
 
-  CostModel(Collection<MeasuredGroup> groups, Bound bound) {
+  CostModel(Collection<MeasuredGroup> groups, Bound bound, boolean hasEstimates) {
+    this.hasEstimates = hasEstimates;
     for (MeasuredGroup group : groups) {
       Map<Integer, Double> byZone = new HashMap<>();
       group.budgets(bound).forEach(budget -> price(budget, byZone));
@@ -56,11 +63,13 @@ final class CostModel {
         budget.members().stream().collect(groupingBy(MeasuredMember::zone));
     double demand =
         cells.values().stream().mapToDouble(cell -> Math.cbrt(weightOf(cell, budget))).sum();
+    double share = hasEstimates ? Math.min(1, BESIDE_ESTIMATES * Math.sqrt(cells.size())) : 1;
+    double slack = share * budget.width() / 2;
     cells.forEach(
         (zone, cell) -> {
           double weight = weightOf(cell, budget);
           if (weight > 0) {
-            double rate = rateOf(weight, budget.width() / 2 * Math.cbrt(weight) / demand, budget);
+            double rate = rateOf(weight, slack * Math.cbrt(weight) / demand, budget);
             byZone.merge(zone, rate, Math::max);
             cell.forEach(
                 member ->

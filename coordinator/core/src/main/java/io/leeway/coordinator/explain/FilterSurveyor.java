@@ -29,7 +29,7 @@ record FilterSurveyor(RoundContext context, ZonePlans plans, GaugeCache gauges, 
   /** The noise of a steady value decays for ever. Below this share of a resolution it is zero. */
   private static final double LEAST_NOISE = 0.01;
 
-  /** Also asks the relays about the listed sources, which brings the next survey up to date. */
+  /** If it may, this also asks the relays about the listed sources, for the next survey. */
   FilterSurvey survey(LiveQuery query, IntPredicate mayAsk) {
     Term term = query.standing().query().expression().terms().get(0);
     // A query may have been suspended because this search takes too long.

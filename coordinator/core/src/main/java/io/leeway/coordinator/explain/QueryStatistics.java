@@ -121,7 +121,9 @@ public final class QueryStatistics {
     int measured = (int) rows.stream().map(this::memberOf).map(Member::id).distinct().count();
     double scale = (double) members / Math.max(1, measured);
     List<CostModel> models =
-        FACTORS.stream().map(factor -> new CostModel(groups, query.bound().times(factor))).toList();
+        FACTORS.stream()
+            .map(factor -> new CostModel(groups, query.bound().times(factor), query.hasEstimates()))
+            .toList();
     return new Explanation(
         query.toString(),
         List.of(),

@@ -21,6 +21,7 @@ import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -42,6 +43,9 @@ public final class StatisticsRequests {
   private static final int MAX_ASKED = 4;
   private static final int MAX_OWED = 64;
 
+  /** Open consoles must not use up the budget for fresh answers, and noise changes slowly. */
+  private static final long SURVEY_REFRESH_US = 15_000_000;
+
   private record Asked(
       long deadlineUs,
       Set<String> awaited,
@@ -58,6 +62,9 @@ public final class StatisticsRequests {
   private final RandomGenerator random;
   private final Map<Long, Asked> asked = new LinkedHashMap<>();
   private final Deque<Owed> owed = new ArrayDeque<>();
+
+  /** When the relays were last asked for a survey, by the query's id. */
+  private final Map<String, Long> surveyedAtUs = new HashMap<>();
 
   public StatisticsRequests(
       RoundContext context,
@@ -124,8 +131,13 @@ public final class StatisticsRequests {
   }
 
   /** The predicate tells whether so many members' readings can be afforded. */
-  public FilterSurvey surveyFilters(LiveQuery query, Roster roster, IntPredicate mayAsk) {
-    return new FilterSurveyor(context, plans, gauges, roster).survey(query, mayAsk);
+  public FilterSurvey surveyFilters(
+      LiveQuery query, Roster roster, IntPredicate mayAsk, long nowUs) {
+    surveyedAtUs.values().removeIf(atUs -> nowUs - atUs >= SURVEY_REFRESH_US);
+    IntPredicate isDue =
+        members ->
+            surveyedAtUs.putIfAbsent(query.standing().id(), nowUs) == null && mayAsk.test(members);
+    return new FilterSurveyor(context, plans, gauges, roster).survey(query, isDue);
   }
 
   public void onReply(String sender, StatisticsReply reply) {

@@ -94,7 +94,7 @@ class ExplainTest {
   }
 
   @Test
-  void aClientThatAsksTooOftenIsGivenOlderReadings() {
+  void manySurveysOfAQueryAskItsRelayOnce() {
     List<GaugeRequest> requests = new ArrayList<>();
     scene
         .world
@@ -108,15 +108,9 @@ class ExplainTest {
                 }
               }
             });
-    int surveys = 1_000;
-    scene
-        .ownerOf("a")
-        .request(
-            coordinatorApi ->
-                IntStream.range(0, surveys).forEach(i -> coordinatorApi.surveyFilters("a")));
-    scene.run(SECOND_US / 10);
+    IntStream.range(0, 5).forEach(look -> surveyFilters("a"));
 
-    assertThat(requests).isNotEmpty().hasSizeLessThan(surveys);
+    assertThat(requests).hasSize(1);
     assertThat(surveyFilters("a").sources()).hasSize(2).allMatch(source -> source.noise() > 0);
   }
 

@@ -44,7 +44,7 @@ export class Filters {
       return this.#poll.problem && empty("Not known", this.#poll.problem);
     }
     return reply.owned_members > 0
-      ? empty("Steady", "Nothing that it can chart has been seen to move lately.")
+      ? empty("Steady", "Nothing has been seen to move, or this kind of query has no chart.")
       : empty("None here", `${reply.coordinator} owns none of its servers.`);
   }
 }
@@ -59,8 +59,8 @@ function caption(reply, level) {
   const axes = "Below the dashes, it is narrower than its noise.";
   const scope = `${coordinator} sees only its own zones: ${fixed(owned)} of ${counted(members, "server")}.`;
   if (level === "pools") {
-    return `A dot is a cell: one value of a zone's servers. ${axes} ${scope}`;
+    return `A dot is a cell, which pools a zone's servers. ${axes} ${scope}`;
   }
   const some = sources.length < owned ? `, for ${fixed(sources.length)} of them` : "";
-  return `A dot is a server's filter between beats${some}, which its queries share. ${axes} ${scope}`;
+  return `A dot is a server's own filter between beats${some}, which its queries share. ${axes} ${scope}`;
 }
