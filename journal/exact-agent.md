@@ -100,3 +100,17 @@ The second run of 1a0a6647 waited 599 s for its host's processors, and the other
 We guessed that mispredicted branches in the rounding were the rest, and the last row shows that they are not. The profile is flat. Being right costs twice the memory and about three times the time.
 
 *The cause was found later, and most of the cost removed ([agent-memory](agent-memory.md)).*
+
+## A counter that the first collection lacked
+
+Seeds 5269 and 5463 gave a narrow rate near 97,000 where the truth was about 1. An OTLP sender's first collection had lost its second request, and the next came in one piece.
+So nothing showed that the sender splits, and counters that had stood at a million were taken to have started from zero.
+
+| a counter that appears is surely new | result |
+| --- | --- |
+| unless the collection before was the first | Those two seeds passed, and so did 1,104 new ones. Then seed 7504 failed in the same way. |
+| only if its start time says so | It lost by argument. It is the only rule that is always right, but many libraries give every series the process's start, and a first error would then never be certain. |
+| **chosen:** once the sender has gone on without it for `max_silence` | This is how long the agent already waits before it believes that a known series is gone. |
+
+A sender that loses the same series from every collection for that long still fools the agent, as [series.md](../docs/series.md) says. The first version of the rule also doubted the new buckets of
+a known histogram, which an older test caught. A request that is refused as too large, or a long pause, hid counters in the same way, and now ends the trust in every stream that it may have touched.

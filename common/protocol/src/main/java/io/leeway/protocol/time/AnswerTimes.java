@@ -55,6 +55,9 @@ public record AnswerTimes(long relayRoundTripUs, long peerRoundTripUs, long cata
   /** Work on an instant may be requested this long before it, by a peer whose clock is ahead. */
   public static final long LEAD_US = 1_000_000;
 
+  /** Relays are asked about a query's filters only this often, however many consoles are open. */
+  public static final long FILTER_SURVEY_US = 15_000_000;
+
   public AnswerTimes {
     relayRoundTripUs = designedFor(relayRoundTripUs);
     peerRoundTripUs = designedFor(peerRoundTripUs);

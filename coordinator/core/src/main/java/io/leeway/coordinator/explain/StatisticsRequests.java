@@ -16,6 +16,7 @@ import io.leeway.link.GaugeStatistics.OfSource;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayDeque;
@@ -42,9 +43,6 @@ public final class StatisticsRequests {
 
   private static final int MAX_ASKED = 4;
   private static final int MAX_OWED = 64;
-
-  /** Open consoles must not use up the budget for fresh answers, and noise changes slowly. */
-  private static final long SURVEY_REFRESH_US = 15_000_000;
 
   private record Asked(
       long deadlineUs,
@@ -133,7 +131,7 @@ public final class StatisticsRequests {
   /** The predicate tells whether so many members' readings can be afforded. */
   public FilterSurvey surveyFilters(
       LiveQuery query, Roster roster, IntPredicate mayAsk, long nowUs) {
-    surveyedAtUs.values().removeIf(atUs -> nowUs - atUs >= SURVEY_REFRESH_US);
+    surveyedAtUs.values().removeIf(atUs -> nowUs - atUs >= AnswerTimes.FILTER_SURVEY_US);
     IntPredicate isDue =
         members ->
             surveyedAtUs.putIfAbsent(query.standing().id(), nowUs) == null && mayAsk.test(members);
