@@ -199,15 +199,18 @@ final class FormulaResult {
     }
     Vector contenders = ranking.contenders(overAll, leaders);
     meter.charge((long) leaders.size() * contenders.listed().size() / COMPARISONS_PER_STEP);
+    Aggregate aggregate = query.aggregate();
+    boolean ranksOneGauge = aggregate != null && aggregate.isRanking();
     List<Ranked> ranked = new ArrayList<>();
     for (Labels leader : leaders) {
-      ranked.add(
+      Ranked group =
           Ranked.ofGroup(
               leader.toMap(),
               Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
               coverage.isComplete() ? null : rangeOf(overReported.get(leader)),
               ranking.bestRank(contenders, leader),
-              worstRank(ranking, contenders, leader)));
+              worstRank(ranking, contenders, leader));
+      ranked.add(ranksOneGauge ? group.withoutLabels() : group);
     }
     Range reported = coverage.isComplete() ? null : ranking.cutOff(overReported, leaders);
     return measure(ranking.cutOff(overAll, leaders), reported, ranked);

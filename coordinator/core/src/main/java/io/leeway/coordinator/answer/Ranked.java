@@ -29,6 +29,11 @@ public record Ranked(
     return new Ranked(name, labels, range, reported, bestRank, worstRank);
   }
 
+  /** A leader among the servers of one gauge is known to clients by its source alone. */
+  Ranked withoutLabels() {
+    return new Ranked(source, Map.of(), range, reported, bestRank, worstRank);
+  }
+
   Range overReported() {
     return reported == null ? range : reported;
   }
