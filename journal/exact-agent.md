@@ -110,7 +110,7 @@ So nothing showed that the sender splits, and counters that had stood at a milli
 | --- | --- |
 | unless the collection before was the first | Those two seeds passed, and so did 1,104 new ones. Then seed 7504 failed in the same way. |
 | only if its start time says so | It lost by argument. It is the only rule that is always right, but many libraries give every series the process's start, and a first error would then never be certain. |
-| **chosen:** once the sender has gone on without it for `max_silence` | This is how long the agent already waits before it believes that a known series is gone. |
+| **chosen:** once the sender has gone on without it for `max_silence` | This is how long the agent already waits before it believes that a known series is gone. The three seeds pass, and so did 2,400 new ones. |
 
 A sender that loses the same series from every collection for that long still fools the agent, as [series.md](../docs/series.md) says. The first version of the rule also doubted the new buckets of
 a known histogram, which an older test caught. A request that is refused as too large, or a long pause, hid counters in the same way, and now ends the trust in every stream that it may have touched.
