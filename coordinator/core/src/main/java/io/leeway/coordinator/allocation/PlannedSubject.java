@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.MovePlan;
 import io.leeway.link.evidence.Rule;
+import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Target;
 import io.leeway.model.formula.HistogramCells;
@@ -62,6 +63,16 @@ public final class PlannedSubject {
   /** Returns the values last reported of it. */
   public List<KeyedValue> centres() {
     return zone.session().centresOf(subject);
+  }
+
+  /** Returns the cells that have been given slack, which only those of a sum are. */
+  public Collection<Cell> cells() {
+    return cells.values();
+  }
+
+  /** Returns a key's slack in the rule that the relay was last sent. */
+  public Slack slackOf(Key key) {
+    return sent.slackOf(key);
   }
 
   /** Returns null if the key has never been given any slack. */
