@@ -114,7 +114,7 @@ public final class LatestAnswers {
 
   /**
    * For one instant, an answer is replaced only by one with a better status, a newer revision or
-   * fewer unknowns.
+   * fewer unknowns, or by the first that says who is missing.
    */
   private static boolean supersedes(Answer answer, Answer last) {
     if (answer.timestampUs() != last.timestampUs()) {
@@ -122,6 +122,10 @@ public final class LatestAnswers {
     } else if (answer.status() != last.status()) {
       return answer.status().compareTo(last.status()) < 0;
     }
-    return answer.revision() > last.revision() || answer.doubts() < last.doubts();
+    // An alert may skip a beat that lacks its witnesses, so clients are told who was missing then.
+    boolean namesTheMissing = last.members() == 0 && answer.missing() > 0;
+    return answer.revision() > last.revision()
+        || answer.doubts() < last.doubts()
+        || namesTheMissing;
   }
 }
