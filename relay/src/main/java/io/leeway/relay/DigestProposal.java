@@ -183,7 +183,7 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     return tally.subject().combination().adds()
         ? !filters.byKey().keySet().containsAll(rule.named().keySet())
-        : filters.listed().size()
+        : filters.listed().stream().filter(filter -> filter.possibly() > 0).count()
             < Math.min(rule.listing().leaders(), tally.summary().listed().size());
   }
 

@@ -118,6 +118,9 @@ final class InstantDigests {
     Listing listing = requestedListing(number);
     if (listing == null && isBeat && layout.sinceUs(number) <= reports.instantUs()) {
       listing = layout.rule(number).listing();
+    } else if (listing != null && subject.combination().keepsServersApart()) {
+      // The answer replaces the tally, which a longer ranking than the one probed may share.
+      listing = listing.and(layout.rule(number).listing());
     }
     covered[number] = listing == null ? null : subject;
     return listing;

@@ -9,6 +9,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
+import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
@@ -153,6 +154,14 @@ public class ResolvedTerm {
       return false;
     }
     return keys.accepts(summary, question.combination(), zone, sources);
+  }
+
+  /** Returns whether it ranks a gauge, and a summary of so many members names too few of them. */
+  final boolean lacksLeaders(KeyedSummary summary, int members) {
+    return reduction instanceof TopK top
+        && term.isOfGauge()
+        && summary.listed().stream().filter(value -> value.surely() > 0).count()
+            < Math.min(top.k(), members);
   }
 
   private List<Metric> findDeclared(Roster in) {

@@ -114,6 +114,10 @@ public final class ZoneEvidence {
     for (int index = 0; index < absences.size(); index++) {
       reporting -= absences.get(index).sources().size();
     }
+    if (term.lacksLeaders(tally.summary(), reporting)) {
+      // The tally was made for a shorter ranking, and the plan for this one is on its way.
+      return awaited(sources);
+    }
     return new TermSummary(
         reporting, subject.combination(), tally.summary(), tally.peak(), tally.isSharp(), absences);
   }
