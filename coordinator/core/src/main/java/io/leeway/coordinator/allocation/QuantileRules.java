@@ -42,7 +42,10 @@ final class QuantileRules {
     }
     double allowed = term.allowance().widthOf(KeyedValue.of(Key.NONE, recent.lo(), recent.hi()));
     double margin = MARGIN * recent.width() + allowed / 2;
-    Range needed = withMissing(recent, latest);
+    Range needed =
+        latest.missing() > QuantileWindows.MOST_MISSING
+            ? recent
+            : QuantileWindows.withMissing(recent, latest);
     Range window = widened(needed, margin);
     Listing listing =
         Listing.ofBins(
@@ -55,17 +58,6 @@ final class QuantileRules {
       statistics.onListingChosen(listing);
     }
     return Rule.exact(term.listing());
-  }
-
-  /**
-   * Each missing member can move a quantile by one rank, and the members at those ranks must be in
-   * the window.
-   */
-  private static Range withMissing(Range recent, TermResult latest) {
-    Range whole = latest.wholeValue();
-    return whole == null || whole.isOpen() || latest.missing() > QuantileWindows.MOST_MISSING
-        ? recent
-        : recent.hull(whole);
   }
 
   private static boolean serves(Listing held, Listing wanted, Range needed) {

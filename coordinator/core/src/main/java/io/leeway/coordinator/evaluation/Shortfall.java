@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
@@ -75,11 +73,9 @@ record Shortfall(Kind kind, double share) {
     }
     double width = share == 0 || widest.range().isOpen() ? 0 : share * widest.range().width();
     if (term.reduction() instanceof Quantile) {
-      // The missing move a quantile to other members, and those must be sharp too.
-      Range window = widest.range().hull(requireNonNullElse(result.wholeValue(), Range.ALL));
       return new ProbeTarget(
           Key.NONE,
-          window,
+          QuantileWindows.withMissing(widest.range(), result),
           kind == Kind.UNDECIDED
               ? 0
               : QuantileWindows.shareForBins(result) * allowance.widthOf(widest));
@@ -95,12 +91,14 @@ record Shortfall(Kind kind, double share) {
     boolean isWanted = value.coverage().tolerated() && value.actOn() == null;
     if (whole == null || reported == null) {
       return isWanted && mayComeOfFilters(value, group, batch) ? new Shortfall(kind, 0) : null;
-    } else if (reported.isOpen() || !value.ranking().isEmpty()) {
-      return isWanted ? new Shortfall(kind, 0) : null;
+    }
+    boolean isInWideBin =
+        group.terms().stream().anyMatch(term -> isOutsideWindow(term, batch.resultOf(term)));
+    if (reported.isOpen() || !value.ranking().isEmpty()) {
+      return isWanted || isInWideBin ? new Shortfall(kind, 0) : null;
     }
     double room = value.allowedWidth() - (whole.width() - reported.width());
-    if (room >= 0
-        || group.terms().stream().anyMatch(term -> isOutsideWindow(term, batch.resultOf(term)))) {
+    if (room >= 0 || isInWideBin) {
       return new Shortfall(kind, shareOf(reported, room));
     }
     return isWanted ? new Shortfall(kind, shareOf(reported, bound.allowedWidth(reported))) : null;

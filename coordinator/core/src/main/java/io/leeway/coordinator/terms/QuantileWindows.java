@@ -1,6 +1,10 @@
 package io.leeway.coordinator.terms;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.coordinator.answer.TermResult;
+import io.leeway.protocol.number.Range;
+import java.util.stream.DoubleStream;
 
 /** How the window of a quantile's bins allows for missing members, in plans and in probes alike. */
 public final class QuantileWindows {
@@ -18,5 +22,17 @@ public final class QuantileWindows {
    */
   public static double shareForBins(TermResult result) {
     return result.missing() == 0 ? 1 : SHARE_BESIDE_MISSING;
+  }
+
+  /**
+   * Stretches a window over the members to which the missing ones can move the quantile. An open
+   * end is a missing member's own, and no bin can narrow it.
+   */
+  public static Range withMissing(Range window, TermResult result) {
+    Range whole = requireNonNullElse(result.wholeValue(), window);
+    return DoubleStream.of(whole.lo(), whole.hi())
+        .filter(Double::isFinite)
+        .mapToObj(Range::exactly)
+        .reduce(window, Range::hull);
   }
 }
