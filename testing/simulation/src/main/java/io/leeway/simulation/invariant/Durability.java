@@ -3,6 +3,7 @@ package io.leeway.simulation.invariant;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.QuerySyntaxException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,8 +38,17 @@ public final class Durability {
       return listed == null
           ? query == null
           : query != null
-              && listed.query().equals(query.withSchema(listed.query().expression().schema()))
+              && isListedAs(query, listed.query())
               && (outcome == null || outcome.revision() == listed.revision());
+    }
+
+    /** A query that the listed one's schema refuses is some other query. */
+    private static boolean isListedAs(Query written, Query listed) {
+      try {
+        return listed.equals(written.withSchema(listed.expression().schema()));
+      } catch (QuerySyntaxException e) {
+        return false;
+      }
     }
   }
 
