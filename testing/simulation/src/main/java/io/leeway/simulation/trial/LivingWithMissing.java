@@ -13,6 +13,7 @@ import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * With a few servers dead and no other fault, every query that tolerates them is usable, and every
@@ -28,6 +29,7 @@ final class LivingWithMissing {
   private static final double ROOMY = 0.7;
 
   private final TrialContext context;
+  private final ClockDoubts doubts = new ClockDoubts();
 
   LivingWithMissing(TrialContext context) {
     this.context = context;
@@ -35,6 +37,7 @@ final class LivingWithMissing {
 
   /** Kills some servers of a cluster that has recovered, and looks at the answers. */
   void check(Fleet fleet, SeededRandom random) {
+    context.world().network().tap(doubts);
     for (int left = random.count(1, MOST_DEAD); left > 0; left--) {
       SourceHost host = random.pick(fleet.servers()).host();
       context.trace().note("kills", host);
@@ -64,15 +67,38 @@ final class LivingWithMissing {
     if (value.range() == null || value.missing() == 0) {
       return;
     }
-    if (value.coverage().tolerated() && value.actOn() == null) {
+    if (value.coverage().tolerated()
+        && value.actOn() == null
+        && !isTooWideByClocks(query, labels, value, value.reported(), answer.timestampUs())) {
       throw new Violation(this, query + " tolerates its dead, yet is not usable: " + answer);
     }
     if (TrueValue.isModelled(query)
         && !value.withinBound()
         && !isAnyOutlier(value)
+        && !isTooWideByClocks(query, labels, value, value.range(), answer.timestampUs())
         && leaveRoom(TrueValue.ofGroup(query, labels), value, answer.timestampUs())) {
       throw new Violation(this, query + " has room for its dead, yet is too wide: " + answer);
     }
+  }
+
+  /**
+   * The calm keeps the changes of values away from beats, but not from the instants between them.
+   * There a range may exceed its bound by as much as the readings themselves force on it.
+   */
+  private boolean isTooWideByClocks(
+      Query query,
+      Map<String, String> labels,
+      Result value,
+      @Nullable Range range,
+      long instantUs) {
+    if (range == null || context.timetable().isBeat(instantUs) || !TrueValue.isModelled(query)) {
+      return false;
+    }
+    int reporting = value.coverage().members() - value.missing();
+    double excess = range.width() - query.bound().allowedWidth(range);
+    return context.truth().moments(TrueValue.ofGroup(query, labels), instantUs).stream()
+        .mapToDouble(moment -> doubts.widthOf(moment, reporting, instantUs))
+        .anyMatch(forced -> forced > 0 && excess <= forced);
   }
 
   /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */

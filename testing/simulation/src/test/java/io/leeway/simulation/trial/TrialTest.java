@@ -98,6 +98,19 @@ class TrialTest {
         .isEmpty();
   }
 
+  @ParameterizedTest(name = "{1}")
+  @CsvSource({
+    "3400000127, a new ranking shares the tally of a shorter one",
+    "3400000538, an alert skips a beat that was first answered without the catalog",
+    "3400000655, a dead member leaves a quantile open above",
+    "3400000930, a quantile is in the open bin beyond its window",
+    "3400000156, a listed query has a schema that refuses an earlier one of its id",
+    "3400000994, a value jumps at an instant between beats"
+  })
+  void rareCasesKeepEveryPromise(long seed, String what) throws InterruptedException {
+    assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).as(what).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void aSeedAlwaysTellsTheSameStory(long seed) {
