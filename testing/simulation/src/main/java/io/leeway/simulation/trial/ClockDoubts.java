@@ -17,6 +17,9 @@ import java.util.Map;
  * an instant is reported as both values, and no probe can narrow that.
  */
 final class ClockDoubts implements Wiretap {
+  /** Each of three hops may round each end of a wide value outwards by 1/128 of its width. */
+  private static final double ROUNDED = 1 + 6.0 / 128;
+
   private record Gauge(String source, String metric, long instantUs) {}
 
   private final Map<Gauge, Double> widths = new HashMap<>();
@@ -29,7 +32,7 @@ final class ClockDoubts implements Wiretap {
         Reading reading = report.readings().get(index);
         if (reading.lo() < reading.hi()) {
           Gauge gauge = new Gauge(report.source(), metrics.get(index), report.instantUs());
-          widths.merge(gauge, reading.hi() - reading.lo(), Math::max);
+          widths.merge(gauge, ROUNDED * (reading.hi() - reading.lo()), Math::max);
         }
       }
     }
