@@ -7,6 +7,7 @@ import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.link.evidence.Update.Kind;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses what one digest passes on: each subject that has left its filters or was probed. A group
@@ -34,19 +37,20 @@ final class DigestProposal implements DigestChecker.Proposal {
   private final TrueTallies truth;
   private final Layout layout;
   private final BitSet numbers;
-  private final BitSet probed;
+  private final IntFunction<@Nullable Listing> probes;
   private final boolean mayScale;
   private final Set<Positions> reported = new HashSet<>();
 
   /**
-   * Takes the numbers of the subjects that were probed, and whether the digest may have scale
-   * factors.
+   * Takes the listing with which each subject was probed, if it was, and whether the digest may
+   * have scale factors.
    */
-  DigestProposal(TrueTallies truth, Layout layout, BitSet probed, boolean mayScale) {
+  DigestProposal(
+      TrueTallies truth, Layout layout, IntFunction<@Nullable Listing> probes, boolean mayScale) {
     this.truth = truth;
     this.layout = layout;
     this.numbers = truth.numbers();
-    this.probed = probed;
+    this.probes = probes;
     this.mayScale = mayScale;
   }
 
@@ -59,7 +63,7 @@ final class DigestProposal implements DigestChecker.Proposal {
   public List<Update> updates() {
     BitSet needed = new BitSet();
     numbers.stream()
-        .filter(number -> probed.get(number) || needsUpdate(number))
+        .filter(number -> probes.apply(number) != null || needsUpdate(number))
         .forEach(needed::set);
     needed.stream().forEach(number -> reported.add(truth.of(number).subject().sources()));
     List<Update> updates = new ArrayList<>();
@@ -102,7 +106,8 @@ final class DigestProposal implements DigestChecker.Proposal {
     Tally tally = truth.of(number);
     Rule rule = layout.rule(number);
     double peak = hasNewPeak(tally, rule) ? tally.peak() : Double.NaN;
-    if (probed.get(number)) {
+    Listing probe = probes.apply(number);
+    if (probe != null && !probe.equals(Listing.NAMED)) {
       return new Update(
           number,
           Kind.PROBED,
@@ -117,7 +122,7 @@ final class DigestProposal implements DigestChecker.Proposal {
                 && filters.listed().size() > 1
                 && tally.summary().unlisted() == null
                 && truth.hasRoomForAll()
-            ? changesOf(tally.summary(), filters, rule)
+            ? changesOf(tally.summary(), filters, rule, probe != null)
             : null;
     return changes != null
             && changes.size() < filters.listed().size()
@@ -143,16 +148,22 @@ final class DigestProposal implements DigestChecker.Proposal {
         bitsFor(values.listed(), rule));
   }
 
-  /** Returns the cells that have left their filters, or have used up half of their slack. */
-  private static List<KeyedValue> changesOf(KeyedSummary values, KeyedSummary filters, Rule rule) {
+  /**
+   * Returns the cells that have left their filters or have used up half of their slack, and for a
+   * probe all that are named.
+   */
+  private static List<KeyedValue> changesOf(
+      KeyedSummary values, KeyedSummary filters, Rule rule, boolean isProbed) {
     Map<Key, KeyedValue> unmatched = filters.byKey();
-    Set<Key> unlisted = new TreeSet<>(rule.named().keySet());
-    unlisted.removeAll(unmatched.keySet());
+    Set<Key> owed = new TreeSet<>(rule.named().keySet());
+    if (!isProbed) {
+      owed.removeAll(unmatched.keySet());
+    }
     List<KeyedValue> changes = new ArrayList<>();
     for (KeyedValue value : values.listed()) {
       KeyedValue own = unmatched.remove(value.key());
       KeyedValue filter = own == null ? filters.unlisted() : own;
-      if (unlisted.remove(value.key())
+      if (owed.remove(value.key())
           || filter == null
           || !filter.contains(value)
           || (own != null && isWorthRecentring(value, own, rule))) {
@@ -161,8 +172,8 @@ final class DigestProposal implements DigestChecker.Proposal {
     }
     unmatched.values().stream()
         .filter(filter -> filter.possibly() > 0)
-        .forEach(filter -> changes.add(KeyedValue.absent(filter.key())));
-    unlisted.forEach(key -> changes.add(KeyedValue.absent(key)));
+        .forEach(filter -> owed.add(filter.key()));
+    owed.forEach(key -> changes.add(KeyedValue.absent(key)));
     return changes;
   }
 

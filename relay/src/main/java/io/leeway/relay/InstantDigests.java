@@ -88,19 +88,17 @@ final class InstantDigests {
     present = presence.present();
     covered = Arrays.copyOf(covered, layout.size());
     @Nullable Listing[] listings = new Listing[layout.size()];
-    BitSet probed = new BitSet();
     for (int number = 0; number < listings.length; number++) {
       Subject subject = layout.subject(number);
       if (subject != null) {
         listings[number] = choose(number, subject, unsettled, arrived);
-        probed.set(number, requestedListing(number) != null);
       }
     }
     boolean scales = isBeat && !hasScaled && 2 * present.cardinality() >= sources;
     hasScaled |= scales;
     TrueTallies truth = checker.tally(reports, listings);
     return checker.digest(
-        truth, presence, new DigestProposal(truth, layout, probed, scales), nowUs);
+        truth, presence, new DigestProposal(truth, layout, this::requestedListing, scales), nowUs);
   }
 
   /**
@@ -116,7 +114,8 @@ final class InstantDigests {
       return null;
     }
     Listing listing = requestedListing(number);
-    if (listing == null && isBeat && layout.sinceUs(number) <= reports.instantUs()) {
+    boolean isDue = isBeat && layout.sinceUs(number) <= reports.instantUs();
+    if (listing == null ? isDue : listing.equals(Listing.NAMED)) {
       listing = layout.rule(number).listing();
     } else if (listing != null && subject.combination().keepsServersApart()) {
       // The answer replaces the tally, which a longer ranking than the one probed may share.

@@ -151,13 +151,7 @@ public final class Combiner {
       return everything();
     }
 
-    for (Key key : listing.wanted()) {
-      // Where servers are kept apart, a new key would be listed as absent although the rest may
-      // have it.
-      if (!combination.keepsServersApart() || find(key) != null) {
-        runningOf(key).isWanted = true;
-      }
-    }
+    listing.wanted().forEach(this::want);
     Running rest = new Running(Key.NONE);
     rest.cover(unlisted);
     boolean namesServers = combination.keepsServersApart() && listing.leaders() >= Listing.LONG;
@@ -207,6 +201,16 @@ public final class Combiner {
               : new KeyedValue(value.key(), lo, hi, Math.min(1, value.surely()), most));
     }
     return coarse;
+  }
+
+  /**
+   * Where servers are kept apart, a new key would be listed as absent although the rest may have
+   * it.
+   */
+  private void want(Key key) {
+    if (!combination.keepsServersApart() || find(key) != null) {
+      runningOf(key).isWanted = true;
+    }
   }
 
   private KeyedSummary everything() {

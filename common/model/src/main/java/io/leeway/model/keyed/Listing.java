@@ -33,6 +33,12 @@ public record Listing(
   /** Lists as many keys as a summary can hold. */
   public static final Listing ALL = of(Integer.MAX_VALUE);
 
+  /**
+   * As a probe, this asks only for the cells that the subject's rule names. The others stay inside
+   * their filters.
+   */
+  public static final Listing NAMED = of(0);
+
   public Listing {
     if (Math.max(bits, valueBits) > FloatGrid.BITS_OF_A_DOUBLE) {
       throw new IllegalArgumentException("no double has so many bits");

@@ -43,12 +43,6 @@ public final class ProbePlanner {
     void onPass(LiveTerm term, Pass pass, long nowUs);
   }
 
-  /**
-   * In multiples of k, how many keys of a ranked sum a first pass asks for besides those that are
-   * watched.
-   */
-  private static final int FIRST_DEPTH = 3;
-
   private record Attempt(int passes, long nextAtUs) {}
 
   private final LocalAggregator own;
@@ -118,7 +112,8 @@ public final class ProbePlanner {
     double width = pass.target().width() * passesLeft / (AnswerTimes.PROBE_PASSES - 1);
     Listing listing = listingFor(term, pass, width);
     // A histogram's window is of its buckets, which only relays have.
-    own.onProbed(term, term.term().isOfHistogram() ? Listing.ALL : listing, nowUs);
+    Listing ownListing = listing.equals(Listing.NAMED) ? term.listing() : listing;
+    own.onProbed(term, term.term().isOfHistogram() ? Listing.ALL : ownListing, nowUs);
     for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
       ask(part.session(), part.tally().subject(), listing);
     }
@@ -126,9 +121,9 @@ public final class ProbePlanner {
   }
 
   /**
-   * A quantile is counted finely where it has turned out to be. A ranked sum lists more keys at
-   * each pass. A histogram keeps its window, and so its cells, unless all that could help is
-   * wanted.
+   * A quantile is counted finely where it has turned out to be. A ranked sum asks first for its
+   * watched keys, and then for more at each pass. A histogram keeps its window, and so its cells,
+   * unless all that could help is wanted.
    */
   private Listing listingFor(LiveTerm term, Pass pass, double width) {
     if (term.reduction() instanceof Quantile) {
@@ -147,11 +142,10 @@ public final class ProbePlanner {
     if (pass.number() == AnswerTimes.PROBE_PASSES) {
       return Listing.ALL;
     }
-    int leaders =
-        pass.number() == 1 && !planned.wanted().isEmpty()
-            ? FIRST_DEPTH * term.leadersNeeded()
-            : term.firstListing().leaders();
-    return Listing.of(leaders, planned.wanted(), Range.ALL).withValueBits(planned.valueBits());
+    return pass.number() == 1 && !planned.wanted().isEmpty()
+        ? Listing.NAMED
+        : Listing.of(term.firstListing().leaders(), planned.wanted(), Range.ALL)
+            .withValueBits(planned.valueBits());
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {
