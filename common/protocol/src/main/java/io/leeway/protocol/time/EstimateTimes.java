@@ -6,7 +6,7 @@ public final class EstimateTimes {
   public static final long BATCH_US = 15_000;
 
   /** The gap between the batches of a zone that never settles. */
-  public static final long SLOW_BATCH_US = 120_000;
+  public static final long SLOW_BATCH_US = 60_000;
 
   /** A relay looks through a beat's reports once they have paused this long, after its digest. */
   public static final long REVIEW_LULL_US = 20_000;

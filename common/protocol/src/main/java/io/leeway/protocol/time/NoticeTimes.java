@@ -13,6 +13,9 @@ public final class NoticeTimes {
   private NoticeTimes() {}
 
   static void check() {
-    require(2 * EstimateTimes.BATCH_US, REPEAT_US, "a surge's next batch does not repeat a notice");
+    require(
+        2 * EstimateTimes.SLOW_BATCH_US,
+        REPEAT_US,
+        "a surge's next batch does not repeat a notice");
   }
 }

@@ -39,6 +39,12 @@ final class SumRules {
   /** A key that has no budget has no more than this share of its value as its slack. */
   private static final float MOST_FOR_OTHERS = 0.25f;
 
+  /**
+   * A ranking gives out only this share of its width, for rounding. Some leader always uses all its
+   * slack, and a probe asks every group.
+   */
+  private static final double FOR_RANKINGS = 0.9;
+
   private final LiveTerm term;
   private final List<PlannedSubject> subjects;
   private final MemberSet members;
@@ -155,6 +161,9 @@ final class SumRules {
   private void setLimits() {
     TermStatistics statistics = term.statistics();
     double booked = statistics.bookWidth(members.slices().size());
+    if (watched != null) {
+      booked = Math.min(booked, FOR_RANKINGS);
+    }
     if (term.hasEstimates()) {
       booked = Math.min(booked, USUAL_ERROR * Math.sqrt(members.slices().size()));
     }

@@ -31,13 +31,13 @@ final class Watchlist {
    * Relays' ceilings may overstate any other key by this share of the gap between the last leader
    * and the best such key.
    */
-  private static final double AT_RELAYS = 0.25;
+  private static final double AT_RELAYS = 0.4;
 
   /**
    * The bounds that the coordinators put on the keys which they leave out may overstate one by this
    * share of the gap.
    */
-  private static final double AT_COORDINATORS = 0.7;
+  private static final double AT_COORDINATORS = 0.6;
 
   /** The set has this many keys for each leader when it is chosen. */
   private static final int KEYS_PER_LEADER = 3;
