@@ -53,6 +53,8 @@ One replay each, of 3,000 servers and 1,250 queries. Each row keeps the changes 
 | rivals are no wider than the last leader | 6.61 | 1,424 |
 | values are rounded to what the leaders need, without counts of holders | 6.18 | 1,432 |
 | lower ceilings, and rivals as narrow for their size as leaders | 6.32 | 1,028 |
+| keys are front-coded, a first probe asks only for the watched cells, and the two overstatements add up to the gap | 5.88 | 1,397 |
+| a ranking gives out 90% of its width | 5.79 | 1,151 |
 RANKROWS
 
 We guessed that plans were stale, and then that overbooking lost too often. Neither was so: without overbooking, probes were as many. Counting bytes by kind found two causes.
@@ -67,7 +69,7 @@ On `noisy` nearly every move took a frame of its own. One replay each, of seed 2
 | batches 15 ms apart | 4.82 | 1.29 | not recorded |
 | five batches a second, besides alarms | 4.70 | 1.17 | 4.8% |
 | a restless zone's batches 120 ms apart | 4.58 | 1.05 | 5.8% |
-MOVEROWS
+| **the same, 60 ms apart** | 4.73 | 1.19 | 4.7% |
 
 Fewer frames cost accuracy between beats almost in proportion to the delay. We took the shortest gap that keeps reports within their target, and **miss the target of 1 for messages**.
 

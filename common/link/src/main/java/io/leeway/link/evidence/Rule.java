@@ -30,15 +30,19 @@ public record Rule(Map<Key, Slack> named, Slack others, Listing listing) {
     return named.getOrDefault(key, others);
   }
 
-  /** Returns a rule that serves both, for cells of about this value. */
-  public Rule and(Rule other, double value) {
+  /** Returns a rule that serves both, for cells that are near these centres. */
+  public Rule and(Rule other, List<KeyedValue> centres) {
     if (equals(other)) {
       return this;
     }
+    Map<Key, Double> values = new HashMap<>();
+    centres.forEach(centre -> values.put(centre.key(), centre.range().middle()));
+    double first = centres.isEmpty() ? 1 : centres.get(0).range().middle();
     Map<Key, Slack> both = new TreeMap<>(named);
     both.putAll(other.named);
-    both.replaceAll((key, either) -> slackOf(key).and(other.slackOf(key), value));
-    return new Rule(both, others.and(other.others, value), listing.and(other.listing));
+    both.replaceAll(
+        (key, either) -> slackOf(key).and(other.slackOf(key), values.getOrDefault(key, first)));
+    return new Rule(both, others.and(other.others, first), listing.and(other.listing));
   }
 
   /** Returns the filters of a subject's cells. Both ends of a link work them out here. */

@@ -142,9 +142,9 @@ public final class PlannedSubject {
   /** Returns the rule that serves all its terms, or null if the relay already has it. */
   @Nullable Rule takeNewRule() {
     List<KeyedValue> centres = rules.size() > 1 ? centres() : List.of();
-    double value = centres.isEmpty() ? 1 : centres.get(0).range().middle();
+
     Rule wanted =
-        rules.values().stream().reduce((one, other) -> one.and(other, value)).orElse(sent);
+        rules.values().stream().reduce((one, other) -> one.and(other, centres)).orElse(sent);
     if (wanted.equals(sent)) {
       return null;
     }
