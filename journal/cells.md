@@ -55,10 +55,12 @@ One replay each, of 3,000 servers and 1,250 queries. Each row keeps the changes 
 | lower ceilings, and rivals as narrow for their size as leaders | 6.32 | 1,028 |
 | keys are front-coded, a first probe asks only for the watched cells, and the two overstatements add up to the gap | 5.88 | 1,397 |
 | a ranking gives out 90% of its width | 5.79 | 1,151 |
-RANKROWS
+| **two slacks of a shared cell are compared at its own value** | 5.21 | 37 |
 
-We guessed that plans were stale, and then that overbooking lost too often. Neither was so: without overbooking, probes were as many. Counting bytes by kind found two causes.
+We guessed that plans were stale, and then that overbooking lost too often. Neither was so: without overbooking, probes were as many. Counting bytes by kind found two causes of the size.
 Spelling keys took 60% of them. And a first probe replaced a subject's centres with a short list, so that the next beat had to send 450 keys again.
+Most probes came of a plain bug, which we found only by printing each leader that was too wide. Where two rankings share a subject, a relative slack and a fixed one were compared at the
+first cell's value, so a small leader could get the other ranking's ceiling. The rows above it were tuned with that bug in place, and we have not gone back to see which are still needed.
 
 ## Batches of moves
 
@@ -71,7 +73,7 @@ On `noisy` nearly every move took a frame of its own. One replay each, of seed 2
 | a restless zone's batches 120 ms apart | 4.58 | 1.05 | 5.8% |
 | **the same, 60 ms apart** | 4.73 | 1.19 | 4.7% |
 
-Fewer frames cost accuracy between beats almost in proportion to the delay. We took the shortest gap that keeps reports within their target, and **miss the target of 1 for messages**.
+Fewer frames cost accuracy between beats almost in proportion to the delay. No option meets both targets and keeps the accuracy. We took 60 ms, which is between them and **misses both**.
 
 ## What it measured
 
