@@ -13,7 +13,11 @@ import java.util.function.Function;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
+import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.Size;
+import net.jqwik.api.constraints.StringLength;
 
 class WireTest {
   @Property
@@ -48,6 +52,37 @@ class WireTest {
                 out,
                 in -> List.of(in.text(), in.bits(), String.valueOf(in.optional(WireReader::text)))))
         .containsExactly(text, bits, text);
+  }
+
+  /** The stems make prefixes that are over the limit, or end inside a character. */
+  @Property(tries = 200)
+  void frontCodedTextsComeBackAsTheyWent(
+      @ForAll @Size(max = 20) List<@Chars({'a', 'é', 'è', '€'}) @StringLength(max = 3) String> ends,
+      @ForAll @IntRange(max = WireWriter.LONGEST_PREFIX) int stem) {
+    List<String> texts = ends.stream().map(end -> "€".repeat(stem) + end).toList();
+    WireWriter out = new WireWriter().list(texts, (text, to) -> to.frontCoded(text));
+
+    assertThat(read(out, in -> in.list(WireReader::frontCoded))).isEqualTo(texts);
+  }
+
+  @Example
+  void frontCodingLeavesOutWhatTheLastTextBeganWith() {
+    WireWriter out = new WireWriter().frontCoded("abc").frontCoded("abd").frontCoded("ab");
+
+    assertThat(HexFormat.of().formatHex(out.toBytes())).isEqualTo("0003616263" + "020164" + "0200");
+  }
+
+  @Example
+  void frontCodingThatNoWriterWouldWriteIsRefused() {
+    Function<WireReader, ?> two = in -> in.frontCoded() + in.frontCoded();
+
+    assertRefused("0100", two, "a prefix is too long");
+    assertRefused("000161" + "0200", two, "a prefix is too long");
+    assertRefused("000161" + "ffffffff0700", two, "a prefix is too long");
+    assertRefused("0041" + "61".repeat(0x41) + "4100", two, "a prefix is too long");
+    assertRefused("000161" + "01ffffffff07", two, "a length exceeds the message");
+    assertRefused("0002c3a9" + "0100", two, "a text is not UTF-8");
+    assertRefused("0002c3a9" + "010161", two, "a text is not UTF-8");
   }
 
   @Example
