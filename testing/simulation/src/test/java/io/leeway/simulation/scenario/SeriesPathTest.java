@@ -25,6 +25,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
@@ -36,13 +37,16 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Server expressions on their way to agents, and their values on the way back. */
@@ -51,10 +55,13 @@ class SeriesPathTest {
   private static final String TOP = "topk(3, sum by (customer) (sessions)) within 1%";
   private static final List<String> SERVERS = List.of("a8", "a9", "b9", "c9");
 
+  private record ZoneInstant(String zone, long instantUs) {}
+
   private final ScenarioCluster scene = new ScenarioCluster();
   private final Map<String, SourceHost> hosts = new HashMap<>();
   private final Map<String, List<Line>> pages = new HashMap<>();
   private final List<Message> sent = new ArrayList<>();
+  private final Map<Message, Host> senders = new IdentityHashMap<>();
 
   /** Adds servers that have series and no gauges. No metric of theirs is declared. */
   SeriesPathTest() {
@@ -67,6 +74,7 @@ class SeriesPathTest {
               @Override
               public void onSent(Host from, Host to, Message message) {
                 sent.add(message);
+                senders.put(message, from);
               }
             });
     scene.run(4 * BEAT_US);
@@ -117,7 +125,10 @@ class SeriesPathTest {
     scene.run(BEAT_US);
 
     assertThat(sentOf(Report.class)).isNotEmpty().allMatch(report -> report.expressions() == null);
-    assertThat(sentOf(Digest.class)).allMatch(digest -> digest.covered().cardinality() <= 2);
+    assertThat(subjectsCovered().values())
+        .as("the fleet's sum and the site's max")
+        .isNotEmpty()
+        .allMatch(covered -> covered.cardinality() <= 2);
   }
 
   @Test
@@ -130,10 +141,27 @@ class SeriesPathTest {
     List<Told> told = scene.run(2 * BEAT_US);
 
     assertThat(boundedBeats("often", told).stream().distinct()).hasSize(8);
+    Map<ZoneInstant, BitSet> covered = subjectsCovered();
+    covered.keySet().removeIf(at -> Timetable.DEFAULT.isBeat(at.instantUs()));
+    assertThat(covered)
+        .as("four zones, at three instants after each of two beats")
+        .hasSize(4 * 3 * 2)
+        .allSatisfy(
+            (at, subjects) -> assertThat(subjects.stream()).hasSize(at.zone().equals("a") ? 2 : 1));
+    assertThat(sentOf(Digest.class))
+        .filteredOn(
+            digest -> zoneOf(digest).equals("a") && Timetable.DEFAULT.isBeat(digest.instantUs()))
+        .flatMap(digest -> Update.decode(digest.changes().updates(), new KeyPool()))
+        .flatMap(update -> update.values().listed())
+        .as("a beat sends again only the gauges, which move and add up to some 200")
+        .isNotEmpty()
+        .allMatch(value -> value.hi() < 1_000);
     assertThat(sentOf(Digest.class))
         .filteredOn(digest -> !Timetable.DEFAULT.isBeat(digest.instantUs()))
-        .isNotEmpty()
-        .allMatch(digest -> digest.covered().cardinality() <= 2);
+        .map(Digest::reports)
+        .as("a poll asks for exact values, so each group costs one report even if it has not moved")
+        .satisfies(
+            reports -> assertThat(reports.stream().mapToInt(n -> n).sum()).isEqualTo(5 * 3 * 2));
   }
 
   @Test
@@ -493,6 +521,23 @@ class SeriesPathTest {
 
   private SourceHost host(String id) {
     return requireNonNull(hosts.get(id));
+  }
+
+  /** Returns the subjects that any of an instant's digests spoke for. */
+  private Map<ZoneInstant, BitSet> subjectsCovered() {
+    Map<ZoneInstant, BitSet> covered = new HashMap<>();
+    for (Digest digest : sentOf(Digest.class)) {
+      ZoneInstant at = new ZoneInstant(zoneOf(digest), digest.instantUs());
+      covered.computeIfAbsent(at, first -> new BitSet()).or(digest.covered());
+    }
+    return covered;
+  }
+
+  private String zoneOf(Digest digest) {
+    return Stream.of("a", "b", "c", "d")
+        .filter(site -> scene.world.relaysOf(site).contains(senders.get(digest)))
+        .findAny()
+        .orElseThrow();
   }
 
   private <T> List<T> sentOf(Class<T> kind) {
