@@ -26,6 +26,7 @@ The two must now cancel to within 1.3 ms: twice 200 ppm of 3 s, and the error of
 ## The runs
 
 The seed meets the same faults as before, and passes. `TrialTest` keeps it, and `ClockSyncTest` has the case by itself.
+A seed can drift away from its fault, so the script `HiddenSleep` arranges the same, and `PlantedBugsTest` sees it fail without the rule.
 Two older examples there let a minute and half a minute pass without a reading. They now read the clocks each second, and assert the same.
 
 Seeds from 5000001 were then run: 1,500 plain, 1,500 with `--series`, 1,000 with `--large` and 1,000 with both. None failed.

@@ -30,6 +30,10 @@ A bug in `Layout` is the same at both ends, and the relay checks the result, so 
 Those that an honest proposal would hide are left to `AnyProposal`, which checks the coordinator's summaries against the sources' own values.
 
 One older bug, an alert that is clear if its listed groups are, was caught by seed 7 until the trials were given one more question, and then by none of 300.
-A script, `UnlistedOffender`, now arranges what it needs.
+A script, `UnlistedOffender`, now arranges what it needs. Every trial with series now also has an alert that mostly holds only of a customer that one server alone has,
+and 8 of the first 60 seeds catch the bug.
+
+One saving is gone. Between beats, a series' value that had not changed used not to be sent again. A poll now asks for exact tallies, so each polled group costs one report
+at each instant. `SeriesPathTest` counts them. Letting filters answer a poll was not tried.
 
 Two guesses were wrong. A relative slack of zero does not change its form on the wire, and a cell with infinite noise does not spoil the market for the others.

@@ -48,12 +48,24 @@ final class FormulaUsers {
     context
         .timeline()
         .after(FIRST_PUTS_US, () -> IntStream.rangeClosed(1, MAX_QUERIES).forEach(this::put));
+    context.timeline().after(FIRST_PUTS_US, this::putAlertOnRareCustomers);
     context.nowAndThen(
         random, random.spreadUs(1_000_000, 10_000_000), () -> put(random.count(1, MAX_QUERIES)));
   }
 
   private void put(int number) {
     users.tryWrite("f" + number, random.of(0.5) ? gaugeFormula() : seriesAlert());
+  }
+
+  /**
+   * The least of many servers' sessions is seldom this high, so this alert mostly holds only of a
+   * customer that one server alone has. Nobody reports that customer while its server is missing.
+   */
+  private void putAlertOnRareCustomers() {
+    SeriesQuestion question = new SeriesQuestion(Kind.LEAST_BY_CUSTOMER, "", "");
+    Query query = question.alert(" > 200");
+    context.truth().pages().register(query.expression().toString(), question);
+    users.tryWrite("rare", query);
   }
 
   private Query gaugeFormula() {

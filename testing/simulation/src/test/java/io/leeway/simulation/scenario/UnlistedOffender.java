@@ -14,7 +14,7 @@ import java.util.Map;
 
 /**
  * Every group that has been reported is certainly clear, and a dead server holds another that is
- * over the threshold. Random trials seldom have both at once.
+ * over the threshold.
  */
 public final class UnlistedOffender implements Runnable {
   @Override

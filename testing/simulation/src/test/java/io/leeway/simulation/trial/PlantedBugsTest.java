@@ -3,6 +3,7 @@ package io.leeway.simulation.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.evidence.AnyProposal;
+import io.leeway.simulation.scenario.HiddenSleep;
 import io.leeway.simulation.scenario.LateReports;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.scenario.UnlistedOffender;
@@ -75,6 +76,9 @@ class PlantedBugsTest {
             "protocol.time.ClockSync",
             "believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip",
             "wall.isErrorKnown() ? own.time() : byRoundTrip")),
+
+    A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP(
+        "Containment", new Patch("protocol.time.ClockSync", "wasPaused ||", "")),
 
     /** A source that has said nothing is taken to be counted in its group's tally. */
     SILENCE_IS_TAKEN_AS_INSIDE_THE_FILTER(
@@ -490,6 +494,11 @@ reports[source] = new SourceReport(
     assertCaught(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks(), scratch);
   }
 
+  @Test
+  void aSleepThatAStepHidesIsCaughtByAScript(@TempDir Path scratch) throws Exception {
+    assertCaught(Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP, new HiddenSleep(), scratch);
+  }
+
   /**
    * An honest relay seldom or never proposes what these need, so the seeds cannot be left to find
    * them.
@@ -515,7 +524,7 @@ reports[source] = new SourceReport(
             EnumSet.of(
                 Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE,
                 Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED,
-                Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE));
+                Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP));
     bugsOfTheLink().forEach(bugs::remove);
     return bugs.stream();
   }
