@@ -33,7 +33,8 @@ PATIENCE_S = 240
 # matters a little to a rate, whose samples are stamped by the reader, and more to real activity.
 CONSTANT, STEADY, REAL = 0, 0.002, 0.02
 
-Groups = dict[tuple[tuple[str, str], ...], Interval]
+Labels = tuple[tuple[str, str], ...]
+Groups = dict[Labels, Interval]
 
 
 class Case(NamedTuple):
@@ -109,6 +110,10 @@ def start_prometheus(processes: Processes, targets: list[dict[str, object]]) -> 
     return f"http://127.0.0.1:{port}"
 
 
+def buckets_of(answer: Answer) -> dict[Labels, Interval | None]:
+    return {tuple(sorted(group.labels.items())): group.bucket for group in answer.groups}
+
+
 def intervals_of(answer: Answer) -> Groups:
     parts = answer.ranking or answer.groups
     if parts:
@@ -130,6 +135,10 @@ def disagreement(case: Case, answer: Answer, prometheus: str) -> str | None:
         margin = case.sampling_error * abs(value)
         if not ours[group].lo - margin <= value <= ours[group].hi + margin:
             return f"{dict(group)}: {value} is not in {ours[group]}"
+    if case.promql.startswith("histogram_quantile"):
+        for group, bucket in buckets_of(answer).items():
+            if bucket is None or not bucket.lo <= theirs[group] <= bucket.hi:
+                return f"{dict(group)}: {theirs[group]} is not in the bucket {bucket}"
     return None
 
 

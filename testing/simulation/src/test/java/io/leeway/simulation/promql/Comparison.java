@@ -83,8 +83,12 @@ final class Comparison {
         .forEach(
             (labels, value) -> {
               Result group = groups.get(labels);
-              require(
-                  group == null || holds(group.bucket(), value), labels + " is not in its bucket");
+              if (group != null) {
+                require(holds(group.bucket(), value), labels + " is not in its bucket");
+                require(
+                    group.bucket() != null || group.status() != Status.BOUNDED,
+                    labels + " has no bucket");
+              }
             });
   }
 
