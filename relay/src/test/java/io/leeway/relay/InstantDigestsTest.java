@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +11,9 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.roster.Member;
@@ -22,6 +25,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ReportTimes;
@@ -30,6 +34,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.InstantReports;
 import io.leeway.relay.evidence.SourceReport;
+import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +115,18 @@ class InstantDigestsTest {
 
     assertThat(beat(3_000, -900).reports()).isZero();
     assertThat(beat(8_100).reports()).isOne();
+  }
+
+  @Test
+  void aMedianInOneZoneCostsOneReport() {
+    follow(Combination.DISTRIBUTION, Slack.NONE, 0, 1, 2, 3, 4);
+
+    Digest digest = beat(900, -400, 30, 700, -800);
+
+    assertThat(digest.reports()).isOne();
+    Update update = Update.decode(digest.changes().updates(), new KeyPool()).get(0);
+    KeyedValue median = new Distribution(update.values()).quantile(new BigDecimal("0.5"));
+    assertThat(requireNonNull(median).range()).isEqualTo(Range.exactly(1_030));
   }
 
   @Test

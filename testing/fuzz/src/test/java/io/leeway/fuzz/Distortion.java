@@ -8,6 +8,7 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -93,6 +94,8 @@ record Distortion(Choices choices) {
       return Key.of(choices.oneOf(TEXTS), choices.oneOf(TEXTS));
     } else if (value instanceof BitSet bits) {
       return flipOne((BitSet) bits.clone());
+    } else if (value instanceof KeyedValue keyed && choices.below(2) == 0) {
+      return withExtremeEnds(keyed);
     } else if (value instanceof Positions) {
       return Positions.of(flipOne(flipOne(new BitSet())));
     } else if (value instanceof SortedMap) {
@@ -121,6 +124,15 @@ record Distortion(Choices choices) {
     } catch (MalformedMessageException | IllegalArgumentException cannotBeEncoded) {
       return changes;
     }
+  }
+
+  /** A value's ends must be in order, so they are both changed at once. */
+  private KeyedValue withExtremeEnds(KeyedValue value) {
+    List<Double> numbers = DOUBLES.stream().filter(number -> !number.isNaN()).toList();
+    double one = choices.oneOf(numbers);
+    double other = choices.oneOf(numbers);
+    return new KeyedValue(
+        value.key(), Math.min(one, other), Math.max(one, other), value.surely(), value.possibly());
   }
 
   private BitSet flipOne(BitSet bits) {

@@ -98,7 +98,7 @@ class TermResultTest {
   }
 
   /** As a round does it: probe, and look closer at where the result was. */
-  @Property(tries = 1_000)
+  @Property(tries = 2_000)
   void probingMeetsTheBound(@ForAll("cases") Case asked, @ForAll Random random) {
     Sampled fleet = new Sampled(random, false);
     Listing listing = anyListing(asked.term(), random);

@@ -19,6 +19,7 @@ import io.leeway.link.Probe;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
+import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
@@ -26,8 +27,11 @@ import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,10 +45,13 @@ class ProbePlannerTest {
   private static final long PASS_US = 200_000;
   private static final long DEADLINE_US = 1_000_000;
   private static final List<Float> FILTER_WIDTHS = List.of(10f, 100f, 40f);
+  private static final Key BIN_OF_ZERO = Key.of("0", "0");
 
   private final TermRegistry registry = Fixtures.registry();
   private final LiveTerm sum = Fixtures.termOf(registry, "sum(load) within 1");
   private final LiveTerm max = Fixtures.termOf(registry, "max(load) within 1");
+  private final LiveTerm median = Fixtures.termOf(registry, "quantile(0.5, load) within 1");
+  private final LiveTerm top = Fixtures.termOf(registry, "topk(1, load) within 1");
   private final Roster roster = threeZones();
   private final List<ScriptedRelay> relays =
       IntStream.range(0, FILTER_WIDTHS.size())
@@ -70,11 +77,22 @@ class ProbePlannerTest {
               new BitSet(),
               List.of(),
               0,
-              List.of(new Plan.NewRule(0, rule), new Plan.NewRule(1, rule)),
+              IntStream.range(0, 4).mapToObj(number -> new Plan.NewRule(number, rule)).toList(),
               null);
       relay.session.record(plan);
       relay.follow(plan);
-      relay.say(0, true, update(0, half), update(1, half));
+      List<KeyedValue> sources =
+          List.of(
+              KeyedValue.of(Key.of("a" + zone), half, half),
+              KeyedValue.of(Key.of("b" + zone), half, half));
+      Update[] updates = {
+        update(relay.numberOf(sum), half),
+        update(relay.numberOf(max), half),
+        update(relay.numberOf(median), List.of(KeyedValue.of(BIN_OF_ZERO, 2, 2))),
+        update(relay.numberOf(top), sources)
+      };
+      Arrays.sort(updates, Comparator.comparingInt(Update::number));
+      relay.say(0, true, updates);
       own.add(relay.say(BEAT_US, true), 0);
     }
   }
@@ -94,6 +112,35 @@ class ProbePlannerTest {
     narrow(max, 20, 0);
 
     assertThat(probes).containsOnlyKeys(1, 2);
+  }
+
+  @Test
+  void aQuantileIsCountedInEveryZoneInBinsThatFitItsWidth() {
+    Range window = new Range(64, 100);
+
+    narrow(median, new ProbeTarget(Key.NONE, window, 1), 0);
+
+    assertThat(probes).containsOnlyKeys(0, 1, 2);
+    // Between 64 and 128, seven bits make bins of half the width.
+    Listing bins = Listing.ofBins(window, Range.ALL, 7);
+    probes.forEach(
+        (zone, probe) ->
+            assertThat(probe.requests())
+                .containsExactly(new Probe.Request(relays.get(zone).numberOf(median), bins)));
+  }
+
+  @Test
+  void aRankingIsAskedOfEveryZoneThatHasNotJustGivenItsLeaders() {
+    List<KeyedValue> leader = List.of(KeyedValue.of(Key.of("a2"), 7, 7));
+    own.add(relays.get(2).say(BEAT_US, false, update(relays.get(2).numberOf(top), leader)), 0);
+
+    narrow(top, new ProbeTarget(Key.of("a1"), new Range(0, 100), 0), 0);
+
+    assertThat(probes).containsOnlyKeys(0, 1);
+    probes.forEach(
+        (zone, probe) ->
+            assertThat(probe.requests())
+                .containsExactly(new Probe.Request(relays.get(zone).numberOf(top), Listing.of(1))));
   }
 
   @Test
@@ -128,11 +175,13 @@ class ProbePlannerTest {
   private long narrow(LiveTerm term, double width, long nowUs) {
     own.amend(registry.terms(), nowUs);
     Range value = requireNonNull(own.summaryOf(term).values().get(Key.NONE)).range();
+    return narrow(term, new ProbeTarget(Key.NONE, value, width), nowUs);
+  }
+
+  private long narrow(LiveTerm term, ProbeTarget target, long nowUs) {
+    own.amend(registry.terms(), nowUs);
     long againAtUs =
-        planner.narrow(
-            term,
-            new ProbeTarget(Key.NONE, value, width),
-            new ProbePlanner.Pacing(nowUs, PASS_US, DEADLINE_US));
+        planner.narrow(term, target, new ProbePlanner.Pacing(nowUs, PASS_US, DEADLINE_US));
     probes.clear();
     planner.flush(BEAT_US, (session, probe) -> probes.put(session.zone().number(), (Probe) probe));
     return againAtUs;

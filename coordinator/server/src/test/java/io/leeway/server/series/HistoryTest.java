@@ -116,6 +116,37 @@ class HistoryTest {
   }
 
   @Test
+  void aScrapeExceedsItsLimitOnlyByItsHeadersAndOneLineForEachAnswerLeftOut() {
+    int limit = 10_000;
+    Result each = answer("q", 2, Status.BOUNDED).result();
+    List<Answer.Group> groups =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> new Answer.Group(new TreeMap<>(Map.of("k", "v" + i)), each))
+            .toList();
+    Answer huge = new Answer("huge", 1, 2 * SECOND, 5 * SECOND, each, groups);
+
+    List<String> lines =
+        Exposition.of(List.of(answers("many", 100), List.of(huge)), 3 * SECOND, limit)
+            .lines()
+            .filter(line -> !line.startsWith("#"))
+            .toList();
+
+    List<String> leftOut =
+        lines.stream().filter(line -> line.matches("leeway_query_status.* 0\\.0")).toList();
+    String count = "leeway_queries_left_out " + leftOut.size();
+    assertThat(lines)
+        .contains(count)
+        .filteredOn(line -> line.contains("query=\"huge\""))
+        .containsExactly("leeway_query_status{query=\"huge\"} 0.0");
+    assertThat(lengthOf(lines))
+        .isLessThanOrEqualTo(limit + lengthOf(leftOut) + lengthOf(List.of(count)));
+  }
+
+  private static long lengthOf(List<String> lines) {
+    return lines.stream().mapToLong(line -> line.length() + 1).sum();
+  }
+
+  @Test
   void aScrapeThatFitsIsWholeHoweverUnequalItsOwnersAre() {
     List<List<Answer>> byOwner = List.of(answers("a", 60), answers("b", 25), answers("c", 1));
     String whole = Exposition.of(byOwner, 3 * SECOND);

@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import static io.leeway.protocol.wire.WireReader.require;
-
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;

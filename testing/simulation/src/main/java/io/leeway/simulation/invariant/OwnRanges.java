@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import static io.leeway.protocol.wire.WireReader.require;
-
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.number.Range;

@@ -85,7 +85,7 @@ final class RandomZone {
             ? Reading.UNKNOWN
             : new Reading(
                 truth.gauge() - anyDoubt(),
-                truth.gauge(),
+                truth.gauge() + anyDoubt(),
                 random.nextInt(9) == 0 ? 500 : none,
                 none);
     EncodedReadings encoded =
@@ -123,7 +123,7 @@ final class RandomZone {
       if (random.nextInt(40) == 0) {
         values.add(KeyedValue.perhaps(key, value, value));
       } else if (series.containsKey(key)) {
-        values.add(KeyedValue.of(key, value, value + anyDoubt()));
+        values.add(KeyedValue.of(key, value - anyDoubt(), value + anyDoubt()));
       }
     }
     return ExpressionReading.of(values);

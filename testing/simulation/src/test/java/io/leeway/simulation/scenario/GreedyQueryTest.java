@@ -1,6 +1,7 @@
 package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Status;
@@ -36,7 +37,12 @@ class GreedyQueryTest implements Wiretap {
         .extracting(Told::answer)
         .anyMatch(answer -> answer.query().equals("greedy") && answer.status() != Status.BOUNDED)
         .anyMatch(answer -> answer.query().equals("all"))
-        .allMatch(answer -> answer.query().equals("greedy") || answer.status() == Status.BOUNDED);
+        .allMatch(answer -> answer.query().equals("greedy") || answer.status() == Status.BOUNDED)
+        .filteredOn(answer -> answer.query().equals("greedy"))
+        .allMatch(
+            answer ->
+                (answer.status() == Status.BOUNDED)
+                    == (requireNonNull(answer.range()).width() == 0));
   }
 
   @Override

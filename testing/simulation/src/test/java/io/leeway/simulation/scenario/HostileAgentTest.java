@@ -93,11 +93,7 @@ class HostileAgentTest {
             Collections.nCopies(100, new Move("a0", report.incarnation(), 0, 100, when, true)));
 
     int passedOn =
-        countFromRelays(
-            message ->
-                message instanceof Moves moves
-                    ? (int) moves.sources().stream().filter(move -> move.spikeAt() != null).count()
-                    : 0);
+        countFromRelays(message -> message instanceof Moves moves ? moves.sources().size() : 0);
 
     assertThat(passedOn).isBetween(1, 3 * BEATS);
   }

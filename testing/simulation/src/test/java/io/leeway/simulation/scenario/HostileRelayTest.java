@@ -12,9 +12,12 @@ import io.leeway.link.Frame;
 import io.leeway.link.Moves;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
@@ -110,7 +113,13 @@ class HostileRelayTest {
     // So that it also speaks between a source's retirement and the end of the session.
     scene.put("hostile", "sum(load{site=\"" + hostile + "\"}) within 20% every 450ms");
     followEachDigestWith(
-        digest -> List.of(newListings(), withKeys(digest, 1_000), manyMoves(digest), churn()));
+        digest ->
+            List.of(
+                newListings(),
+                withKeys(digest, 10_000),
+                manyMoves(digest),
+                churn(),
+                manyRules(digest)));
     assertBystanderIsAnswered();
     assertBystanderIsAnswered();
     long before = footprint();
@@ -224,6 +233,13 @@ class HostileRelayTest {
         List.of(),
         again.changes(),
         like.covered());
+  }
+
+  /** Only a coordinator should send a plan. */
+  private static Plan manyRules(Digest digest) {
+    List<Plan.NewRule> rules =
+        Collections.nCopies(10_000, new Plan.NewRule(0, Rule.exact(Listing.ALL)));
+    return new Plan(digest.changes().plans(), new BitSet(), List.of(), 0, rules, null);
   }
 
   private Moves manyMoves(Digest digest) {
