@@ -1,5 +1,7 @@
 package io.leeway.simulation.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.wire.MessageCodec;
@@ -48,7 +50,7 @@ final class ClockDoubts implements Wiretap {
             .map(source -> new Gauge(source, moment.metric().name(), instantUs))
             .mapToDouble(gauge -> widths.getOrDefault(gauge, 0.0))
             .summaryStatistics();
-    return switch (moment.query().aggregate()) {
+    return switch (requireNonNull(moment.query().aggregate())) {
       case SUM -> doubts.getSum();
       case AVG -> doubts.getSum() / reporting;
       case MAX, MIN, QUANTILE, TOPK, BOTTOMK -> doubts.getMax();
