@@ -77,7 +77,12 @@ Fewer frames cost accuracy between beats almost in proportion to the delay. No o
 
 ## What it measured
 
-MEASURED
+The [benchmarks](../docs/benchmarks.md#one-pipeline) have the runs, beside those of `three-pipelines`. In short:
+
+- **Gauges cost 3 to 6% more reports** on `kestrel` and `noisy`, and 10% more on `weathered`. `spikes` and `lockstep` cost a half and a third of what they did.
+- **Series have filters,** and a looser bound now costs less.
+- **Reallocation saves little.** With `--allocator equal`, reports were 1.95 against 1.85 on `kestrel`, and 4.81 against 4.73 on `noisy`.
+- **Processor time did not fall.** We had expected it to, since a beat does less. It was the main reason for the change, after the series.
 
 ## Faults found on the way
 

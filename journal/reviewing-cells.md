@@ -33,6 +33,8 @@ One older bug, an alert that is clear if its listed groups are, was caught by se
 A script, `UnlistedOffender`, now arranges what it needs. Every trial with series now also has an alert that mostly holds only of a customer that one server alone has,
 and 8 of the first 60 seeds catch the bug.
 
+The new questions changed what every seed with series draws. Two pinned seeds, 3304000265 and 3305600135, may no longer reach the rare answers for which they were pinned.
+
 One saving is gone. Between beats, a series' value that had not changed used not to be sent again. A poll now asks for exact tallies, so each polled group costs one report
 at each instant. `SeriesPathTest` counts them. Letting filters answer a poll was not tried.
 

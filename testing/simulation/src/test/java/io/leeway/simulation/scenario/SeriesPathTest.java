@@ -156,6 +156,13 @@ class SeriesPathTest {
         .as("a beat sends again only the gauges, which move and add up to some 200")
         .isNotEmpty()
         .allMatch(value -> value.hi() < 1_000);
+    assertThat(
+            sentOf(Digest.class).stream()
+                .filter(digest -> Timetable.DEFAULT.isBeat(digest.instantUs()))
+                .mapToInt(Digest::reports)
+                .sum())
+        .as("at a beat, only the gauges of a zone cost a report")
+        .isEqualTo(6);
     assertThat(sentOf(Digest.class))
         .filteredOn(digest -> !Timetable.DEFAULT.isBeat(digest.instantUs()))
         .map(Digest::reports)
