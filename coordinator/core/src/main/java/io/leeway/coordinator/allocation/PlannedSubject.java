@@ -101,7 +101,8 @@ public final class PlannedSubject {
 
   /** Sets the rule that one term needs. */
   void require(LiveTerm term, Rule rule) {
-    if (!rule.equals(rules.put(term, rule))) {
+    if (!rule.equals(rules.get(term))) {
+      rules.put(term, rule);
       zone.onRuleChanged(this);
     }
   }

@@ -11,7 +11,9 @@ import io.leeway.model.reduction.Quantile;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Draws up the rules of this coordinator's zones, after each beat, and sends out those that have
@@ -36,6 +38,11 @@ public final class Planner {
   private final ZonePlans plans;
   private final MovePlanner moves;
   private final TaskQueue tasks;
+
+  /** The rule that all the subjects of a term have, for terms that are not sums. */
+  private final Map<LiveTerm, Rule> given = new HashMap<>();
+
+  private long additions;
   private long closedBeatUs = Long.MIN_VALUE;
   private long plannedBeatUs = Long.MIN_VALUE;
   private long zonesGained;
@@ -81,6 +88,10 @@ public final class Planner {
       sweptVersion = registry.version();
       tasks.forEach(plans.all(), ZONES_PER_TASK, this::dropUnused);
     }
+    if (isFull || plans.additions() != additions) {
+      additions = plans.additions();
+      given.clear();
+    }
     List<SumRules> sums = new ArrayList<>();
     tasks.forEach(
         List.copyOf(registry.terms()),
@@ -106,20 +117,21 @@ public final class Planner {
   /** Sums share their cells' widths, so they are only collected here. */
   private void plan(LiveTerm term, Roster roster, List<SumRules> sums) {
     TermResult latest = term.statistics().latest();
-    List<PlannedSubject> subjects =
-        latest == null || term.groups().isEmpty() ? List.of() : plans.subjectsOf(term, roster);
-    if (latest == null || subjects.isEmpty()) {
+    if (latest == null || term.groups().isEmpty() || !plans.hasSubjectsOf(term, roster)) {
       return;
     }
     term.beginPlan();
     if (term.question().combination() == Combination.SUM) {
-      sums.add(new SumRules(term, subjects, term.resolveMembers(roster), latest));
+      sums.add(
+          new SumRules(term, plans.subjectsOf(term, roster), term.resolveMembers(roster), latest));
     } else {
       Rule rule =
           term.reduction() instanceof Quantile
               ? QuantileRules.of(term, roster)
               : ExtremeRules.of(term, roster);
-      subjects.forEach(subject -> subject.require(term, rule));
+      if (!rule.equals(given.put(term, rule))) {
+        plans.subjectsOf(term, roster).forEach(subject -> subject.require(term, rule));
+      }
     }
   }
 

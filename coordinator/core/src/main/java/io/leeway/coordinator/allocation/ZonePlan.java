@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ public final class ZonePlan {
   /** The subjects of each gauge, by the session's number for it. */
   private final Map<Integer, Set<PlannedSubject>> byMetric = new HashMap<>();
 
+  /** The same subjects, by each source that they have. */
+  private final List<List<PlannedSubject>> bySource;
+
   private BitSet removed = new BitSet();
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
@@ -48,6 +52,8 @@ public final class ZonePlan {
 
   ZonePlan(RelaySession session) {
     this.session = session;
+    this.bySource =
+        Stream.<List<PlannedSubject>>generate(ArrayList::new).limit(session.zone().size()).toList();
     session.listen(this::onRecentred);
   }
 
@@ -66,9 +72,7 @@ public final class ZonePlan {
 
   /** Returns the subjects that one source's gauge is in. */
   public List<PlannedSubject> subjectsOf(int metric, int source) {
-    return subjectsOf(metric).stream()
-        .filter(planned -> planned.subject().sources().contains(source))
-        .toList();
+    return bySource.get(source).stream().filter(planned -> planned.metric() == metric).toList();
   }
 
   /** Returns a negative number if the layout has no such subject. */
@@ -105,7 +109,7 @@ public final class ZonePlan {
     if (planned == null && sources.size() > 0 && number < Layout.MAX_SUBJECTS) {
       planned = new PlannedSubject(this, number, subject, metricOf(term));
       if (planned.metric() >= 0) {
-        byMetric.computeIfAbsent(planned.metric(), first -> new LinkedHashSet<>()).add(planned);
+        index(planned);
       }
       subjects.put(subject, planned);
       numbers.set(number);
@@ -126,7 +130,9 @@ public final class ZonePlan {
       PlannedSubject planned = byNumber.get(number);
       if (planned != null && !planned.dropUnusedTerms()) {
         subjects.remove(planned.subject());
-        byMetric.values().forEach(ofMetric -> ofMetric.remove(planned));
+        if (planned.metric() >= 0) {
+          unindex(planned);
+        }
         byNumber.set(number, null);
         numbers.clear(number);
         withNewRules.clear(number);
@@ -185,6 +191,16 @@ public final class ZonePlan {
     hasSentAny = true;
     session.record(plan);
     return plan;
+  }
+
+  private void index(PlannedSubject planned) {
+    byMetric.computeIfAbsent(planned.metric(), first -> new LinkedHashSet<>()).add(planned);
+    planned.subject().sources().stream().forEach(source -> bySource.get(source).add(planned));
+  }
+
+  private void unindex(PlannedSubject planned) {
+    requireNonNull(byMetric.get(planned.metric())).remove(planned);
+    planned.subject().sources().stream().forEach(source -> bySource.get(source).remove(planned));
   }
 
   private int metricOf(LiveTerm term) {

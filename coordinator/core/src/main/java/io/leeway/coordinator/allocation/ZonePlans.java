@@ -47,6 +47,7 @@ public final class ZonePlans implements SubjectNumbers {
   private final BitSet zones = new BitSet();
   private boolean hasNewSessions;
   private long zonesGained;
+  private long additions;
   private long addedVersion;
   private long addAtUs = Long.MIN_VALUE;
 
@@ -120,12 +121,22 @@ public final class ZonePlans implements SubjectNumbers {
     return zonesGained;
   }
 
+  /** Returns how many times terms have been added to sessions. */
+  long additions() {
+    return additions;
+  }
+
+  boolean hasSubjectsOf(LiveTerm term, Roster roster) {
+    context.progress().onStep();
+    return term.resolveMembers(roster).slicesIn(zones).stream()
+        .anyMatch(slice -> subjectOf(term, slice) != null);
+  }
+
   /** Returns a term's subjects in this coordinator's zones. */
   List<PlannedSubject> subjectsOf(LiveTerm term, Roster roster) {
-    context.progress().onStep();
     List<PlannedSubject> subjects = new ArrayList<>();
     for (Slice slice : term.resolveMembers(roster).slicesIn(zones)) {
-      PlannedSubject subject = requireNonNull(byZone.get(slice.zone().number())).subjectOf(term);
+      PlannedSubject subject = subjectOf(term, slice);
       if (subject != null) {
         subjects.add(subject);
       }
@@ -137,6 +148,10 @@ public final class ZonePlans implements SubjectNumbers {
   public @Nullable ZonePlan planOf(RelaySession session) {
     ZonePlan zone = byZone.get(session.zone().number());
     return zone != null && zone.session() == session ? zone : null;
+  }
+
+  private @Nullable PlannedSubject subjectOf(LiveTerm term, Slice slice) {
+    return requireNonNull(byZone.get(slice.zone().number())).subjectOf(term);
   }
 
   /** Adds every term to the new sessions, and the new terms to every session. */
@@ -159,6 +174,7 @@ public final class ZonePlans implements SubjectNumbers {
       }
     }
     addedVersion = registry.version();
+    additions++;
   }
 
   /** Returns the zones whose sessions are new. */
