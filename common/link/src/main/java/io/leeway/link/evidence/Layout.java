@@ -73,6 +73,7 @@ public final class Layout {
   private final KeyPool keys;
   private final List<@Nullable Entry> entries = new ArrayList<>();
   private final Object2IntMap<Subject> numbers = new Object2IntLinkedOpenHashMap<>();
+  private final Map<Question, Question> questions = new HashMap<>();
   private long plans;
   private int cells;
   private long steps;
@@ -148,7 +149,8 @@ public final class Layout {
     require(plan.serial() == plans, "a plan was lost");
     plans++;
     plan.removed().stream().forEach(this::remove);
-    plan.added().forEach(added -> add(added.number(), new Entry(added.subject(), plan.sinceUs())));
+    plan.added()
+        .forEach(added -> add(added.number(), new Entry(intern(added.subject()), plan.sinceUs())));
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.rule = changed.rule();
@@ -248,6 +250,18 @@ public final class Layout {
     cells += Tally.sizeOf(entry.centres);
     entry.unknown = update.unknown();
     entry.filter = null;
+  }
+
+  /**
+   * Has equal questions share one object, which stays in the processor's cache through a beat.
+   * Forgetting the questions only loses some of the sharing.
+   */
+  private Subject intern(Subject subject) {
+    if (questions.size() > numbers.size()) {
+      questions.clear();
+    }
+    return new Subject(
+        questions.computeIfAbsent(subject.question(), first -> first), subject.sources());
   }
 
   private void add(int number, Entry entry) {

@@ -28,6 +28,7 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
   static final int MAX_WEIGHT = 200_000;
 
   private static final int VALUE_WEIGHT = 8;
+  private static final KeyedValue NO_OTHER_KEY = KeyedValue.absent(Key.NONE);
 
   public KeyedSummary {
     if (unlisted != null && unlisted.surely() > 0) {
@@ -86,9 +87,8 @@ public record KeyedSummary(List<KeyedValue> listed, @Nullable KeyedValue unliste
 
   /** Returns whether this summary is true of some servers whenever the other is. */
   public boolean contains(KeyedSummary other) {
-    KeyedValue none = KeyedValue.absent(Key.NONE);
-    KeyedValue rest = requireNonNullElse(unlisted, none);
-    KeyedValue otherRest = requireNonNullElse(other.unlisted, none);
+    KeyedValue rest = requireNonNullElse(unlisted, NO_OTHER_KEY);
+    KeyedValue otherRest = requireNonNullElse(other.unlisted, NO_OTHER_KEY);
     if (!rest.contains(otherRest)) {
       return false;
     } else if (listed.size() == 1
