@@ -108,7 +108,7 @@ final class InstantDigests {
    * out.
    */
   private @Nullable Listing choose(int number, Subject subject, BitSet unsettled, BitSet arrived) {
-    if (covered[number] == subject && subject.sources().anyIn(arrived)) {
+    if (covered[number] == subject && !arrived.isEmpty() && subject.sources().anyIn(arrived)) {
       covered[number] = null;
     }
     if (covered[number] == subject

@@ -177,7 +177,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
     if (!source.isCurrent(hello.incarnation())) {
-      source.replaceIncarnation(Incarnation.of(hello));
+      source.replaceIncarnation(Incarnation.of(hello, sourceTable.intern(hello.gauges())));
     }
     sourceTable.locate(source, from);
     source.onHeard(hello.sentAtUs(), nowUs);

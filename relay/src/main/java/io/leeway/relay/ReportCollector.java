@@ -319,14 +319,17 @@ final class ReportCollector {
         && !areMany(filed.expected().cardinality() - filed.present().cardinality());
   }
 
+  private boolean isAnyLeftToAsk() {
+    return state != State.ASKING && !filed.present().equals(filed.expected());
+  }
+
   private boolean areMany(int sources) {
     return sources > Math.max(FEW_OVERDUE, filed.expected().cardinality() / MANY_OVERDUE_ONE_IN);
   }
 
   /** The last awaited report is passed on at once, and any other waits for a batch. */
   private long digestDueAtUs(long nowUs) {
-    boolean nobodyLeftToAsk = state == State.ASKING || filed.present().equals(filed.expected());
-    if (!awaited.isEmpty() || !nobodyLeftToAsk) {
+    if (!awaited.isEmpty() || isAnyLeftToAsk()) {
       return Math.max(nextBatchAtUs, deadlines.firstDigestAtUs());
     }
     return nowUs < deadlines.giveUpAtUs() ? nowUs : Math.max(nextBatchAtUs, nowUs);

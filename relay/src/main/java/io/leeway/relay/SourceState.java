@@ -28,12 +28,11 @@ final class SourceState {
   /** One run of an agent. */
   record Incarnation(
       long id, Member member, long fingerprint, List<String> gauges, AgentExpressions expressions) {
-    static Incarnation of(Hello hello) {
+    /** Takes the hello's gauges as {@link SourceTable#intern} returned them. */
+    static Incarnation of(Hello hello, List<String> gauges) {
       Member member =
           new Member(
               hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()));
-
-      List<String> gauges = hello.gauges().stream().map(String::intern).toList();
       return new Incarnation(
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }

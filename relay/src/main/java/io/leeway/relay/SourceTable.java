@@ -28,6 +28,7 @@ final class SourceTable {
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
   private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
   private List<SourceState> roster = List.of();
+  private List<String> lastGauges = List.of();
 
   /** Null if the relay is full. */
   @Nullable SourceState admit(String id, long nowUs) {
@@ -36,6 +37,17 @@ final class SourceTable {
 
   @Nullable SourceState find(String id) {
     return byId.get(id);
+  }
+
+  /**
+   * Returns an equal list of interned names. A zone's agents mostly have the same gauges, and so
+   * share one list, which every report is read by.
+   */
+  List<String> intern(List<String> gauges) {
+    if (!gauges.equals(lastGauges)) {
+      lastGauges = gauges.stream().map(String::intern).toList();
+    }
+    return lastGauges;
   }
 
   Collection<SourceState> all() {

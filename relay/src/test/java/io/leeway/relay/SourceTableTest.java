@@ -19,7 +19,8 @@ class SourceTableTest {
   /** With no coordinator, a relay's roster requests wait, and the roster can change meanwhile. */
   @Test
   void aRetiredSourceAppliesAgainOnlyIfItIsHeardAfterwards() {
-    Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
+    Incarnation run =
+        Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of());
     sourceTable.assign(List.of(new Enrolled("s", run.fingerprint(), Limits.NONE)), 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
     state.replaceIncarnation(run);
@@ -35,7 +36,8 @@ class SourceTableTest {
 
   @Test
   void onlyNewsOfTheRosterOrOfAnAddressNeedsABatch() {
-    Incarnation run = Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()));
+    Incarnation run =
+        Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of());
     List<Enrolled> roster = List.of(new Enrolled("s", run.fingerprint(), Limits.NONE));
     sourceTable.assign(roster, 0);
     SourceState state = requireNonNull(sourceTable.find("s"));

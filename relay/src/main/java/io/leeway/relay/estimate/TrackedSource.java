@@ -1,7 +1,8 @@
 package io.leeway.relay.estimate;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.leeway.protocol.datagram.MoveRule;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,11 @@ public final class TrackedSource {
   /** A smaller {@link MoveRules#difference} is not worth an order to a source that is quiet. */
   private static final double WORTH_AN_ORDER = 0.5;
 
-  private final Map<String, TrackedValue> values = new HashMap<>();
+  /** The numbers of the session's metrics, by name. All the zone's sources share one map. */
+  private Map<String, Integer> metrics = Map.of();
+
+  /** By the number of the metric. */
+  private TrackedValue[] values = {};
 
   /** By metric. It is null until this relay has had a plan for the source. */
   private @Nullable Map<String, MoveRule> rules;
@@ -36,23 +41,32 @@ public final class TrackedSource {
     return rulesHash;
   }
 
-  /** Starts a session, in which the source has this position and the metrics have this order. */
-  void place(int position, List<String> metrics) {
-    values.keySet().retainAll(metrics);
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      values
-          .computeIfAbsent(metrics.get(metric), name -> new TrackedValue())
-          .place(position, metric);
-    }
+  /** Starts a session, in which the source has this position and the metrics have these numbers. */
+  void place(int position, Map<String, Integer> numbers) {
+    TrackedValue[] placed = new TrackedValue[numbers.size()];
+    numbers.forEach(
+        (name, metric) -> {
+          placed[metric] = requireNonNullElseGet(value(name), TrackedValue::new);
+          placed[metric].place(position, metric);
+        });
+    metrics = numbers;
+    values = placed;
   }
 
   /** Null if the gauge is of no declared metric. */
   @Nullable TrackedValue value(String gauge) {
-    return values.get(gauge);
+    Integer metric = metrics.get(gauge);
+    return metric == null ? null : values[metric];
   }
 
-  Collection<TrackedValue> values() {
-    return values.values();
+  TrackedValue value(int metric) {
+    return values[metric];
+  }
+
+  void forgetIfSilentSince(long sinceUs) {
+    for (TrackedValue value : values) {
+      value.forgetIfSilentSince(sinceUs);
+    }
   }
 
   void countMove() {
@@ -66,14 +80,23 @@ public final class TrackedSource {
   boolean review(Function<TrackedValue, MoveRule> wanted) {
     double tolerance = WORTH_AN_ORDER / (1 + movesSincePlan);
     movesSincePlan = 0;
-    if (rules != null
-        && values().stream().allMatch(value -> value.fits(wanted.apply(value), tolerance))) {
+    if (rules != null && allFit(wanted, tolerance)) {
       return false;
     }
     Map<String, MoveRule> next = new HashMap<>();
-    values.forEach((metric, value) -> next.put(metric, value.obey(wanted.apply(value))));
+    metrics.forEach(
+        (name, metric) -> next.put(name, values[metric].obey(wanted.apply(values[metric]))));
     rules = next;
     rulesHash = next.hashCode();
+    return true;
+  }
+
+  private boolean allFit(Function<TrackedValue, MoveRule> wanted, double tolerance) {
+    for (TrackedValue value : values) {
+      if (!value.fits(wanted.apply(value), tolerance)) {
+        return false;
+      }
+    }
     return true;
   }
 }

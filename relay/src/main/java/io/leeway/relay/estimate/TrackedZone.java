@@ -25,10 +25,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,12 +55,11 @@ public final class TrackedZone {
 
   private final Assignment assignment;
   private final List<TrackedSource> sources;
-  private final List<String> metrics;
   private final List<CommonMove> commonMoves = new ArrayList<>();
   private final List<EncodedExpression> expressions;
 
-  /** The subjects that have targets, by number. */
-  private final Map<Integer, GroupFilter> groups = new TreeMap<>();
+  /** By the number of the subject. It has null for a subject that has no target. */
+  private final List<@Nullable GroupFilter> groups = new ArrayList<>();
 
   private final List<Moves.OfSource> ofSources = new ArrayList<>();
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
@@ -83,11 +82,14 @@ public final class TrackedZone {
     this.batches = new TokenBucket(BATCHES_AT_ONCE, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
     this.sources = sources;
-    this.metrics = assignment.metrics().stream().map(Metric::name).toList();
+    List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
     this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
     this.limiter = new MoveLimiter(sources.size());
+    Map<String, Integer> numbers = new HashMap<>();
+    metrics.forEach(name -> numbers.put(name, numbers.size()));
+    WireReader.require(numbers.size() == metrics.size(), "a metric is assigned twice");
     for (int position = 0; position < sources.size(); position++) {
-      sources.get(position).place(position, metrics);
+      sources.get(position).place(position, numbers);
     }
     for (int metric = 0; metric < metrics.size(); metric++) {
       commonMoves.add(new CommonMove(metric, values(metric, IntStream.range(0, sources.size()))));
@@ -114,7 +116,8 @@ public final class TrackedZone {
     double perSecond = MOST_OF_BUDGET * moves.budget() + SPARE_MOVES;
     allowance = new TokenBucket(perSecond, perSecond, nowUs);
     moves.targets().forEach(next -> aim(next.number(), next.target(), layout));
-    commonMoves.forEach(commonMove -> commonMove.follow(groups.values()));
+    List<GroupFilter> all = allGroups();
+    commonMoves.forEach(commonMove -> commonMove.follow(all));
     List<Integer> changed = new ArrayList<>();
     for (int position = 0; position < sources.size(); position++) {
       if (sources.get(position).review(this::wantedRule)) {
@@ -173,7 +176,8 @@ public final class TrackedZone {
 
   public GaugeStatistics statistics(GaugeRequest request) {
     WireReader.require(
-        request.metric() < metrics.size() && request.sources().allBelow(sources.size()),
+        request.metric() < assignment.metrics().size()
+            && request.sources().allBelow(sources.size()),
         "an unknown gauge");
     List<TrackedValue> values = values(request.metric(), request.sources().stream());
     return new GaugeStatistics(
@@ -203,11 +207,9 @@ public final class TrackedZone {
   /** A beat's reports bring news of moves that were lost, or were too small to send. */
   private void review(long nowUs) {
     long previousBeatUs = beatUs - assignment.timetable().beatUs();
-    for (TrackedSource source : sources) {
-      source.values().forEach(value -> value.forgetIfSilentSince(previousBeatUs));
-    }
+    sources.forEach(source -> source.forgetIfSilentSince(previousBeatUs));
     commonMoves.forEach(this::passOn);
-    passOnFor(groups.values(), nowUs);
+    passOnFor(allGroups(), nowUs);
   }
 
   /** Moves that change no group still count against the budget, and so are told of at last. */
@@ -263,15 +265,23 @@ public final class TrackedZone {
     }
   }
 
+  private List<GroupFilter> allGroups() {
+    return groups.stream().filter(Objects::nonNull).toList();
+  }
+
   private void aim(int number, @Nullable Target target, Layout layout) {
+    WireReader.require(number < layout.size(), "a target for an unknown subject");
+    while (groups.size() <= number) {
+      groups.add(null);
+    }
     GroupFilter group = groups.get(number);
     if (group != null && target != null) {
       group.aimAt(target);
     } else if (group != null) {
-      groups.remove(number);
+      groups.set(number, null);
       group.close();
     } else if (target != null) {
-      groups.put(number, groupOf(layout.subject(number), target));
+      groups.set(number, groupOf(layout.subject(number), target));
     }
   }
 
@@ -283,9 +293,6 @@ public final class TrackedZone {
   }
 
   private List<TrackedValue> values(int metric, IntStream positions) {
-    return positions
-        .mapToObj(
-            position -> Objects.requireNonNull(sources.get(position).value(metrics.get(metric))))
-        .toList();
+    return positions.mapToObj(position -> sources.get(position).value(metric)).toList();
   }
 }

@@ -122,7 +122,7 @@ final class Column {
             && test.right() instanceof Constant;
     ServerExpression operand =
         expression instanceof Binary test && isTest ? test.left() : expression;
-    return operand instanceof SeriesSelector selector ? selector.metrics().get(0) : null;
+    return operand instanceof SeriesSelector selector ? selector.metrics().get(0).intern() : null;
   }
 
   private static @Nullable ServerExpression decode(EncodedExpression encoded) {

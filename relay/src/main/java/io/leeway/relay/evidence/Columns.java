@@ -26,6 +26,9 @@ public final class Columns {
   /** By source, the columns that its agent is to evaluate. */
   private final BitSet[] orderedBySource;
 
+  /** By source, how many those are. Every report asks, so they are kept in one array. */
+  private final int[] orderedCounts;
+
   /**
    * Takes over the columns that an earlier version of the layout had too, since each is costly to
    * decode.
@@ -34,6 +37,7 @@ public final class Columns {
     this.columnBySubject = new int[layout.size()];
     this.subjectsBySource = new IntList[sources];
     this.orderedBySource = new BitSet[sources];
+    this.orderedCounts = new int[sources];
     Arrays.setAll(subjectsBySource, source -> new IntArrayList());
     Arrays.setAll(orderedBySource, source -> new BitSet());
     for (int number : layout.numbers()) {
@@ -49,7 +53,7 @@ public final class Columns {
   }
 
   public int countOrderedOf(int source) {
-    return orderedBySource[source].cardinality();
+    return orderedCounts[source];
   }
 
   public boolean isOrderedOf(int source, long expression) {
@@ -83,6 +87,7 @@ public final class Columns {
       subjectsBySource[source].add(number);
       if (isOrdered && countOrderedOf(source) < EncodedReadings.MAX_EXPRESSIONS) {
         orderedBySource[source].set(column);
+        orderedCounts[source] = orderedBySource[source].cardinality();
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.leeway.relay.evidence;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Subject;
@@ -205,10 +206,13 @@ public final class TrueTallies {
       if (bySubject[subjects.getInt(index)] != null) {
         int column = columns.columnOf(subjects.getInt(index));
         if (readings[column] == null) {
-          evaluated = evaluated == null ? said.expressions().decode() : evaluated;
-          readings[column] = read(source, columns.all().get(column), evaluated);
-          peaks[column] = columns.all().get(column).peak(said, 1);
-          troughs[column] = columns.all().get(column).peak(said, -1);
+          Column asked = columns.all().get(column);
+          if (evaluated == null && asked.isEvaluatedByAgents()) {
+            evaluated = said.expressions().decode();
+          }
+          readings[column] = read(source, asked, requireNonNullElse(evaluated, Map.of()));
+          peaks[column] = asked.peak(said, 1);
+          troughs[column] = asked.peak(said, -1);
         }
         demands[column] += requireNonNull(readings[column]).values().size();
       }

@@ -20,6 +20,8 @@ public record Metric(String name, String unit, double min, double max, double re
 
   public Metric {
     Names.checkIdentifier("metric name", name);
+    // A relay compares this name with the gauges of every report, which are interned too.
+    name = name.intern();
     if (!unit.isEmpty()) {
       Names.checkText("unit", unit);
     }
