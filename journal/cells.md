@@ -36,6 +36,8 @@ Once sums and extremes worked, group reports on full-size `kestrel` had to be at
 | with a leader kept above its band | | 1.92 |
 | with a max's ceiling set by 16 beats, and not 6 | 1.16 | 1.785 |
 
+Less cautious overbooking, a longer memory for ceilings and wider filters beside estimates each changed the last row by 0.005 at most.
+
 The first version failed, and the cause was maxes, which we had thought the easy part. A leader's filter reached down into the band of those behind it, so it could
 fall without a word, and one beat in twenty needed probes. The last version passes on traffic. **It fails the gate's other half:** digests, summaries and planning did not become five times cheaper.
 
@@ -80,9 +82,9 @@ Fewer frames cost accuracy between beats almost in proportion to the delay. No o
 The [benchmarks](../docs/benchmarks.md#one-pipeline) have the runs, beside those of `three-pipelines`. In short:
 
 - **Gauges cost 3 to 6% more reports** on `kestrel` and `noisy`, and 10% more on `weathered`. `spikes` and `lockstep` cost a half and a third of what they did.
-- **Series have filters,** and a looser bound now costs less.
+- **Series have filters.** With 12,000 servers and 5,000 queries, reports are 8.37 against 10.65, and 7.45 with bounds four times as loose. Partials are now the largest part, and no bound shrinks them.
 - **Reallocation saves little.** With `--allocator equal`, reports were 1.95 against 1.85 on `kestrel`, and 4.81 against 4.73 on `noisy`.
-- **Processor time did not fall.** We had expected it to, since a beat does less. It was the main reason for the change, after the series.
+- **Processor time did not fall.** We had expected it to, since a beat does less. [The profile](processor-time-of-cells.md) shows where it goes.
 
 ## Faults found on the way
 
