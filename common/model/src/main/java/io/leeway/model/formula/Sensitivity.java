@@ -58,6 +58,16 @@ public final class Sensitivity {
     share(formula, allowed);
   }
 
+  /**
+   * Returns whether a formula matches no pattern, which can cost any time however few groups it
+   * has.
+   */
+  public static boolean isCheap(Formula formula) {
+    return formula
+        .parts()
+        .noneMatch(part -> part instanceof Formula.Relabel relabel && !relabel.pattern().isEmpty());
+  }
+
   /** Returns the values of the formula's groups, where they have any. */
   public List<Range> results() {
     return whole.listed().values().stream().map(Sample::range).filter(Objects::nonNull).toList();
@@ -97,9 +107,16 @@ public final class Sensitivity {
   }
 
   private void requireExact(Formula formula) {
-    Map<Labels, Double> none = new HashMap<>();
-    resultOf(formula).listed().keySet().forEach(group -> none.put(group, 0.0));
-    share(formula, none);
+    for (Formula part : formula.parts().toList()) {
+      if (part instanceof Formula.Leaf leaf) {
+        inputs
+            .terms()
+            .get(leaf.term())
+            .listed()
+            .keySet()
+            .forEach(group -> widths.get(leaf.term()).put(group, 0.0));
+      }
+    }
   }
 
   /** A group that is far behind may reach half of the way to the last leader. */

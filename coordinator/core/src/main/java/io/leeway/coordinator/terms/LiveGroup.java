@@ -27,6 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One value that a query keeps: a group of its members, or without {@code by} all of them. */
 public final class LiveGroup implements Certifier.Group {
+  /**
+   * Planning is charged to no token, so it may take only so many steps for each key of a query's
+   * terms.
+   */
+  private static final long PLANNING_STEPS_PER_KEY = 500;
+
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
   private final List<LiveTerm> terms;
@@ -67,6 +73,9 @@ public final class LiveGroup implements Certifier.Group {
    */
   Map<Key, HalfWidth> allowancesOf(LiveTerm term) {
     Query asked = query.standing().query();
+    if (!Sensitivity.isCheap(asked.expression().formula())) {
+      return Map.of();
+    }
     List<Vector> values = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
       TermResult result = terms.get(index).statistics().latest();
@@ -76,8 +85,10 @@ public final class LiveGroup implements Certifier.Group {
               : Operand.of(result, asked.expression(), index).overReported().atMiddles());
     }
     TermResult latest = requireNonNull(term.statistics().latest());
+    long keys = values.stream().mapToLong(value -> 1 + value.listed().size()).sum();
+    WorkMeter meter = new WorkMeter(PLANNING_STEPS_PER_KEY * keys);
     try {
-      Formula.Inputs inputs = new Formula.Inputs(values, latest.instantUs(), query.newMeter());
+      Formula.Inputs inputs = new Formula.Inputs(values, latest.instantUs(), meter);
       return allowancesOf(
           term,
           latest,

@@ -6,7 +6,6 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.work.WorkMeter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -86,10 +85,6 @@ public final class LiveQuery {
   public int membersIn(Roster roster) {
     int members = terms().stream().mapToInt(term -> term.resolveMembers(roster).members()).sum();
     return Math.min(members, roster.sources());
-  }
-
-  WorkMeter newMeter() {
-    return registry.time().meterFor(standing);
   }
 
   /** The new revision must have the same expression. */
