@@ -28,5 +28,8 @@ public interface AnswerListener {
   /** Each follows the latest answer to its query. */
   default void onEstimates(List<Estimate> estimates) {}
 
+  /** A read has been told that the query has no current answer. */
+  default void onLapsed(String query) {}
+
   void onDeleted(String query);
 }

@@ -50,6 +50,7 @@ public final class LatestAnswers {
     long timestampUs = answer == null ? Math.max(floorUs, query.sinceUs()) : answer.timestampUs();
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);
+    answerListener.onLapsed(query.id());
     return none;
   }
 

@@ -162,12 +162,24 @@ public final class Estimator implements AnswerListener {
     clients.onEstimates(estimates);
   }
 
+  /**
+   * An answer may seem current again once a doubt about the time ends, but it has been withdrawn.
+   */
+  @Override
+  public void onLapsed(String query) {
+    forget(query);
+  }
+
   @Override
   public void onDeleted(String query) {
+    forget(query);
+    clients.onDeleted(query);
+  }
+
+  private void forget(String query) {
     shown.forget(query);
     putOff.remove(query);
     newAnswers.removeIf(answer -> answer.query().equals(query));
-    clients.onDeleted(query);
   }
 
   /** Returns null unless the term has estimates. */

@@ -106,7 +106,8 @@ class TrialTest {
     "3400000930, a quantile is in the open bin beyond its window",
     "3400000156, a listed query has a schema that refuses an earlier one of its id",
     "3400000994, a value jumps at an instant between beats",
-    "3400001484, such a value is rounded by more than the whole bound"
+    "3400001484, such a value is rounded by more than the whole bound",
+    "3500500024, a read finds an answer expired while the time is in doubt"
   })
   void rareCasesKeepEveryPromise(long seed, String what) throws InterruptedException {
     assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).as(what).isEmpty();
