@@ -54,6 +54,13 @@ public final class Distribution {
         : Math.max(0, Math.min(FloatGrid.BITS_OF_A_DOUBLE, bits));
   }
 
+  /** Returns whether so many values fill few enough of a listing's bins. */
+  public static boolean hasRoom(Listing listing, int values) {
+    Range window = listing.window();
+    return values <= MOST_BINS
+        || (!window.isOpen() && listing.bits() <= bitsFor(window, 0, values));
+  }
+
   /** Adds some values, of which so many certainly exist and so many may. */
   public void add(Range range, int surely, int possibly) {
     bins.add(new Bin(range, surely, possibly));

@@ -115,7 +115,7 @@ public final class ProbePlanner {
     Listing ownListing = listing.equals(Listing.NAMED) ? term.listing() : listing;
     own.onProbed(term, term.term().isOfHistogram() ? Listing.ALL : ownListing, nowUs);
     for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
-      ask(part.session(), part.tally().subject(), listing);
+      ask(part.session(), part.tally().subject(), besideEarlier(listing, term, part));
     }
     attempts.put(term, new Attempt(pass.number(), nowUs + pacing.passUs()));
   }
@@ -146,6 +146,19 @@ public final class ProbePlanner {
         ? Listing.NAMED
         : Listing.of(term.firstListing().leaders(), planned.wanted(), Range.ALL)
             .withValueBits(planned.valueBits());
+  }
+
+  /**
+   * Several quantiles may share a subject, whose tally each probe replaces. So a probe keeps the
+   * bins of the one before it, if there is room for them.
+   */
+  private Listing besideEarlier(Listing listing, LiveTerm term, Prober.Part part) {
+    Listing earlier = asked.getOrDefault(part.session(), Map.of()).get(part.tally().subject());
+    if (earlier == null || !(term.reduction() instanceof Quantile)) {
+      return listing;
+    }
+    Listing both = earlier.and(listing);
+    return Distribution.hasRoom(both, term.resolveMembers(own.roster()).members()) ? both : listing;
   }
 
   private void ask(RelaySession session, Subject subject, Listing listing) {

@@ -107,7 +107,9 @@ class TrialTest {
     "3400000156, a listed query has a schema that refuses an earlier one of its id",
     "3400000994, a value jumps at an instant between beats",
     "3400001484, such a value is rounded by more than the whole bound",
-    "3500500024, a read finds an answer expired while the time is in doubt"
+    "3500500024, a read finds an answer expired while the time is in doubt",
+    "3500001363, two quantiles probe one subject for different windows",
+    "3500701450, such probes come in turn"
   })
   void rareCasesKeepEveryPromise(long seed, String what) throws InterruptedException {
     assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).as(what).isEmpty();
