@@ -34,6 +34,7 @@ final class CoordinatorLinks {
   private final Deque<String> searchOrder = new ArrayDeque<>();
   private final Map<String, Long> redialAtUs = new HashMap<>();
   private long searchAtUs = Long.MIN_VALUE;
+  private long firstDialledAtUs = Long.MAX_VALUE;
 
   /** The newest on any link, or the last that was known. */
   private Route route = new Route(0, "", "", "", List.of(), List.of());
@@ -163,7 +164,8 @@ final class CoordinatorLinks {
   private long dial(String address, long nowUs) {
     LOG.debug("relay {} of zone {} dials {}", config.id(), config.zone(), address);
     Link link = dialer.dial(address);
-    link.send(new RelayHello(config.zone(), config.id()));
+    firstDialledAtUs = Math.min(firstDialledAtUs, nowUs);
+    link.send(new RelayHello(config.zone(), config.id(), firstDialledAtUs, nowUs));
     links.add(new CoordinatorLink(link, address, nowUs));
     return nowUs + random.nextLong(RETRY_US / 2, RETRY_US);
   }

@@ -139,7 +139,7 @@ class RelayQuotaTest implements Link.Listener {
         () -> {
           links.start(new Deaf());
           Link link = links.dial(address);
-          link.send(new RelayHello(zone, "r"));
+          link.send(new RelayHello(zone, "r", 0, 0));
           frames.forEach(link::send);
         });
   }

@@ -121,7 +121,7 @@ final class CoordinatorFixture implements Clock, CatalogLog {
             this,
             new Recorder(),
             (work, failure) -> failures.add(work));
-    coordinator.onFrame(toRelay, new RelayHello("z", "r"));
+    coordinator.onFrame(toRelay, new RelayHello("z", "r", 0, 0));
     run(2_000 * MS);
     submit(new DeclareMetric(new Metric("load", "", 0, 1_000, 1)));
     submit(new PutQuery("first", Query.parse("sum(load) within 1%")));

@@ -144,10 +144,10 @@ class AccessTest {
     Files.writeString(
         foreign.resolve(Credentials.AUTHORITY_FILE),
         Files.readString(cluster.keys.authorityCertificate()));
-    RelayHello own = new RelayHello("lon", "r");
+    RelayHello own = new RelayHello("lon", "r", 0, 0);
 
     assertThat(isAnswered(relay, own)).isTrue();
-    assertThat(isAnswered(relay, new RelayHello(ZONE, "r"))).isFalse();
+    assertThat(isAnswered(relay, new RelayHello(ZONE, "r", 0, 0))).isFalse();
     assertThat(isAnswered(relay, new PeerHello("c2"))).isFalse();
     assertThat(isAnswered(catalog, new PeerHello("c2"))).isFalse();
     assertThat(isAnswered(callerWith(Credentials.open(foreign, Role.RELAY)), own)).isFalse();

@@ -235,10 +235,17 @@ public final class RelayManager {
 
   private void accept(RelayConnection arrival) {
     RelayHello hello = arrival.hello();
+    List<RelayConnection> others =
+        connections.of(hello.zone()).stream()
+            .filter(other -> other.hello().relay().equals(hello.relay()))
+            .toList();
+    // A link that the relay gave up during a partition may deliver its hello long afterwards.
+    if (others.stream().anyMatch(other -> hello.precedes(other.hello()))) {
+      arrival.link().close();
+      return;
+    }
     // A relay that lost power left its old link open.
-    List.copyOf(connections.of(hello.zone())).stream()
-        .filter(other -> other.hello().equals(hello))
-        .forEach(this::hangUp);
+    others.forEach(this::hangUp);
     if (connections.of(hello.zone()).size() < MAX_RELAYS_PER_ZONE) {
       connections.add(arrival);
     } else {

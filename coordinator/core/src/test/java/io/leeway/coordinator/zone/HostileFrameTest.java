@@ -40,7 +40,7 @@ class HostileFrameTest {
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new AgentAddresses.Listing(tooLong, new InetSocketAddress(1)));
-    assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong));
+    assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, 0, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new RelayHeartbeat.Status(true, "", tooLong));
   }

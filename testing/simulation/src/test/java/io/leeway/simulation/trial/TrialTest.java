@@ -84,6 +84,15 @@ class TrialTest {
         .isEmpty();
   }
 
+  /** The hello of a link that a relay gave up in a partition arrives 18 s later. */
+  @Test
+  void anAbandonedLinkDoesNotReplaceALiveOne() throws InterruptedException {
+    assertThat(
+            Campaign.run(3_502_100_997L, 1, ClusterSize.LARGE, Inputs.GAUGES, 1, trial -> {})
+                .failures())
+        .isEmpty();
+  }
+
   /** A ratio's sums lack different members, except in the last, where both operands overflow. */
   @ParameterizedTest
   @CsvSource({
