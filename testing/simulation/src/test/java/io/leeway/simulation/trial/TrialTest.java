@@ -84,6 +84,15 @@ class TrialTest {
         .isEmpty();
   }
 
+  /** The hello of a link that a relay gave up in a partition arrives 18 s later. */
+  @Test
+  void anAbandonedLinkDoesNotReplaceALiveOne() throws InterruptedException {
+    assertThat(
+            Campaign.run(3_502_100_997L, 1, ClusterSize.LARGE, Inputs.GAUGES, 1, trial -> {})
+                .failures())
+        .isEmpty();
+  }
+
   /** A ratio's sums lack different members, except in the last, where both operands overflow. */
   @ParameterizedTest
   @CsvSource({
@@ -106,7 +115,10 @@ class TrialTest {
     "3400000930, a quantile is in the open bin beyond its window",
     "3400000156, a listed query has a schema that refuses an earlier one of its id",
     "3400000994, a value jumps at an instant between beats",
-    "3400001484, such a value is rounded by more than the whole bound"
+    "3400001484, such a value is rounded by more than the whole bound",
+    "3500500024, a read finds an answer expired while the time is in doubt",
+    "3500001363, two quantiles probe one subject for different windows",
+    "3500701450, such probes come in turn"
   })
   void rareCasesKeepEveryPromise(long seed, String what) throws InterruptedException {
     assertThat(Campaign.run(seed, 1, 1, trial -> {}).failures()).as(what).isEmpty();
