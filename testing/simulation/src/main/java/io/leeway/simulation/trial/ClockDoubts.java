@@ -2,14 +2,18 @@ package io.leeway.simulation.trial;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
-import java.util.DoubleSummaryStatistics;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +26,12 @@ final class ClockDoubts implements Wiretap {
   /** Each of three hops may round each end of a wide value outwards by 1/128 of its width. */
   private static final double ROUNDED = 1 + 6.0 / 128;
 
+  /** No clock of a calm trial is in doubt by as much. */
+  private static final long NEAR_US = 100_000;
+
   private record Gauge(String source, String metric, long instantUs) {}
 
-  private final Map<Gauge, Double> widths = new HashMap<>();
+  private final Map<Gauge, Range> readings = new HashMap<>();
 
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
@@ -34,27 +41,48 @@ final class ClockDoubts implements Wiretap {
         Reading reading = report.readings().get(index);
         if (reading.lo() < reading.hi()) {
           Gauge gauge = new Gauge(report.source(), metrics.get(index), report.instantUs());
-          widths.merge(gauge, ROUNDED * (reading.hi() - reading.lo()), Math::max);
+          readings.merge(gauge, new Range(reading.lo(), reading.hi()), Range::hull);
         }
       }
     }
   }
 
-  /** Returns the most width that they can give an aggregate of one gauge, and zero for the rest. */
-  double widthOf(MemberValues moment, int reporting, long instantUs) {
+  /**
+   * Returns the most width that they can give this range of an aggregate of one gauge, and zero for
+   * the rest.
+   */
+  double widthOf(Truth truth, MemberValues moment, Range result, int reporting, long instantUs) {
     if (moment.denominator() != null) {
       return 0;
     }
-    DoubleSummaryStatistics doubts =
-        moment.members().stream()
-            .map(source -> new Gauge(source, moment.metric().name(), instantUs))
-            .mapToDouble(gauge -> widths.getOrDefault(gauge, 0.0))
-            .summaryStatistics();
-    return switch (requireNonNull(moment.query().aggregate())) {
-      case SUM -> doubts.getSum();
-      case AVG -> doubts.getSum() / reporting;
-      case MAX, MIN, QUANTILE, TOPK, BOTTOMK -> doubts.getMax();
-      default -> 0;
-    };
+    List<Range> wide = new ArrayList<>();
+    for (String source : moment.members()) {
+      Range reading = readings.get(new Gauge(source, moment.metric().name(), instantUs));
+      if (reading != null && spans(truth, source, moment.metric(), reading, instantUs)) {
+        wide.add(reading);
+      }
+    }
+    double sum = wide.stream().mapToDouble(Range::width).sum();
+    double widest =
+        wide.stream()
+            .filter(reading -> reading.lo() <= result.hi() && result.lo() <= reading.hi())
+            .mapToDouble(Range::width)
+            .max()
+            .orElse(0);
+    return ROUNDED
+        * switch (requireNonNull(moment.query().aggregate())) {
+          case SUM -> sum;
+          case AVG -> sum / reporting;
+          case MAX, MIN, QUANTILE, TOPK, BOTTOMK -> widest;
+          default -> 0;
+        };
+  }
+
+  /** Returns whether a source truly held both ends of its reading near the instant. */
+  private static boolean spans(
+      Truth truth, String source, Metric metric, Range reading, long instantUs) {
+    TimeInterval near = new TimeInterval(instantUs - NEAR_US, instantUs + NEAR_US);
+    return truth.reached(source, metric, near, value -> value <= reading.lo())
+        && truth.reached(source, metric, near, value -> value >= reading.hi());
   }
 }

@@ -1,5 +1,7 @@
 package io.leeway.simulation.trial;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
@@ -83,7 +85,8 @@ final class LivingWithMissing {
 
   /**
    * The calm keeps the changes of values away from beats, but not from the instants between them.
-   * There a range may exceed its bound by as much as the readings themselves force on it.
+   * There a range may exceed its bound by as much as the readings themselves force on it, if they
+   * do not fit in the room that the dead leave.
    */
   private boolean isTooWideByClocks(
       Query query,
@@ -96,9 +99,11 @@ final class LivingWithMissing {
     }
     int reporting = value.coverage().members() - value.missing();
     double excess = range.width() - query.bound().allowedWidth(range);
+    Range reported = requireNonNullElse(value.reported(), range);
+    double room = reported.width() - excess;
     return context.truth().moments(TrueValue.ofGroup(query, labels), instantUs).stream()
-        .mapToDouble(moment -> doubts.widthOf(moment, reporting, instantUs))
-        .anyMatch(forced -> forced > 0 && excess <= forced);
+        .mapToDouble(moment -> doubts.widthOf(context.truth(), moment, range, reporting, instantUs))
+        .anyMatch(forced -> forced > Math.max(0, room) && excess <= forced);
   }
 
   /** A dead member that was last heard outside its range may be anywhere, and so leaves no room. */
