@@ -37,8 +37,7 @@ public record HistogramQuantile(double q, Formula operand, boolean isOfCells) im
   public static KeyedSummary doubtPartialBuckets(KeyedSummary buckets, List<String> labels) {
     List<KeyedValue> listed = buckets.listed();
     int edge = labels.indexOf(EDGE);
-    int most = listed.stream().mapToInt(KeyedValue::possibly).max().orElse(0);
-    if (edge < 0 || listed.stream().allMatch(one -> one.surely() == most)) {
+    if (edge < 0) {
       return buckets;
     }
     // Spellings of one edge, as 1 and 1.0, are one bucket.

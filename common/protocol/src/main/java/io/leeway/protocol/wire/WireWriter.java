@@ -21,7 +21,7 @@ public final class WireWriter {
    * A front-coded text takes at most so many bytes from the one before, so a short message stays
    * small in memory.
    */
-  static final int LONGEST_PREFIX = 64;
+  static final int LONGEST_PREFIX = 24;
 
   private byte[] bytes = new byte[128];
   private int size;

@@ -26,8 +26,8 @@ final class ClockDoubts implements Wiretap {
   /** Each of three hops may round each end of a wide value outwards by 1/128 of its width. */
   private static final double ROUNDED = 1 + 6.0 / 128;
 
-  /** No clock of a calm trial is in doubt by as much. */
-  private static final long NEAR_US = 100_000;
+  /** Few clocks of a trial are in more doubt, and a reading of such a clock excuses nothing. */
+  private static final long NEAR_US = 10_000;
 
   private record Gauge(String source, String metric, long instantUs) {}
 
@@ -39,9 +39,12 @@ final class ClockDoubts implements Wiretap {
       List<String> metrics = source.config().gauges();
       for (int index = 0; index < report.readings().size(); index++) {
         Reading reading = report.readings().get(index);
-        if (reading.lo() < reading.hi()) {
+        if (reading.isKnown()) {
           Gauge gauge = new Gauge(report.source(), metrics.get(index), report.instantUs());
-          readings.merge(gauge, new Range(reading.lo(), reading.hi()), Range::hull);
+          readings.merge(
+              gauge,
+              new Range(reading.lo(), reading.hi()),
+              (one, other) -> one.width() <= other.width() ? one : other);
         }
       }
     }
@@ -65,10 +68,10 @@ final class ClockDoubts implements Wiretap {
     double sum = wide.stream().mapToDouble(Range::width).sum();
     double widest =
         wide.stream()
-            .filter(reading -> reading.lo() <= result.hi() && result.lo() <= reading.hi())
-            .mapToDouble(Range::width)
-            .max()
-            .orElse(0);
+            .mapToDouble(
+                reading ->
+                    Math.min(reading.hi(), result.hi()) - Math.max(reading.lo(), result.lo()))
+            .reduce(0, Math::max);
     return ROUNDED
         * switch (requireNonNull(moment.query().aggregate())) {
           case SUM -> sum;
