@@ -94,3 +94,4 @@ The [benchmarks](../docs/benchmarks.md#one-pipeline) have the runs, beside those
 - A second reading found [six more](reviewing-cells.md). Writing out the argument found that nothing checked that both ends had had the same plans, so plans are now numbered.
 - A new `topk(2)` could be answered from the shared tally of a `topk(1)`. Such a tally now counts as awaited.
 - A quantile's probe asked for coarse bins whenever a missing member made its window infinite.
+- Planning evaluated each query's formula again, and charged no token for it. The audit stalled every coordinator with nests of `label_replace`. Planning now has a small limit for each key, and matches no pattern.
