@@ -95,7 +95,7 @@ public final class ProbePlanner {
   /** Whether readings that this coordinator already has keep the term too wide. */
   public boolean isBeyondProbes(LiveTerm term, ProbeTarget target) {
     if (term.isCoarse()) {
-      return attempts.containsKey(term) && attempts.get(term).passes() > 1;
+      return attempts.containsKey(term) && attempts.get(term).passes() == AnswerTimes.PROBE_PASSES;
     }
     return new Prober(term, own, target).leastWidth() > target.width();
   }
