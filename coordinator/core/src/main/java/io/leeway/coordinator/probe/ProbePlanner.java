@@ -95,7 +95,9 @@ public final class ProbePlanner {
   /** Whether readings that this coordinator already has keep the term too wide. */
   public boolean isBeyondProbes(LiveTerm term, ProbeTarget target) {
     if (term.isCoarse()) {
-      return attempts.containsKey(term) && attempts.get(term).passes() == AnswerTimes.PROBE_PASSES;
+      // A ranking's first pass asks for no new keys, so it has one more to try.
+      int passesThatMayDo = term.reduction() instanceof Quantile ? 1 : 2;
+      return attempts.containsKey(term) && attempts.get(term).passes() > passesThatMayDo;
     }
     return new Prober(term, own, target).leastWidth() > target.width();
   }
