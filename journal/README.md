@@ -154,3 +154,10 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
 | [newcomer-read](newcomer-read.md) | Twice a newcomer followed three questions from the README into the code, and what misled was mended. |
 | [reviewing-cells](reviewing-cells.md) | A second reading of the cell pipeline found six faults, and a zone's digests now have a budget of work. |
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, how it was mended, which test shows it, and what the fix cost.
+
+| entry | bug |
+| --- | --- |
