@@ -8,7 +8,10 @@ public record Versions(int oldest, int newest) {
   /** The first version in which peers agree on a version. Only old catalogs have earlier ones. */
   public static final int BASELINE = 5;
 
-  public static final Versions SUPPORTED = new Versions(BASELINE, BASELINE);
+  /** The version with the fields, messages and rules that were added to mend known bugs. */
+  public static final int V6 = 6;
+
+  public static final Versions SUPPORTED = new Versions(BASELINE, V6);
 
   /** The version to write for a reader whose newest version is given. */
   public int sharedWith(int readersNewest) {
