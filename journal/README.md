@@ -161,3 +161,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 | entry | bug |
 | --- | --- |
+| [bug-401-colliding-label-names.md](bug-401-colliding-label-names.md) | 401: one exporter's label names stopped every page |

@@ -1,5 +1,7 @@
 package io.leeway.cli.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactory.Feature;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -26,8 +28,11 @@ import org.yaml.snakeyaml.LoaderOptions;
 /** Reads what Prometheus's file and HTTP service discovery read, and joins it into one document. */
 final class DiscoveryFiles {
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Label names could be chosen to overflow Jackson's table of field names, so it keeps none. */
   private static final ObjectMapper JSON =
-      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+      new ObjectMapper(JsonFactory.builder().disable(Feature.CANONICALIZE_FIELD_NAMES).build())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final HttpClient http =
       HttpClient.newBuilder()

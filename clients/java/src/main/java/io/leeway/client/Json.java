@@ -1,6 +1,8 @@
 package io.leeway.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactory.Feature;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -9,9 +11,10 @@ import java.io.IOException;
 
 /** The API's spelling of this package's records. */
 public final class Json {
-  // Unknown fields are skipped, so that an old client can talk to a newer coordinator.
+  // Unknown fields are skipped, so that an old client can talk to a newer coordinator. Label names
+  // are field names, and could be chosen to overflow Jackson's table of those, so it keeps none.
   private static final ObjectMapper MAPPER =
-      new ObjectMapper()
+      new ObjectMapper(JsonFactory.builder().disable(Feature.CANONICALIZE_FIELD_NAMES).build())
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .setDefaultPropertyInclusion(JsonInclude.Include.NON_NULL)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);

@@ -2,6 +2,8 @@ package io.leeway.server.alerting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactory.Feature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -31,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class AlertmanagerClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int ALERTS_PER_REQUEST = 200;
+
+  /** Label names could be chosen to overflow Jackson's table of field names, so it keeps none. */
   private static final ObjectMapper JSON =
-      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+      new ObjectMapper(JsonFactory.builder().disable(Feature.CANONICALIZE_FIELD_NAMES).build())
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   record AlertJson(
       Map<String, String> labels,

@@ -2,6 +2,7 @@ package io.leeway.server.http.request;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -18,7 +19,7 @@ import java.io.InputStream;
 /** The API's JSON: records with their names in snake case, enums in lower case, and no nulls. */
 public final class Json {
   private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(withoutNameTable().build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
@@ -31,7 +32,7 @@ public final class Json {
   private static final int MAX_TREE_TOKENS = 250_000;
 
   private static final JsonFactory TREE_FACTORY =
-      JsonFactory.builder()
+      withoutNameTable()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxTokenCount(MAX_TREE_TOKENS).build())
@@ -66,5 +67,10 @@ public final class Json {
     } catch (JsonProcessingException e) {
       throw ApiException.badRequest("the body is not valid JSON: " + e.getOriginalMessage());
     }
+  }
+
+  /** Label names could be chosen to overflow Jackson's table of field names, so it keeps none. */
+  private static JsonFactoryBuilder withoutNameTable() {
+    return new JsonFactoryBuilder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES);
   }
 }
