@@ -85,9 +85,7 @@ public final class TrackedZone {
     List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
     this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
     this.limiter = new MoveLimiter(sources.size());
-    Map<String, Integer> numbers = new HashMap<>();
-    metrics.forEach(name -> numbers.put(name, numbers.size()));
-    WireReader.require(numbers.size() == metrics.size(), "a metric is assigned twice");
+    Map<String, Integer> numbers = numbersByName(metrics);
     for (int position = 0; position < sources.size(); position++) {
       sources.get(position).place(position, numbers);
     }
@@ -198,6 +196,19 @@ public final class TrackedZone {
           nowUs + (batches.tryTake(nowUs) ? EstimateTimes.BATCH_US : EstimateTimes.SLOW_BATCH_US);
     }
     return Math.min(reviewAtUs, hasNews() ? sendAtUs : NEVER);
+  }
+
+  /**
+   * Every deleted metric leaves the same placeholder at its index. Each repeat of it gets a name
+   * that no gauge can have, so that there is an entry for every index.
+   */
+  private static Map<String, Integer> numbersByName(List<String> metrics) {
+    Map<String, Integer> numbers = new HashMap<>();
+    for (int index = 0; index < metrics.size(); index++) {
+      String name = metrics.get(index);
+      numbers.put(numbers.containsKey(name) ? name + " " + index : name, index);
+    }
+    return numbers;
   }
 
   private MoveRule wantedRule(TrackedValue value) {

@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +18,21 @@ class MetricDeletionTest {
   private static final Metric COARSE_LOAD = new Metric("load", "", 0, 5_000, 0.5);
 
   private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  void twoDeletedMetricsChangeNoAnswer() {
+    for (String name : List.of("typo1", "typo2")) {
+      scene.submit(new Command.DeclareMetric(new Metric(name, "", 0, 1, 1)));
+    }
+    scene.submit(new Command.DeleteMetric("typo1"));
+    scene.submit(new Command.DeleteMetric("typo2"));
+
+    assertThat(scene.run(6 * BEAT_US))
+        .isNotEmpty()
+        .allMatch(told -> told.answer().result().status() == Status.BOUNDED);
+    assertThat(scene.catalog().rosters().latest().metrics())
+        .endsWith(Roster.DELETED, Roster.DELETED);
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {90_000, 900_000, 5_400_000})
