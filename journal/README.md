@@ -162,3 +162,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | entry | bug |
 | --- | --- |
 | [bug-401-colliding-label-names.md](bug-401-colliding-label-names.md) | 401: one exporter's label names stopped every page |
+| [101](bug-101-two-deleted-metrics.md) | Deleting any two metrics stopped every answer. |
+| [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |

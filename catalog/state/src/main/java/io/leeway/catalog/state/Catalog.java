@@ -33,11 +33,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The state that results from applying the log in order. Read it only on its coordinator's thread.
  */
 public final class Catalog {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
   /** Durable data of every version since the first stays readable. */
   static final int FIRST_VERSION = 1;
 
@@ -166,7 +170,7 @@ public final class Catalog {
       return earlier.recalled();
     }
     revision++;
-    Outcome outcome = apply(request.command(), stampUs);
+    Outcome outcome = applyOrRefuse(request.command(), stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
     int readByAll =
         placement.coordinators().stream()
@@ -181,6 +185,20 @@ public final class Catalog {
       }
     }
     return outcome;
+  }
+
+  /**
+   * A committed command comes back at every start, so an exception from it would stop the cluster
+   * for good. Commands work out their result before they change anything, and every replica meets
+   * the same exception, so it can stand as a refusal.
+   */
+  private Outcome applyOrRefuse(Command command, long stampUs) {
+    try {
+      return apply(command, stampUs);
+    } catch (RuntimeException e) {
+      LOG.error("refused the command of revision {}, which could not be applied", revision, e);
+      return Outcome.failed(Kind.INVALID, "it could not be applied: " + e.getMessage());
+    }
   }
 
   private Outcome apply(Command command, long stampUs) {

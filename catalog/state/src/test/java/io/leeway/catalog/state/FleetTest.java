@@ -222,6 +222,30 @@ class FleetTest {
     assertThat(members("sum(load)")).isEqualTo(999);
   }
 
+  @Test
+  void aRetiredSourceKeepsTheInventorysLabelsAndAsManyOfItsOwnAsFit() {
+    TreeMap<String, String> labels = new TreeMap<>();
+    ids("own", 0, 24).forEach(name -> labels.put(name.replace('-', '_'), "x"));
+    apply(new Enrol("z0", List.of(new Member("full", labels))));
+    apply(new Expect(List.of(listed("full", "ams"))));
+
+    assertThat(apply(new Retire(List.of("full"))).kind()).isEqualTo(Kind.DONE);
+
+    restart();
+    assertThat(catalog.rosters().isEnrolled("full")).isFalse();
+    assertThat(requireNonNull(catalog.rosters().member("full")).labels())
+        .hasSize(24)
+        .containsEntry("site", "ams");
+  }
+
+  @Test
+  void aCommandThatThrowsIsRefused() {
+    Command unknown = out -> {};
+
+    assertThat(apply(unknown).kind()).isEqualTo(Kind.INVALID);
+    assertThat(apply(new Retire(List.of("z0-0"))).kind()).isEqualTo(Kind.DONE);
+  }
+
   private void restart() {
     catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
   }

@@ -34,10 +34,15 @@ public record Member(
     return new Member(id, labels, limits, others);
   }
 
-  /** These labels are added to its own, and replace any of the same names. */
+  /** Gives it these labels. It keeps its others, in order of name, for as long as there is room. */
   public Member withLabels(Map<String, String> others) {
-    SortedMap<String, String> both = new TreeMap<>(labels);
-    both.putAll(others);
+    SortedMap<String, String> both = new TreeMap<>(others);
+    labels.forEach(
+        (name, value) -> {
+          if (both.size() < Names.MAX_LABELS) {
+            both.putIfAbsent(name, value);
+          }
+        });
     return new Member(id, both, limits, metrics);
   }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 /** What may be used as a name, checked alike wherever one enters the system. */
 public final class Names {
   public static final int MAX_LENGTH = 100;
-  private static final int MAX_LABELS = 24;
+  public static final int MAX_LABELS = 24;
 
   private Names() {}
 

@@ -1,0 +1,15 @@
+# Bug 102: one retirement stopped every coordinator, at every start
+
+**How it showed.** A source that the inventory lists was retired, and its labels and the inventory's had more than 24 names together. Every
+coordinator exited with "a source can have at most 24 labels", and again whenever it replayed the log.
+
+**Cause.** `Fleet.retire` merged the two sets of labels into a `Member`, whose constructor threw. Nothing between there and the coordinator's
+loop caught an exception, although the entry was already committed.
+
+**Fix.** The merge always succeeds: the source has the inventory's labels, and as many of its own as fit. And `Catalog.apply` turns an exception
+from any command into a refusal, which is the same at every replica. Neither rule waits for a new version of the protocol, since no older coordinator
+gets past such an entry. So a log that already has one replays.
+
+**Tests.** `FleetTest.aRetiredSourceKeepsTheInventorysLabelsAndAsManyOfItsOwnAsFit` and `FleetTest.aCommandThatThrowsIsRefused`.
+
+**Cost.** While such a source is not enrolled, it is not missed by a query that selects it by one of its own labels that did not fit.
