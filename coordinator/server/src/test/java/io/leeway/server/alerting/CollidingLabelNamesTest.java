@@ -72,6 +72,7 @@ class CollidingLabelNamesTest {
     server.createContext(
         "/",
         exchange -> {
+          exchange.getResponseHeaders().add("Leeway-Now-Us", "0");
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
