@@ -24,6 +24,7 @@ class MetricDeletionTest {
     for (String name : List.of("typo1", "typo2")) {
       scene.submit(new Command.DeclareMetric(new Metric(name, "", 0, 1, 1)));
     }
+    scene.run(BEAT_US);
     scene.submit(new Command.DeleteMetric("typo1"));
     scene.submit(new Command.DeleteMetric("typo2"));
 
