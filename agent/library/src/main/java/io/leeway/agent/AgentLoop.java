@@ -168,13 +168,13 @@ public final class AgentLoop implements AutoCloseable {
         if (entry != null) {
           entry.receive(from, received);
         }
-      } catch (MalformedMessageException e) {
+      } catch (RuntimeException e) {
         refuse(from, e);
       }
     }
   }
 
-  private void refuse(InetSocketAddress from, MalformedMessageException problem) {
+  private void refuse(InetSocketAddress from, RuntimeException problem) {
     long count = refused.incrementAndGet();
     if (warnings.tryTake(Clock.SYSTEM.monotonicUs())) {
       LOG.log(
@@ -182,7 +182,7 @@ public final class AgentLoop implements AutoCloseable {
           "Refused a datagram from {0} ({1} refused so far): {2}",
           from,
           count,
-          problem.getMessage());
+          problem instanceof MalformedMessageException ? problem.getMessage() : problem);
     }
   }
 

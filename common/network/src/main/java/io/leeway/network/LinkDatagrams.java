@@ -100,7 +100,7 @@ final class LinkDatagrams {
       if (receiver != null) {
         receiver.onDatagram(from, datagram);
       }
-    } catch (MalformedMessageException e) {
+    } catch (RuntimeException e) {
       malformedInput.note(from, e);
     }
   }

@@ -2,12 +2,14 @@ package io.leeway.network;
 
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.netty.handler.codec.DecoderException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Counts malformed, forged and replayed input. Logging is rate-limited, so a flood cannot fill a
- * disk.
+ * Counts input that was malformed, forged or replayed, or that met a bug. Logging is rate-limited,
+ * so a flood cannot fill a disk.
  */
 public final class MalformedInput {
   private static final Logger LOG = LoggerFactory.getLogger(MalformedInput.class);
@@ -26,7 +28,12 @@ public final class MalformedInput {
 
   synchronized void note(Object sender, RuntimeException problem) {
     count++;
-    if (lines.tryTake(Clock.SYSTEM.monotonicUs())) {
+    if (!lines.tryTake(Clock.SYSTEM.monotonicUs())) {
+      return;
+    }
+    if (!(problem instanceof MalformedMessageException || problem instanceof DecoderException)) {
+      LOG.error("Dropped a message from {}. Please report this bug.", sender, problem);
+    } else {
       LOG.warn(
           "Refused a message from {} ({} refused so far): {}. Check that it is meant to use this port, runs a compatible version of Leeway, and has the current keys.",
           sender,

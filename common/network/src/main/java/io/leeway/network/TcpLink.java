@@ -11,7 +11,6 @@ import io.leeway.link.transport.LinkEndpoint;
 import io.leeway.link.transport.LinkEndpoint.Role;
 import io.leeway.link.transport.LinkSockets;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -168,7 +167,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
       if (!closed && !broken) {
         event.run();
       }
-    } catch (MalformedMessageException e) {
+    } catch (RuntimeException e) {
       links.loops().malformedInput().note(peer, e);
       onEnded("it sent a malformed frame");
     }

@@ -10,7 +10,6 @@ import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.PacketCodec;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.MalformedMessageException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -111,7 +110,7 @@ public final class UdpPort implements DatagramPort {
       if (datagram != null) {
         receiver.accept(from, datagram);
       }
-    } catch (MalformedMessageException e) {
+    } catch (RuntimeException e) {
       malformedInput.note(from, e);
     }
   }

@@ -2,6 +2,7 @@ package io.leeway.network;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,6 +132,25 @@ class TcpLinksTest {
     server.expect(HELLO, CLOSED);
     client.expect(CLOSED);
     assertThat(loops.malformedInput().count()).isEqualTo(1);
+  }
+
+  @Test
+  void anyOtherExceptionFromAFrameCostsOnlyItsLink() throws Exception {
+    Frame fatal = new PeerHello("fatal");
+    End server =
+        new End(
+            (link, frame) -> {
+              if (frame.equals(fatal)) {
+                throw new IndexOutOfBoundsException("planted by the test");
+              }
+            });
+    End client = new End((link, frame) -> {});
+    client.dial(server.address(), link -> link.send(fatal));
+    assertThat(client.heard.poll(20, SECONDS)).isEqualTo(CLOSED);
+
+    client.dial(server.address(), link -> link.send(HELLO));
+
+    server.expect(fatal, CLOSED, HELLO);
   }
 
   @ParameterizedTest

@@ -79,7 +79,10 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     for (KeyRing.Key key : keys.keys()) {
       if (MessageDigest.isEqual(claimed, tag(key, bytes.slice(0, tagAt)))) {
         ByteBuffer fields = bytes.slice(1, tagAt - 1);
-        return new Packet(fields.getLong(), fields.getLong(), fields.getLong(), fields.slice());
+        Packet packet =
+            new Packet(fields.getLong(), fields.getLong(), fields.getLong(), fields.slice());
+        require(packet.number >= 0, "its number is negative");
+        return packet;
       }
     }
     throw new MalformedMessageException("it is forged, or sealed with the wrong key");

@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PacketCodecTest {
   private static final long BEAT_US = 1_800_000;
@@ -62,6 +64,26 @@ class PacketCodecTest {
     assertThat(site.inject(forgeries)).isEmpty();
     assertThat(relay.refused).isEqualTo(forgeries.size());
     site.inject(List.of(genuine));
+    assertThat(relay.delivered).containsExactly(report(1), report(2));
+  }
+
+  /** The first packet of a session has no window to be checked against. */
+  @ParameterizedTest
+  @ValueSource(longs = {-5, -64, Long.MIN_VALUE})
+  void aSessionCannotBeginWithANegativeNumber(long number) {
+    agent.tell(relay, report(1));
+    KeyRing key = zone.forSource("s2");
+    Host rogue = site.agent(11, "s2", () -> key);
+    Flight greeting = heldBack(rogue, relay, new ReportRequest("s2", 0, false));
+    Flight challenge = site.inject(List.of(greeting.from(ATTACKER))).get(0);
+    long offer = Packet.open(ByteBuffer.wrap(challenge.bytes()), Side.SOURCE, key).senderNonce();
+    byte[] body = Datagram.WIRE.encode(new ReportRequest("s2", 0, false));
+    byte[] first = new Packet(1, offer, number, ByteBuffer.wrap(body)).seal(Side.SOURCE, key);
+
+    site.inject(List.of(new Flight(ATTACKER, relay.address, first)));
+    agent.tell(relay, report(2));
+
+    assertThat(relay.refused).isEqualTo(1);
     assertThat(relay.delivered).containsExactly(report(1), report(2));
   }
 
