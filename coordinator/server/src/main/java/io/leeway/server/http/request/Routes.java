@@ -112,6 +112,7 @@ public final class Routes {
 
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
     String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
+    connections.identify(context.request().connection(), owner);
     return new ApiRequest(context, owner, connections, loopShares);
   }
 
