@@ -164,3 +164,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-401-colliding-label-names.md](bug-401-colliding-label-names.md) | 401: one exporter's label names stopped every page |
 | [101](bug-101-two-deleted-metrics.md) | Deleting any two metrics stopped every answer. |
 | [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |
+| [501](bug-501-unfinished-requests.md) | Unfinished requests with no token made a coordinator run out of memory. |
+| [502](bug-502-negative-packet-number.md) | Two datagrams under one server's key halted a relay. |
+| [504](bug-504-rankings-fill-a-relay.md) | A dozen rankings made a relay run out of memory. |

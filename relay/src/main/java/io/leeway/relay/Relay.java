@@ -33,6 +33,7 @@ import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
+import io.leeway.relay.evidence.ZoneBudget;
 import io.leeway.relay.expression.ExpressionOrderer;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final Uplink uplink;
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
+  private final ZoneBudget budget;
   private final KeyPool keys = new KeyPool();
   private final RosterBatcher rosterBatcher;
 
@@ -72,6 +74,7 @@ public final class Relay implements StateMachine, Link.Listener {
       DatagramPort port,
       Link.Dialer dialer) {
     this.zone = config.zone();
+    this.budget = ZoneBudget.ofHeap(config.heapBytes());
     this.clock = clock;
     this.port = port;
     this.time = new ClockSync(clock, config.clockError());
@@ -286,7 +289,8 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     session =
         next.active()
-            ? new Session(next, sourceTable.roster(), slots(next), new DigestChecker(next, keys))
+            ? new Session(
+                next, sourceTable.roster(), slots(next), new DigestChecker(next, keys, budget))
             : null;
     List<SourceState> roster = sourceTable.roster();
     expressions =

@@ -36,9 +36,15 @@ public final class DigestChecker {
   private final Assignment assignment;
   private final Layout layout;
   private final OutlierFinder outliers;
+  private final ZoneBudget budget;
   private Columns columns;
 
   public DigestChecker(Assignment assignment, KeyPool keys) {
+    this(assignment, keys, ZoneBudget.ofHeap(ZoneBudget.USUAL_HEAP_BYTES));
+  }
+
+  public DigestChecker(Assignment assignment, KeyPool keys, ZoneBudget budget) {
+    this.budget = budget;
     this.assignment = assignment;
     this.layout = new Layout(assignment.sources().size(), keys);
     this.outliers = new OutlierFinder(assignment.metrics());
@@ -64,7 +70,7 @@ public final class DigestChecker {
 
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
-    return new TrueTallies(reports, layout, columns, outliers, listings);
+    return new TrueTallies(reports, layout, columns, outliers, budget, listings);
   }
 
   /**

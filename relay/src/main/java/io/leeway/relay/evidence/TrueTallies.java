@@ -15,6 +15,7 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.KeyedValue;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,11 +44,14 @@ public final class TrueTallies {
     double peak = Double.NaN;
     @Nullable Tally whole;
 
-    Running(Subject subject, Listing listing) {
+    /** The present members, once the zone's budget has no room for the subject. */
+    @Nullable Positions refused;
+
+    Running(Subject subject, Listing listing, List<KeyedValue> centres) {
       this.subject = subject;
       this.combination = subject.combination();
       this.listing = listing;
-      this.combiner = new Combiner(subject.combination(), listing);
+      this.combiner = Combiner.serving(combination, listing, centres);
     }
 
     void leaveOut(int source, Unknown reason) {
@@ -71,15 +75,28 @@ public final class TrueTallies {
 
     Tally whole() {
       if (whole == null) {
-        List<UnknownSources> leftOut =
-            unknown == null
-                ? List.of()
-                : unknown.entrySet().stream()
-                    .map(some -> new UnknownSources(some.getKey(), Positions.of(some.getValue())))
-                    .toList();
-        whole = new Tally(subject, combiner.summary(Listing.ALL), leftOut, peak, true);
+        whole = new Tally(subject, combiner.summary(Listing.ALL), leftOut(), peak, true);
       }
       return whole;
+    }
+
+    /** Forgets all that was combined, and has every present member count as having no value. */
+    void refuse(Positions presentMembers) {
+      refused = presentMembers;
+      combiner = new Combiner(combination);
+      unknown = null;
+      peak = Double.NaN;
+    }
+
+    private List<UnknownSources> leftOut() {
+      if (refused != null) {
+        return List.of(new UnknownSources(Unknown.TOO_MUCH_WORK, refused));
+      }
+      return unknown == null
+          ? List.of()
+          : unknown.entrySet().stream()
+              .map(some -> new UnknownSources(some.getKey(), Positions.of(some.getValue())))
+              .toList();
     }
   }
 
@@ -89,6 +106,11 @@ public final class TrueTallies {
   private final BitSet present;
   private final @Nullable Running[] bySubject;
   private final int mostWeight;
+  private final Layout layout;
+  private final ZoneBudget budget;
+  private final int presentCount;
+  private long values;
+  private long cells;
 
   /* These hold one source's readings at a time, by column, so that only one report is ever decoded. */
   private final @Nullable ExpressionReading[] readings;
@@ -102,11 +124,15 @@ public final class TrueTallies {
       Layout layout,
       Columns columns,
       OutlierFinder outliers,
+      ZoneBudget budget,
       @Nullable Listing[] listings) {
+    this.layout = layout;
+    this.budget = budget;
     this.reports = reports;
     this.columns = columns;
     this.outliers = outliers;
     this.present = reports.present();
+    this.presentCount = present.cardinality();
     this.bySubject = new Running[layout.size()];
     this.readings = new ExpressionReading[columns.all().size()];
     this.demands = new int[readings.length];
@@ -115,7 +141,8 @@ public final class TrueTallies {
     for (int number = 0; number < listings.length; number++) {
       Listing listing = listings[number];
       if (listing != null) {
-        bySubject[number] = new Running(requireNonNull(layout.subject(number)), listing);
+        bySubject[number] =
+            new Running(requireNonNull(layout.subject(number)), listing, layout.centres(number));
       }
     }
     present.stream().forEach(this::addSource);
@@ -178,23 +205,60 @@ public final class TrueTallies {
     SourceReport said = reports.report(source);
     IntList subjects = columns.subjectsOf(source);
     read(source, said, subjects);
-    int share = FairShare.of(demands, MAX_VALUES_PER_SOURCE);
+    int share = FairShare.of(demands, valuesForNextSource());
     Arrays.fill(demands, 0);
     for (int index = 0; index < subjects.size(); index++) {
       Running running = bySubject[subjects.getInt(index)];
-      if (running != null) {
+      if (running != null && running.refused == null) {
         int column = columns.columnOf(subjects.getInt(index));
         ExpressionReading reading = requireNonNull(readings[column]);
         Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
         demands[column] += reading.values().size();
         if (reason == null) {
+          cells -= running.combiner.cells();
           running.combiner.add(said.report().source(), reading.values());
+          cells += running.combiner.cells();
+          values += reading.values().size();
           addPeak(running, column);
         } else {
           running.leaveOut(source, reason);
         }
       }
     }
+    if (cells > budget.cells()) {
+      makeRoom();
+    }
+  }
+
+  /** Once half of the zone's budget is spent, the sources have equal shares of the other half. */
+  private int valuesForNextSource() {
+    int half = budget.values() / 2;
+    return values < half
+        ? MAX_VALUES_PER_SOURCE
+        : Math.min(MAX_VALUES_PER_SOURCE, half / presentCount);
+  }
+
+  /**
+   * Refuses the newest of the subjects that hold more than an equal share of the cells, until an
+   * eighth of the budget is free.
+   */
+  private void makeRoom() {
+    int target = budget.cells() - budget.cells() / 8;
+    int[] oldestFirst = layout.numbers();
+    int[] held = Arrays.stream(oldestFirst).map(this::cellsOf).toArray();
+    int share = Math.max(1, FairShare.of(held, target));
+    for (int age = held.length - 1; age >= 0 && cells > target; age--) {
+      if (held[age] > share) {
+        Running running = requireNonNull(bySubject[oldestFirst[age]]);
+        running.refuse(running.subject.sources().within(present));
+        cells -= held[age];
+      }
+    }
+  }
+
+  private int cellsOf(int number) {
+    Running running = bySubject[number];
+    return running == null ? 0 : running.combiner.cells();
   }
 
   /** Finds a source's readings, and how many values each column is about to add to tallies. */
@@ -203,7 +267,8 @@ public final class TrueTallies {
     Arrays.fill(demands, 0);
     Map<Long, ExpressionReading> evaluated = null;
     for (int index = 0; index < subjects.size(); index++) {
-      if (bySubject[subjects.getInt(index)] != null) {
+      Running running = bySubject[subjects.getInt(index)];
+      if (running != null && running.refused == null) {
         int column = columns.columnOf(subjects.getInt(index));
         if (readings[column] == null) {
           Column asked = columns.all().get(column);

@@ -126,9 +126,10 @@ public final class RelayHost implements AutoCloseable {
   private RelayHost run(
       RelayConfig config, @Nullable Credentials credentials, Supplier<List<Expiry>> expiries) {
     SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+    RelayConfig sized = config.withHeap(Runtime.getRuntime().maxMemory());
     RelaySupervisor relay =
         new RelaySupervisor(
-            config.zone(), () -> new Relay(config, expiries, Clock.SYSTEM, random, port, links));
+            config.zone(), () -> new Relay(sized, expiries, Clock.SYSTEM, random, port, links));
     supervisor = relay;
     links.start(relay);
     port.serveJoins(new ServedZone(relay, credentials));

@@ -9,6 +9,7 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
@@ -29,6 +30,7 @@ import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.keyed.ReadingsEncoder;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,70 @@ class TrueTalliesTest {
     assertThat(check.outliers().below().stream()).containsExactly(3);
   }
 
+  @Test
+  void aRankingKeepsItsLeadersAndBoundsTheRestTogether() {
+    Question ranking = new Question(GREEDY.expression(), Combination.HIGHEST, null);
+    addSubjectOfAll(ranking, 0);
+    reportDistinctKeys();
+    Key wanted = Key.of("s150", "150-7");
+    Listing listing = Listing.of(3, Set.of(wanted), Range.ALL);
+
+    TrueTallies truth = tally(listing);
+
+    assertThat(truth.of(0).summary().listed()).hasSizeLessThan(2_000);
+    assertThat(truth.of(0).unknown()).isEmpty();
+    assertThat(truth.listed(0).listed())
+        .extracting(KeyedValue::key)
+        .containsExactly(
+            Key.of("s0", "0-499"), Key.of("s1", "1-499"), Key.of("s2", "2-499"), wanted);
+    assertThat(requireNonNull(truth.listed(0).unlisted()).range())
+        .isEqualTo(new Range(valueOf(TERMS, 0), valueOf(3, KEYS - 1)));
+  }
+
+  @Test
+  void beyondTheZonesMemoryTheNewestLargeSubjectsAreLeftOutAndASmallOneIsNot() {
+    IntStream.range(0, 8).forEach(except -> addSubjectOfAll(GREEDY, TERMS - except));
+    addSubjectOfAll(GAUGE, 0);
+    reportDistinctKeys();
+
+    TrueTallies truth = tally();
+
+    assertThat(truth.of(0).unknown()).isEmpty();
+    assertThat(truth.of(7).summary()).isEqualTo(KeyedSummary.EMPTY);
+    assertThat(truth.of(7).unknown())
+        .containsExactly(
+            new Tally.UnknownSources(Unknown.TOO_MUCH_WORK, truth.of(7).subject().sources()));
+    assertThat(truth.of(8).unknown()).isEmpty();
+    assertThat(truth.of(8).summary().listed().get(0).range()).isEqualTo(Range.exactly(TERMS + 1));
+  }
+
+  /** The subject has every source, or all but one if that is not the first. */
+  private void addSubjectOfAll(Question question, int except) {
+    BitSet sources = new BitSet();
+    sources.set(0, roster.size());
+    sources.set(except, except == 0);
+    subjects.add(new Plan.Addition(subjects.size(), new Subject(question, Positions.of(sources))));
+  }
+
+  private void reportDistinctKeys() {
+    for (int source = 0; source < roster.size(); source++) {
+      List<KeyedValue> values = new ArrayList<>();
+      for (int key = 0; key < KEYS; key++) {
+        double value = valueOf(source, key);
+        values.add(KeyedValue.of(Key.of(source + "-" + key), value, value));
+      }
+      report(
+          source,
+          member(source),
+          exactly(1),
+          Map.of(GREEDY.expression().id(), ExpressionReading.of(values)));
+    }
+  }
+
+  private static double valueOf(int source, int key) {
+    return 1_000.0 * key - source;
+  }
+
   private void addSubject(Question question, int one, int other) {
     BitSet sources = new BitSet();
     sources.set(one);
@@ -144,9 +211,13 @@ class TrueTalliesTest {
   }
 
   private TrueTallies tally() {
+    return tally(Listing.ALL);
+  }
+
+  private TrueTallies tally(Listing listing) {
     checker.follow(new Plan(checker.layout().plans(), new BitSet(), subjects, 0, List.of(), null));
     return checker.tally(
-        reports, Collections.nCopies(subjects.size(), Listing.ALL).toArray(Listing[]::new));
+        reports, Collections.nCopies(subjects.size(), listing).toArray(Listing[]::new));
   }
 
   private static boolean hasEveryKey(Tally tally) {

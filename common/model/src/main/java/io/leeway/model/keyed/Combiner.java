@@ -76,6 +76,8 @@ public final class Combiner {
     }
   }
 
+  private static final int WEIGHT_OF_A_CELL = 128;
+
   private final Combination combination;
   private final Bins bins;
   private final List<Running> inOrder = new ArrayList<>(1);
@@ -87,6 +89,9 @@ public final class Combiner {
   private int summaries;
   private int weight;
 
+  /** Null unless this is a ranking that keeps only its foremost keys. */
+  private @Nullable Shortlist shortlist;
+
   public Combiner(Combination combination) {
     this(combination, Listing.ALL);
   }
@@ -97,12 +102,38 @@ public final class Combiner {
     this.bins = new Bins(ofBins);
   }
 
+  /**
+   * Returns a combiner of servers' values that need serve only one listing. If it is a ranking, it
+   * keeps the foremost keys, the listing's wanted keys and those of some cells, and bounds the
+   * others together as they come.
+   */
+  public static Combiner serving(Combination combination, Listing listing, List<KeyedValue> cells) {
+    Combiner combiner = new Combiner(combination, listing);
+    if (combination.keepsServersApart()) {
+      combiner.shortlist = new Shortlist(combination, listing, cells);
+    }
+    return combiner;
+  }
+
   /** Adds all of one server's values. */
   public void add(String server, List<KeyedValue> values) {
-    for (int index = 0; index < values.size(); index++) {
-      KeyedValue part = combination.partOf(server, values.get(index), bins);
+    List<KeyedValue> kept =
+        shortlist == null
+            ? values
+            : shortlist.admit(
+                server, values, rest -> unlisted.cover(rest.lo(), rest.hi(), rest.possibly()));
+    for (int index = 0; index < kept.size(); index++) {
+      KeyedValue part = combination.partOf(server, kept.get(index), bins);
       runningOf(part.key()).add(part);
     }
+    if (shortlist != null && shortlist.isOverfull(inOrder.size())) {
+      keepOnly(shortlist.choose(everything().listed()));
+    }
+  }
+
+  /** Returns about how much memory it holds, in cells with short keys. */
+  public int cells() {
+    return inOrder.size() + weight / WEIGHT_OF_A_CELL;
   }
 
   /** Adds the summary of some other servers. */
@@ -210,6 +241,20 @@ public final class Combiner {
   private void want(Key key) {
     if (!combination.keepsServersApart() || find(key) != null) {
       runningOf(key).isWanted = true;
+    }
+  }
+
+  /** Each key of a ranking is one server's, so nothing more can be added to those that go. */
+  private void keepOnly(Set<Key> kept) {
+    for (Running running : inOrder) {
+      if (!kept.contains(running.key)) {
+        unlisted.cover(running);
+        weight -= KeyedSummary.weightOf(running.key);
+      }
+    }
+    inOrder.removeIf(running -> !kept.contains(running.key));
+    if (byKey != null) {
+      byKey.keySet().retainAll(kept);
     }
   }
 

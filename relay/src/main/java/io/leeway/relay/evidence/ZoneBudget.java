@@ -1,0 +1,24 @@
+package io.leeway.relay.evidence;
+
+/**
+ * What one digest of a zone may cost its relay.
+ *
+ * @param values how many values may be added to tallies, besides the first use of each reading
+ * @param cells how many keys all the tallies may hold together
+ */
+public record ZoneBudget(int values, int cells) {
+  /** The heap that a relay is packaged with. */
+  public static final long USUAL_HEAP_BYTES = 256 << 20;
+
+  /** They take about half a second. */
+  private static final int VALUES = 10_000_000;
+
+  /** A cell takes about 200 bytes, and the tallies may have a quarter of the heap. */
+  private static final int HEAP_BYTES_PER_CELL = 800;
+
+  private static final int MAX_CELLS = 2_000_000;
+
+  public static ZoneBudget ofHeap(long heapBytes) {
+    return new ZoneBudget(VALUES, (int) Math.min(MAX_CELLS, heapBytes / HEAP_BYTES_PER_CELL));
+  }
+}
