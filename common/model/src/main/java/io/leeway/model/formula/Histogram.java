@@ -14,10 +14,11 @@ import java.util.TreeMap;
  * the number of observations up to that edge. It falls from edge to edge, and the quantile is in
  * the bucket where it reaches zero.
  *
+ * @param isClassic whether its counts were cumulative, which merged buckets may no longer show
  * @param buckets in order, and not overlapping
  * @param remainders one more than the buckets: that before the first, and that after each
  */
-record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
+record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> remainders) {
   private static final double INFINITY = Double.POSITIVE_INFINITY;
   private static final Range NONE = Range.exactly(0);
 
@@ -62,7 +63,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
       buckets.add(new Bucket(new Range(lowerEdge, edge.getKey()), Interpolation.LINEAR));
       lowerEdge = edge.getKey();
     }
-    return of(q, buckets, cumulative);
+    return of(q, true, buckets, cumulative);
   }
 
   /** Takes the count of each bucket by the text of its span. */
@@ -88,10 +89,11 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
       most = Math.max(most, sum.hi());
       cumulative.add(new Range(sum.lo(), most));
     }
-    return of(q, buckets, cumulative);
+    return of(q, false, buckets, cumulative);
   }
 
-  private static Histogram of(double q, List<Bucket> buckets, List<Range> cumulative) {
+  private static Histogram of(
+      double q, boolean isClassic, List<Bucket> buckets, List<Range> cumulative) {
     Range total = cumulative.isEmpty() ? NONE : cumulative.get(cumulative.size() - 1);
     if (cumulative.stream().anyMatch(count -> count.hi() < 0)) {
       total = Range.ALL;
@@ -99,17 +101,18 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
     Range rank = total.times(Range.exactly(q));
     List<Range> remainders = new ArrayList<>(List.of(rank));
     cumulative.forEach(count -> remainders.add(rank.plus(count.negated())));
-    return new Histogram(q, buckets, remainders);
+    return new Histogram(q, isClassic, buckets, remainders);
   }
 
   /** Whether it has a quantile. Prometheus's is NaN without observations, or without edges. */
   Truth isDefined() {
-    if (remainders.stream().allMatch(NONE::equals) || (isClassic() && buckets.size() < 2)) {
+    boolean hasNoEdge = isClassic && buckets.size() < 2 && !buckets.get(0).isUnknown();
+    if (hasNoEdge || remainders.stream().allMatch(NONE::equals)) {
       return Truth.FALSE;
     }
     // Prometheus looks for the least of a classic histogram in its first bucket, even if empty.
     boolean hasObservations =
-        q == 0 && isClassic()
+        q == 0 && isClassic
             ? !buckets.get(0).isUnknown() && remainders.get(1).hi() < 0
             : remainders.stream().anyMatch(it -> it.lo() > 0 || it.hi() < 0);
     return hasObservations ? Truth.TRUE : Truth.UNKNOWN;
@@ -125,7 +128,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
    * and greatest when they all are.
    */
   Range value() {
-    if (isClassic() && remainders.subList(1, buckets.size()).stream().allMatch(Range::isOpen)) {
+    if (isClassic && remainders.subList(1, buckets.size()).stream().allMatch(Range::isOpen)) {
       // It may have no finite edge, and then the number is NaN.
       return Range.ALL;
     }
@@ -174,7 +177,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
 
   private Histogram blurred(double reach) {
     Range blur = new Range(-reach, reach);
-    return new Histogram(q, buckets, remainders.stream().map(blur::plus).toList());
+    return new Histogram(q, isClassic, buckets, remainders.stream().map(blur::plus).toList());
   }
 
   private int lowestBucket() {
@@ -187,7 +190,7 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
 
   /** If the rank is just at an edge, Prometheus may take the next exponential bucket in use. */
   private int highestBucket() {
-    boolean stopsAtZero = q == 1 || (q > 0 && isClassic());
+    boolean stopsAtZero = q == 1 || (q > 0 && isClassic);
     for (int index = 0; index < buckets.size() - 1; index++) {
       double after = remainders.get(index + 1).hi();
       if (after < 0 || (after == 0 && stopsAtZero)) {
@@ -195,10 +198,6 @@ record Histogram(double q, List<Bucket> buckets, List<Range> remainders) {
       }
     }
     return buckets.size() - 1;
-  }
-
-  private boolean isClassic() {
-    return buckets.stream().anyMatch(bucket -> bucket.interpolation() == Interpolation.LINEAR);
   }
 
   /** Returns at most {@code part / (part + rest)}, where neither is less than zero. */

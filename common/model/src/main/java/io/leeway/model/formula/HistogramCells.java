@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Turns a {@link Histogram} into cells that can be added up key by key, and their sum back into a
@@ -163,6 +164,10 @@ public final class HistogramCells {
     while (end > first + 1 && buckets.get(end - 1).span().lo() >= window.hi()) {
       end--;
     }
+    // A covering cell does not hide its own lower edge, so a bucket of no width must have a cell.
+    while (end < buckets.size() && buckets.get(end).span().isExact()) {
+      end++;
+    }
     // Only all its cells can show that a histogram has no observations.
     if (histogram.isDefined() == Truth.FALSE
         || buckets.subList(first, end).stream().allMatch(Bucket::isUnknown)) {
@@ -216,6 +221,9 @@ public final class HistogramCells {
     if (last >= 0 && buckets.get(last).isUnknown() && buckets.get(last).span().isOpen()) {
       remainders.set(last + 1, new Range(-INFINITY, remainders.get(last + 1).hi()));
     }
-    return new Histogram(q, buckets, remainders);
+    boolean isClassic =
+        Stream.concat(certain.stream(), possible.stream())
+            .anyMatch(bucket -> bucket.interpolation() == Interpolation.LINEAR);
+    return new Histogram(q, isClassic, buckets, remainders);
   }
 }

@@ -145,6 +145,59 @@ class HistogramQuantileTest {
     assertCellsHold(groups, interpolate(index, observed, coarsest), observed[index], true, random);
   }
 
+  @Property(tries = 5_000, seed = "18")
+  void theCellsOfHistogramsAroundZeroAddUpWhateverTheirWindows(@ForAll Random random) {
+    List<String> spans = List.of("-4,-2", "-2,-1", "0,0", "1,2", "2,4");
+    double q = random.nextDouble();
+    Map<String, Sample> all = new HashMap<>();
+    Map<String, Sample> sums = new HashMap<>();
+    for (int groups = random.nextInt(1, 4); groups > 0; groups--) {
+      Map<String, Sample> counts = new HashMap<>();
+      for (int observed = random.nextInt(1, 6); observed > 0; observed--) {
+        String span = spans.get(random.nextInt(spans.size()));
+        add(counts, span, Range.exactly(1));
+        add(all, span, Range.exactly(1));
+      }
+      double from = random.nextInt(-5, 5);
+      HistogramCells.of(
+              Histogram.ofExponential(q, counts), new Range(from, from + random.nextInt(4)))
+          .forEach((cell, remainder) -> add(sums, cell, remainder));
+    }
+
+    Histogram sum = HistogramCells.add(q, sums, WorkMeter.unlimited());
+
+    if (sum.isDefined() == Truth.TRUE) {
+      assertHolds(Sample.certain(sum.value()), Histogram.ofExponential(q, all).value().middle());
+    }
+  }
+
+  @Property(tries = 5_000, seed = "18")
+  void theLeastOfClassicHistogramsHasNoValueIfPrometheussIsNaN(@ForAll Random random) {
+    TreeMap<Double, Double> added = new TreeMap<>();
+    Map<String, Sample> sums = new HashMap<>();
+    for (int groups = random.nextInt(1, 4); groups > 0; groups--) {
+      Map<String, Sample> counts = new HashMap<>();
+      double count = 0;
+      for (double edge : new double[] {-1, 0, 0.5, 1, 5, INFINITY}) {
+        count += random.nextInt(2);
+        if (edge == INFINITY || random.nextBoolean()) {
+          counts.put(Double.toString(edge), Sample.certain(Range.exactly(count)));
+          added.merge(edge, count, Double::sum);
+        }
+      }
+      double from = random.nextInt(-2, 5);
+      Range window = random.nextBoolean() ? Range.ALL : new Range(from, from + 1);
+      HistogramCells.of(Histogram.ofClassic(0, counts), window)
+          .forEach((cell, remainder) -> add(sums, cell, remainder));
+    }
+
+    Histogram sum = HistogramCells.add(0, sums, WorkMeter.unlimited());
+
+    if (sum.isDefined() == Truth.TRUE) {
+      assertHolds(Sample.certain(sum.value()), interpolate(0, added));
+    }
+  }
+
   /** Any windows give a true result. It is exact if they all hold the quantile's bucket. */
   private static void assertCellsHold(
       List<Histogram> groups, double number, double real, boolean areAlike, Random random) {

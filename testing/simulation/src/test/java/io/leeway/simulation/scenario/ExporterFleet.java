@@ -1,0 +1,115 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.World;
+import io.leeway.simulation.world.Writes;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * A cluster whose servers show the pages that a test gives them. It has no invariants of its own,
+ * so it suits series that the simulation's truth does not model.
+ */
+final class ExporterFleet {
+  private static final long CLOCK_ERROR_US = 1_000;
+
+  /** Pages are read this long after a beat, when no instant is near. */
+  private static final long READ_AFTER_US = 1_200_000;
+
+  private static final AnswerListener DEAF =
+      new AnswerListener() {
+        @Override
+        public void onAnswers(List<Answer> answers) {}
+
+        @Override
+        public void onNotice(Notice notice) {}
+
+        @Override
+        public void onDeleted(String query) {}
+      };
+
+  final World world = new World(1);
+  private final Writes writes = new Writes(world);
+  private final Map<SourceHost, Scrape> pages = new LinkedHashMap<>();
+
+  ExporterFleet(int coordinators) {
+    for (int added = 0; added < coordinators; added++) {
+      world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> DEAF).start();
+    }
+    runBeats(2);
+  }
+
+  SourceHost addServer(String id, String site) {
+    if (world.relaysOf(site).isEmpty()) {
+      world.addRelay(site, OptionalLong.empty()).start();
+    }
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
+    SourceHost host =
+        world.addSource(id, config.relay(world.relaysOf(site).get(0).address()).build());
+    host.addInput();
+    host.start();
+    pages.put(host, Scrape.EMPTY);
+    return host;
+  }
+
+  /** Gives a server one series of a metric for each value of a label, from the next beat on. */
+  void show(SourceHost server, String metric, String label, Map<String, Double> values) {
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    values.forEach((key, value) -> page.add(metric, Labels.of(label, key), value));
+    show(server, page.build());
+  }
+
+  void show(SourceHost server, Scrape page) {
+    pages.put(server, page);
+  }
+
+  /** Lets the servers enrol, and then registers a query. */
+  void put(String id, String query) {
+    runBeats(4);
+    writes.submit(
+        new Command.PutQuery(id, Query.parse(query)),
+        outcome -> assertThat(outcome.kind()).isEqualTo(Outcome.Kind.DONE));
+    runBeats(1);
+  }
+
+  void runBeats(int beats) {
+    for (int beat = 0; beat < beats; beat++) {
+      pages.forEach(SourceHost::publish);
+      long nowUs = world.timeline().nowUs();
+      world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + READ_AFTER_US);
+    }
+  }
+
+  /** Lets some beats pass, and returns the query's answer after each. */
+  List<Answer> answers(String query, int beats) {
+    List<Answer> answers = new ArrayList<>();
+    for (int beat = 0; beat < beats; beat++) {
+      runBeats(1);
+      answers.add(latest(query));
+    }
+    return answers;
+  }
+
+  Answer latest(String query) {
+    CoordinatorApi api = world.coordinators().get(0).coordinatorApi();
+    return api.latest(requireNonNull(api.catalog().queries().get(query)));
+  }
+}
