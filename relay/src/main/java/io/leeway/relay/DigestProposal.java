@@ -121,6 +121,7 @@ final class DigestProposal implements DigestChecker.Proposal {
         tally.subject().combination().adds()
                 && filters.listed().size() > 1
                 && tally.summary().unlisted() == null
+                && KeyedSummary.canList(tally.summary().listed())
                 && truth.hasRoomForAll()
             ? changesOf(tally.summary(), filters, rule, probe != null)
             : null;

@@ -66,7 +66,7 @@ public final class TrueTallies {
      * listing's window.
      */
     void makeCells(double q, List<String> labels) {
-      KeyedSummary buckets = combiner.summary(Listing.ALL);
+      KeyedSummary buckets = combiner.uncut();
       combiner = new Combiner(subject.combination());
       combiner.add(
           HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size()));
@@ -75,7 +75,7 @@ public final class TrueTallies {
 
     Tally whole() {
       if (whole == null) {
-        whole = new Tally(subject, combiner.summary(Listing.ALL), leftOut(), peak, true);
+        whole = new Tally(subject, combiner.uncut(), leftOut(), peak, true);
       }
       return whole;
     }
@@ -153,6 +153,8 @@ public final class TrueTallies {
                 .mapToInt(one -> one == null ? 0 : one.combiner.weight(one.listing))
                 .toArray(),
             MAX_WEIGHT);
+    numbers().stream()
+        .forEach(number -> requireNonNull(bySubject[number]).combiner.fitBins(mostWeight));
   }
 
   /** Returns the numbers of the subjects. */
@@ -164,7 +166,7 @@ public final class TrueTallies {
     return numbers;
   }
 
-  /** Returns a subject's tally, with as many keys as a summary can hold. */
+  /** Returns a subject's tally with every key, since a claim may list any of them. */
   public Tally of(int number) {
     return requireNonNull(bySubject[number]).whole();
   }

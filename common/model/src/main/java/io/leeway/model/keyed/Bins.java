@@ -4,7 +4,10 @@ import io.leeway.protocol.keyed.FloatGrid;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -39,6 +42,23 @@ final class Bins {
     } catch (NumberFormatException | IndexOutOfBoundsException e) {
       return Range.ALL;
     }
+  }
+
+  /** Returns the same counts, with each two neighbours under the key of a bin that holds both. */
+  static List<KeyedValue> joinInPairs(List<KeyedValue> counts) {
+    record Counted(Range bin, KeyedValue count) {}
+    List<Counted> inOrder =
+        counts.stream()
+            .map(count -> new Counted(rangeOf(count.key()), count))
+            .sorted(Comparator.comparingDouble(one -> one.bin().lo()))
+            .toList();
+    List<KeyedValue> joined = new ArrayList<>(counts.size());
+    for (int first = 0; first < inOrder.size(); first += 2) {
+      List<Counted> pair = inOrder.subList(first, Math.min(first + 2, inOrder.size()));
+      Key both = keyOf(pair.get(0).bin().hull(pair.get(pair.size() - 1).bin()));
+      pair.forEach(one -> joined.add(one.count().withKey(both)));
+    }
+    return joined;
   }
 
   private Range binOf(KeyedValue value) {

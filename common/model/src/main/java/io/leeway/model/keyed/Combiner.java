@@ -127,7 +127,7 @@ public final class Combiner {
       runningOf(part.key()).add(part);
     }
     if (shortlist != null && shortlist.isOverfull(inOrder.size())) {
-      keepOnly(shortlist.choose(everything().listed()));
+      keepOnly(shortlist.choose(everything()));
     }
   }
 
@@ -170,8 +170,31 @@ public final class Combiner {
     return summary(listing, KeyedSummary.MAX_WEIGHT);
   }
 
+  /** Returns every key, which may be more than a summary on the wire can hold. */
+  public KeyedSummary uncut() {
+    return new KeyedSummary(everything(), unlisted.possibly == 0 ? null : unlisted.value());
+  }
+
+  /**
+   * Joins a distribution's neighbouring bins until they have no more than this {@link #weight}. A
+   * bin that was left out instead would leave every quantile open.
+   */
+  public void fitBins(int mostWeight) {
+    while (combination == Combination.DISTRIBUTION
+        && weight > Math.min(mostWeight, KeyedSummary.MAX_WEIGHT)
+        && inOrder.size() > 1
+        && unlisted.possibly == 0) {
+      List<KeyedValue> counts = Bins.joinInPairs(everything());
+      inOrder.clear();
+      byKey = null;
+      weight = 0;
+      counts.forEach(count -> runningOf(count.key()).add(count));
+    }
+  }
+
   /** It lists fewer keys than asked if they have more than this {@link #weight}. */
   public KeyedSummary summary(Listing listing, int mostWeight) {
+    fitBins(mostWeight);
     int weightLeft = Math.min(mostWeight, KeyedSummary.MAX_WEIGHT);
     boolean leavesOut =
         inOrder.size() > listing.leaders()
@@ -179,7 +202,7 @@ public final class Combiner {
             || unlisted.possibly > 0
             || !listing.window().equals(Range.ALL);
     if (!leavesOut) {
-      return everything();
+      return uncut();
     }
 
     listing.wanted().forEach(this::want);
@@ -258,10 +281,10 @@ public final class Combiner {
     }
   }
 
-  private KeyedSummary everything() {
+  private List<KeyedValue> everything() {
     KeyedValue[] values = new KeyedValue[inOrder.size()];
     Arrays.setAll(values, index -> inOrder.get(index).value());
-    return new KeyedSummary(List.of(values), null);
+    return List.of(values);
   }
 
   /** Returns the keys that may be listed, which are few to sort. The rest covers the others. */

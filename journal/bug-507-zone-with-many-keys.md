@@ -1,0 +1,12 @@
+# Bug 507: a zone with many keys was missing for good
+
+**How it showed.** With 12,000 small customers in one zone, a ranking stayed `warming_up`, with 30 healthy servers missing. With 4,000 full volumes, an alert on each series had no answer at all.
+
+**Cause.** A relay checks each claim against the true tally, and that was itself cut to the size of a summary. A true claim that listed a key which the cut had dropped failed the check.
+The subject was never covered, so its rule was never planned again.
+
+**Fix.** The true tally is not cut (`Combiner.uncut`). Only what is sent is.
+
+**Tests.** `ManyKeysTest.aZoneOfSmallCustomersCountsInARankingWhoseLeadersAreElsewhere` and `anAlertOnEachSeriesFiresWhenThousandsAreAtFault`.
+
+**Cost.** While it makes a digest, a relay holds one more value for each key beyond about 10,000.

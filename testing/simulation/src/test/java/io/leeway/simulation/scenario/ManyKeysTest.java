@@ -1,0 +1,112 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Healthy fleets that have more keys than one summary can list. */
+class ManyKeysTest {
+  private static final List<String> EDGES =
+      List.of(
+          "0.005", "0.01", "0.025", "0.05", "0.1", "0.25", "0.5", "1", "2.5", "5", "10", "+Inf");
+
+  private final ExporterFleet fleet = new ExporterFleet(3);
+  private final Random random = new Random(1);
+
+  @Test
+  void aZoneOfSmallCustomersCountsInARankingWhoseLeadersAreElsewhere() {
+    for (int server = 0; server < 33; server++) {
+      boolean hasLeaders = server >= 30;
+      Map<String, Double> bytes = new LinkedHashMap<>();
+      for (int customer = 0; customer < 400; customer++) {
+        double value = hasLeaders && customer < 5 ? 1e5 * (5 * server + customer) : 1.0 + customer;
+        bytes.put("customer-" + server + "-" + customer, value);
+      }
+      fleet.show(fleet.addServer("s" + server, hasLeaders ? "b" : "a"), "bytes", "customer", bytes);
+    }
+    fleet.put("top", "topk(3, sum by (customer) (bytes)) within 2%");
+    fleet.runBeats(3);
+
+    assertThat(fleet.answers("top", 6)).allSatisfy(answer -> assertBounded(answer, 1e5 * 162));
+  }
+
+  @Test
+  void anAlertOnEachSeriesFiresWhenThousandsAreAtFault() {
+    for (int server = 0; server < 80; server++) {
+      Map<String, Double> used = new LinkedHashMap<>();
+      for (int volume = 0; volume < 50; volume++) {
+        double value = server == 0 ? 91 : random.nextDouble(92, 100);
+        used.put("/var/lib/kubelet/pods/volume-" + volume, value);
+      }
+      fleet.show(fleet.addServer("cache-" + server, "a"), "used_percent", "mountpoint", used);
+    }
+    fleet.put("full", "used_percent > 90");
+    fleet.runBeats(3);
+
+    assertThat(fleet.answers("full", 6))
+        .allMatch(answer -> answer.result().alert() == AlertState.FIRING);
+  }
+
+  @Test
+  void aMedianOfValuesThatFillTooManyBinsIsBounded() {
+    List<Double> all = new ArrayList<>();
+    for (int server = 0; server < 100; server++) {
+      Map<String, Double> bytes = new LinkedHashMap<>();
+      for (int customer = 0; customer < 200; customer++) {
+        bytes.put("c" + customer, Math.exp(10 + 20 * random.nextGaussian()));
+      }
+      all.addAll(bytes.values());
+      // One zone has too many bins by itself, and the others only when they are merged.
+      String site = server < 70 ? "large" : "small" + server % 3;
+      fleet.show(fleet.addServer("s" + server, site), "bytes", "customer", bytes);
+    }
+    fleet.put("median", "quantile(0.5, bytes) within 5%");
+    fleet.runBeats(3);
+
+    Collections.sort(all);
+    double median = all.get(all.size() / 2 - 1);
+    assertThat(fleet.answers("median", 6)).allSatisfy(answer -> assertBounded(answer, median));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 508: a summary that is cut opens the quantile of every histogram")
+  void theQuantilesOfFourHundredHistogramsAreBounded() {
+    for (int server = 0; server < 20; server++) {
+      Scrape.Builder page = new Scrape.Builder(name -> true);
+      for (int route = server; route < 400; route += 20) {
+        for (int edge = 0; edge < EDGES.size(); edge++) {
+          Labels labels = Labels.of("le", EDGES.get(edge), "route", "/api/v1/resource-" + route);
+          page.add("latency_bucket", labels, 100 + edge);
+        }
+      }
+      SourceHost host = fleet.addServer("s" + server, "site" + server % 4);
+      fleet.show(host, page.build());
+    }
+    fleet.put("p95", "histogram_quantile(0.95, sum by (le, route) (latency_bucket)) within 5%");
+    fleet.runBeats(10);
+
+    assertThat(fleet.latest("p95").status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.latest("p95").groups()).hasSize(400);
+  }
+
+  private static void assertBounded(Answer answer, double truth) {
+    assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+    Range range = requireNonNull(answer.range());
+    assertThat(truth).isBetween(range.lo(), range.hi());
+  }
+}
