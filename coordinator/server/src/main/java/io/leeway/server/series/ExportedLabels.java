@@ -13,8 +13,8 @@ import java.util.regex.Pattern;
  */
 public final class ExportedLabels {
   static final String EXPORTED = "exported_";
+  static final String NO_VALUE = "(none)";
   private static final String ESCAPED = "U__";
-  private static final String NO_VALUE = "(none)";
 
   /** Prometheus drops a whole scrape for one illegal name, and reserves a leading __. */
   private static final Pattern PLAIN_NAME = Pattern.compile("(?!U?__)[a-zA-Z_]\\w*");

@@ -64,7 +64,7 @@ enum RankSeries implements MetricFamily {
     return entries;
   }
 
-  private static Entry entry(Answer answer, Map<String, String> groupLabels, Ranked ranked) {
+  static Entry entry(Answer answer, Map<String, String> groupLabels, Ranked ranked) {
     Map<String, String> labels = new TreeMap<>(groupLabels);
     labels.putAll(ranked.labels());
     Map<String, String> track = Series.trackOf(answer.query(), labels);
@@ -73,7 +73,7 @@ enum RankSeries implements MetricFamily {
       while (track.containsKey(name)) {
         name = ExportedLabels.EXPORTED + name;
       }
-      track.put(name, ranked.source());
+      track.put(name, ranked.source().isEmpty() ? ExportedLabels.NO_VALUE : ranked.source());
     }
     return new Entry(track, ranked);
   }

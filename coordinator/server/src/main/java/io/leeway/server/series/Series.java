@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,11 +97,10 @@ public enum Series implements MetricFamily {
   private static List<Sample> leadersOf(Answer answer, Map<String, String> group, Result ranking) {
     List<Sample> samples = new ArrayList<>();
     for (Ranked leader : ranking.ranking()) {
-      if (!leader.labels().isEmpty()) {
-        Map<String, String> labels = new TreeMap<>(leader.labels());
-        labels.putAll(group);
+      boolean isServerOfGauge = leader.labels().isEmpty() && !leader.source().isEmpty();
+      if (!isServerOfGauge) {
         Point point = pointOf(answer, ranking, leader.range(), leader.reported());
-        samples.add(new Sample(trackOf(answer.query(), labels), point));
+        samples.add(new Sample(RankSeries.entry(answer, group, leader).track(), point));
       }
     }
     return samples;

@@ -190,8 +190,22 @@ class HistoryTest {
 
   @Test
   void aRankedGroupIsExposedWithItsLabelsWhateverTheyHold() {
-    Result whole = answer("q", 1, Status.BOUNDED).result();
     Ranked leader = new Ranked("a\nb", Map.of("app", "a\nb"), new Range(7, 8), null, 1, 1);
+
+    assertThat(scrapeOf(leader)).contains("leeway_query_hi{app=\"a\\nb\",query=\"q\"} 8.0\n");
+  }
+
+  @Test
+  void aRankedGroupWithNoLabelsIsExposedToo() {
+    Ranked leader = new Ranked("", Map.of(), new Range(7, 8), null, 1, 1);
+
+    assertThat(scrapeOf(leader))
+        .contains("leeway_query_hi{query=\"q\",source=\"(none)\"} 8.0\n")
+        .contains("leeway_query_rank_hi{query=\"q\",source=\"(none)\"} 8.0\n");
+  }
+
+  private static String scrapeOf(Ranked leader) {
+    Result whole = answer("q", 1, Status.BOUNDED).result();
     Result ranking =
         new Result(
             whole.status(),
@@ -206,12 +220,8 @@ class HistoryTest {
             null,
             List.of(leader),
             null);
-
-    String text =
-        Exposition.of(
-            List.of(List.of(new Answer("q", 1, SECOND, 4 * SECOND, ranking, List.of()))), SECOND);
-
-    assertThat(text).contains("leeway_query_hi{app=\"a\\nb\",query=\"q\"} 8.0\n");
+    return Exposition.of(
+        List.of(List.of(new Answer("q", 1, SECOND, 4 * SECOND, ranking, List.of()))), SECOND);
   }
 
   @Test
