@@ -167,3 +167,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [501](bug-501-unfinished-requests.md) | Unfinished requests with no token made a coordinator run out of memory. |
 | [502](bug-502-negative-packet-number.md) | Two datagrams under one server's key halted a relay. |
 | [504](bug-504-rankings-fill-a-relay.md) | A dozen rankings made a relay run out of memory. |
+| [bug-208-bucket-of-zeros](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
+| [bug-216-too-few-leaders](bug-216-too-few-leaders.md) | A bounded ranking listed fewer than k leaders although more existed. |
+| [bug-223-unlabelled-leader-and-least-observation](bug-223-unlabelled-leader-and-least-observation.md) | A leader with no labels had no interval in a scrape, and a quantile 0 had a value where Prometheus has none. |
+| [bug-507-zone-with-many-keys](bug-507-zone-with-many-keys.md) | A zone with more keys than a summary holds was never covered. |
+| [bug-508-quantile-with-a-large-summary](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. *Open for histograms.* |
+| [bug-517-nan-in-a-ranking](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
+| [bug-607-three-small-faults-of-cells](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.* |

@@ -68,6 +68,11 @@ public record Ranking(int k, int direction, Formula operand) implements Formula 
     return direction > 0 ? new Range(lo, hi) : new Range(lo, hi).negated();
   }
 
+  /** Returns whether any group may be present besides the {@link #leaders}. */
+  public boolean mayHaveOthers(Vector groups) {
+    return !possibleBesides(groups, Set.copyOf(leaders(groups))).isEmpty();
+  }
+
   /** Leaves out the groups that are behind every leader, which changes no leader's ranks. */
   public Vector contenders(Vector groups, List<Labels> leaders) {
     double least =

@@ -20,8 +20,9 @@ public record Range(double lo, double hi) {
     return atMost(sum, (a - (sum - part)) + (b - part));
   }
 
+  /** Rounds up, unless the difference is exact. */
   public double width() {
-    return lo == hi ? 0 : Math.nextUp(hi - lo);
+    return lo == hi ? 0 : -sumAtMost(lo, -hi);
   }
 
   public double middle() {

@@ -15,10 +15,12 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +106,15 @@ public final class PlannedSubject {
     if (!rule.equals(rules.get(term))) {
       rules.put(term, rule);
       zone.onRuleChanged(this);
+    }
+    forgetKeysThatHaveGone();
+  }
+
+  private void forgetKeysThatHaveGone() {
+    if (cells.size() > 1 && cells.size() > 2 * centres().size()) {
+      Set<Key> present = new HashSet<>();
+      centres().forEach(centre -> present.add(plannedKeyOf(centre.key())));
+      cells.keySet().retainAll(present);
     }
   }
 

@@ -59,7 +59,10 @@ final class Watchlist {
     Listing held = term.listing();
     double overstated = term.statistics().gap() * AT_RELAYS;
     ToDoubleFunction<KeyedValue> likely =
-        value -> Math.max(value.range().middle(), value.hi() - overstated);
+        value ->
+            value.range().isOpen()
+                ? value.hi()
+                : Math.max(value.range().middle(), value.hi() - overstated);
     List<KeyedValue> ranked =
         latest.listed().stream().sorted(Comparator.comparingDouble(likely).reversed()).toList();
     this.keys =
@@ -72,7 +75,7 @@ final class Watchlist {
             .findFirst()
             .orElse(0);
     this.lastLeader = last == null || last.isOpen() ? 0 : last.lo();
-    this.gap = Math.max(0, lastLeader - rival);
+    this.gap = Double.isFinite(lastLeader - rival) ? Math.max(0, lastLeader - rival) : 0;
     this.valueBits =
         bitsFor(ranked.subList(0, Math.min(ranked.size(), term.leadersNeeded())), term.allowance());
     term.statistics().onGapChosen(gap);

@@ -227,11 +227,18 @@ final class FormulaResult {
 
   private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
     Result result =
-        new Measurement(coverage, range, reported, peak(), ranking).label(query.bound());
+        new Measurement(coverage, range, reported, peak(), ranking, mayLackLeaders(ranking.size()))
+            .label(query.bound());
     boolean isOpenedByFilters =
         result.reason() == Reason.VALUE_TOO_LARGE
             && !operands.stream().allMatch(operand -> operand.result().summary().isSharp());
     return isOpenedByFilters ? result.withReason(Reason.TOO_WIDE) : result;
+  }
+
+  private boolean mayLackLeaders(int listed) {
+    return expression.formula() instanceof Ranking ranking
+        && listed < ranking.k()
+        && ranking.mayHaveOthers(overReported);
   }
 
   /** Returns the furthest that a lone max or min is known to have gone since the last beat. */

@@ -1,0 +1,11 @@
+# Bug 216: a bounded ranking listed too few leaders
+
+**How it showed.** When its watched keys vanished, `topk(3, ...) within 1% or 50` was bounded with one leader of 22 groups, for two beats.
+
+**Cause.** A key under a ceiling only possibly exists, so it cannot lead. The answer was labelled by its widths alone, and the absolute bound was wider than the ceilings, so nothing was probed.
+
+**Fix.** A ranking with fewer than k leaders meets no bound while any other group may have been reported (`Measurement`). It is then probed like any ranking that is too wide.
+
+**Test.** `ChangingKeysTest.aRankingWhoseLeadersVanishListsTheNextAtOnce`. Its neighbour shows that a ranking of fewer than k groups is still bounded.
+
+**Cost.** Such a beat costs a probe. If the list is short and some other series comes or goes at the very instant, the answer is widened.

@@ -1,0 +1,9 @@
+# Bug 607: an exact fit, the greatest observation, and cells that leaked
+
+**An exact fit.** The interval from 8 to 10 was not `within_bound` for `within 1`, because `Range.width` rounded up even an exact difference. It now rounds only an inexact one. The end of `count.test` shows it.
+
+**Cells that leaked.** A coordinator forgot the cells of keys that had gone only when the rule changed, and the rule of a sum that is always zero never does. `PlannedSubject` now forgets them at any
+plan, once they outnumber the present ones. `ChangingKeysTest.aCoordinatorForgetsKeysThatHaveGone` shows it. Neither fix costs anything.
+
+**Still open.** `histogram_quantile(1, ...)` of rates is never bounded if the top buckets are empty. Equal rates are rounded outwards one by one, so no remainder is exactly zero. Agents would have to send
+differences between buckets. `HistogramEdgesTest.theGreatestObservationIsBoundedThoughTheTopBucketsAreEmpty` shows it.
