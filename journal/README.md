@@ -174,3 +174,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-508-quantile-with-a-large-summary](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. *Open for histograms.* |
 | [bug-517-nan-in-a-ranking](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
 | [bug-607-three-small-faults-of-cells](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.* |
+| [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |

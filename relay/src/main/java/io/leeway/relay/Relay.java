@@ -180,7 +180,8 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
     if (!source.isCurrent(hello.incarnation())) {
-      source.replaceIncarnation(Incarnation.of(hello, sourceTable.intern(hello.gauges())));
+      Incarnation newcomer = Incarnation.of(hello, sourceTable.intern(hello.gauges()));
+      source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
     }
     sourceTable.locate(source, from);
     source.onHeard(hello.sentAtUs(), nowUs);
@@ -196,7 +197,7 @@ public final class Relay implements StateMachine, Link.Listener {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(report.source());
     if (source != null) {
-      source.detectDuplicate(report.incarnation(), nowUs, assigned.timetable());
+      source.detectDuplicate(report.incarnation(), from, nowUs, assigned.timetable());
     }
     if (source == null || !source.isCurrent(report.incarnation())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
@@ -245,7 +246,11 @@ public final class Relay implements StateMachine, Link.Listener {
   private void onFragment(
       InetSocketAddress from, Fragment fragment, Assignment assigned, TimeFix now) {
     SourceState source = sourceTable.admit(fragment.source(), now.monotonicUs());
-    Report report = source == null ? null : source.reassembler().add(fragment);
+    if (source == null) {
+      return;
+    }
+    source.detectDuplicate(fragment.incarnation(), from, now.monotonicUs(), assigned.timetable());
+    Report report = source.reassembler().add(fragment);
     if (report != null) {
       onReport(from, report, assigned, now);
     }

@@ -42,11 +42,12 @@ final class SourceState {
   private final Lease lease = new Lease();
   private final Reassembler reassembler = new Reassembler();
   private final TrackedSource tracked = new TrackedSource();
+  private final TwinDetector twins = new TwinDetector();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
   private @Nullable Incarnation previous;
-  private long twinnedUntilUs = NEVER;
+
   private long agentClockUs;
   private long heardAtUs;
 
@@ -92,15 +93,18 @@ final class SourceState {
     return current;
   }
 
-  /**
-   * An agent that has restarted cannot speak again as its previous incarnation. If that one does,
-   * two agents have this id, and neither counts for two leases.
-   */
+  /** Looks for twins in any message. Of two, each is served in turn without another hello. */
   void detectDuplicate(long incarnation, long nowUs, Timetable timetable) {
+    twins.onHeard(incarnation, nowUs, timetable);
     if (previous != null && previous.id() == incarnation) {
-      replaceIncarnation(previous);
-      twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
+      replaceIncarnation(previous, nowUs, timetable);
     }
+  }
+
+  /** Looks for twins in a report or a piece of one, whose address also tells clones apart. */
+  void detectDuplicate(long incarnation, InetSocketAddress from, long nowUs, Timetable timetable) {
+    twins.onReport(incarnation, from, nowUs, timetable);
+    detectDuplicate(incarnation, nowUs, timetable);
   }
 
   /** Whether this is the incarnation that last said hello. */
@@ -108,7 +112,10 @@ final class SourceState {
     return current != null && current.id() == incarnation;
   }
 
-  void replaceIncarnation(Incarnation newcomer) {
+  void replaceIncarnation(Incarnation newcomer, long nowUs, Timetable timetable) {
+    if (current != null) {
+      twins.onReplaced(current.id(), newcomer.id(), nowUs, timetable);
+    }
     previous = current;
     current = newcomer;
     leaving = false;
@@ -116,7 +123,7 @@ final class SourceState {
   }
 
   boolean isTwinned(long nowUs) {
-    return nowUs < twinnedUntilUs;
+    return twins.isTwinned(nowUs);
   }
 
   /** Whether the source is enrolled, and this incarnation alone speaks for it. */

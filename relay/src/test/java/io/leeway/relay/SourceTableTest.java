@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -23,7 +24,7 @@ class SourceTableTest {
         Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of());
     sourceTable.assign(List.of(new Enrolled("s", run.fingerprint(), Limits.NONE)), 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
-    state.replaceIncarnation(run);
+    state.replaceIncarnation(run, 0, Timetable.DEFAULT);
     state.onHeard(0, 10);
 
     sourceTable.assign(List.of(), 20);
@@ -41,7 +42,7 @@ class SourceTableTest {
     List<Enrolled> roster = List.of(new Enrolled("s", run.fingerprint(), Limits.NONE));
     sourceTable.assign(roster, 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
-    state.replaceIncarnation(run);
+    state.replaceIncarnation(run, 0, Timetable.DEFAULT);
     sourceTable.locate(state, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
     assertThat(sourceTable.isSettled()).isFalse();
 

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -86,10 +87,18 @@ public final class Fleet {
     for (Member applicant : applicants) {
       Member member = afterEnrolment(applicant, zone);
       if (member != null && edit.put(zone, member)) {
+        removeStandIn(member.id(), zone, edit);
         retirements.onReturned(member.id());
       }
     }
     return commit(edit, effect);
+  }
+
+  private void removeStandIn(String source, String zone, RosterEdit edit) {
+    String standIn = StandIns.idOf(source, zone);
+    if (!inventory.containsKey(standIn)) {
+      edit.remove(standIn);
+    }
   }
 
   Outcome retire(List<String> sources, Effect effect) {

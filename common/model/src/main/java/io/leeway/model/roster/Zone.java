@@ -113,6 +113,11 @@ public final class Zone {
     return members.size();
   }
 
+  /** Whether the member at a position {@linkplain StandIns stands in} for a refused server. */
+  public boolean isStandIn(int position) {
+    return StandIns.isStandIn(members.get(position).id());
+  }
+
   /** Whether its members are known only from the inventory. Such a zone has no relays. */
   public boolean isOfUnenrolled() {
     return name.startsWith(NOT_ENROLLED);

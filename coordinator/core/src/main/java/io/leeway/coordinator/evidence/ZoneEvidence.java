@@ -73,7 +73,7 @@ public final class ZoneEvidence {
     if (presence.complete()) {
       silent.set(0, relaySession.zone().size());
       silent.andNot(presence.present());
-      silent.andNot(presence.twins());
+      Arrays.stream(silent.stream().toArray()).filter(this::isDuplicate).forEach(silent::clear);
     }
     return silent;
   }
@@ -175,16 +175,20 @@ public final class ZoneEvidence {
   private List<Absence> explain(Positions absent) {
     Presence presence = latest.presence();
     int zone = relaySession.zone().number();
-    Positions silent = absent.where(source -> !presence.twins().get(source));
+    Positions silent = absent.where(source -> !isDuplicate(source));
     boolean awaited = !presence.complete() || silent.anyIn(presence.unasked());
     List<Absence> absences =
         new ArrayList<>(
             List.of(
                 new Absence(zone, silent, Reason.SOURCE_SILENT, awaited),
                 new Absence(
-                    zone, absent.within(presence.twins()), Reason.DUPLICATE_SOURCE, false)));
+                    zone, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
     return absences;
+  }
+
+  private boolean isDuplicate(int source) {
+    return latest.presence().twins().get(source) || relaySession.zone().isStandIn(source);
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {

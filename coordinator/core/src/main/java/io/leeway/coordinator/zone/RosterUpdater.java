@@ -2,6 +2,7 @@ package io.leeway.coordinator.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
@@ -9,8 +10,10 @@ import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,8 +93,8 @@ public final class RosterUpdater {
     Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
     List<Member> joining =
         applications.joining().stream()
+            .flatMap(member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)))
             .filter(member -> !proposed.contains(member.id()))
-            .filter(member -> needsEnrolling(member, zone, applications.pins(), nowUs))
             .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
             .toList();
     for (Enrol enrol : inBatches(joining, members -> new Enrol(zone, members))) {
@@ -112,27 +116,36 @@ public final class RosterUpdater {
     replica.submit("", enrol, outcome -> ids.forEach(proposed::remove));
   }
 
-  private boolean needsEnrolling(
-      Member member, String zone, Map<String, Set<String>> pins, long nowUs) {
-    String elsewhere = placeElsewhere(member.id(), zone, pins);
+  /** Returns the applicant, or its stand-in if it is refused, or null if the roster has that. */
+  private @Nullable Member toEnrol(
+      Member applicant, String zone, Map<String, Set<String>> pins, long nowUs) {
+    Catalog catalog = replica.catalog();
+    String elsewhere = placeElsewhere(applicant.id(), zone, pins);
     if (elsewhere == null) {
-      return replica.catalog().fleet().afterEnrolment(member, zone) != null;
+      boolean isNews =
+          !proposed.contains(applicant.id())
+              && catalog.fleet().afterEnrolment(applicant, zone) != null;
+      return isNews ? applicant : null;
     }
     if (warnings.tryTake(nowUs)) {
       LOG.warn(
           "an agent in zone {} claims the id {}, which is {}. It is not counted: give it an id of"
               + " its own or, if the server has moved, retire the old source and correct any inventory",
           zone,
-          member.id(),
+          applicant.id(),
           elsewhere);
     }
-    return false;
+    // An older coordinator would not remove the stand-in when its server enrols.
+    Member standIn = StandIns.of(applicant, zone);
+    return catalog.version() < Versions.V6 || rosters().isEnrolled(standIn.id()) ? null : standIn;
   }
 
   /** Where the roster has a source, if that is beyond what a zone may speak for; otherwise null. */
   private @Nullable String placeElsewhere(String id, String zone, Map<String, Set<String>> pins) {
     Zone home = rosters().zoneOf(id);
-    if (home == null || home.name().equals(zone)) {
+    if (StandIns.isStandIn(id)) {
+      return "reserved for stand-ins";
+    } else if (home == null || home.name().equals(zone)) {
       return null;
     } else if (!home.isOfUnenrolled()) {
       return "enrolled in zone " + home.name();

@@ -2,6 +2,8 @@ package io.leeway.simulation.world;
 
 import io.leeway.protocol.time.StateMachine;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** A computer that runs one process, which can be killed, paused and started afresh. */
@@ -41,13 +43,22 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
 
   /** Does nothing if the process is alive. */
   public void start() {
+    startWith(() -> world.random().split());
+  }
+
+  /** Processes that start with one seed draw the same numbers, as copies of a running one do. */
+  public void startWithSeed(long seed) {
+    startWith(() -> new SplittableRandom(seed));
+  }
+
+  private void startWith(Supplier<RandomGenerator> random) {
     if (!isAlive()) {
       if (!powered) {
         clock.restartMonotonicAt(drawUptimeUs());
       }
       powered = true;
       program = new SimulatedProcess(this, world.timeline());
-      program.start(boot(program, world.random().split()));
+      program.start(boot(program, random.get()));
     }
   }
 

@@ -116,6 +116,10 @@ final class ScenarioCluster {
     return List.copyOf(told);
   }
 
+  static List<Answer> answersTo(String query, List<Told> told) {
+    return told.stream().map(Told::answer).filter(answer -> answer.query().equals(query)).toList();
+  }
+
   /** Lets time pass until it is so long after the next beat. */
   List<Told> runPastBeat(long byUs) {
     return run(Timetable.DEFAULT.beatAfter(nowUs()) + byUs - nowUs());
@@ -147,12 +151,13 @@ final class ScenarioCluster {
   }
 
   /** A second agent with the id of another. */
-  void addTwin(String id) {
+  SourceHost addTwin(String id) {
 
     SourceHost twin = world.addSource(id, source(id).config());
     twin.start();
     twin.set(0, 100);
     truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), 100);
+    return twin;
   }
 
   /** Starts an agent with a steady value, and a label that tells this run of it from others. */

@@ -7,6 +7,8 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.server.redundancy.ProcessStatus;
 import io.leeway.server.redundancy.Redundancy;
@@ -15,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as one coordinator sees it. */
@@ -90,6 +93,8 @@ record StatusJson(
     }
   }
 
+  private static final int MAX_STAND_INS = 10;
+
   static StatusJson of(ClusterOverview overview, Redundancy redundancy, long nowUs) {
     List<ZoneJson> zones =
         overview.zones().stream()
@@ -103,7 +108,7 @@ record StatusJson(
         overview.problem() == null,
         overview.problem(),
         redundancy.problems(),
-        redundancy.warnings(),
+        Stream.concat(standIns(overview), redundancy.warnings().stream()).toList(),
         nowUs,
         zones.stream().mapToInt(ZoneJson::sources).sum(),
         zones.stream().mapToInt(ZoneJson::silent).sum(),
@@ -122,6 +127,18 @@ record StatusJson(
         zones,
         redundancy.processes().stream().map(ProcessJson::of).toList(),
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
+  }
+
+  private static Stream<String> standIns(ClusterOverview overview) {
+    return overview.zones().stream()
+        .flatMap(state -> state.zone().members().stream())
+        .map(Member::id)
+        .filter(StandIns::isStandIn)
+        .limit(MAX_STAND_INS)
+        .map(
+            id ->
+                id
+                    + " is missing, since its server has the id of one in another zone: rename the server and retire this, or retire the other if the server has moved");
   }
 
   private static ZoneJson describe(ZoneState state) {

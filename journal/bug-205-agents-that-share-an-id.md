@@ -1,0 +1,19 @@
+# Bug 205: several agents with one id were counted once
+
+**How it showed.** With five agents named `a0`, half of the answers were bounded and counted one of them. Clones of a running machine were never
+found. A server with the id of one in another zone was left out for good: the sum was bounded at 200, and was truly 1,100.
+
+**Cause.** A relay remembered only one earlier incarnation, so with three agents each hello pushed out the one that spoke next. Clones share an
+incarnation. Across zones no relay hears both agents, and the coordinator refused the second with only a line in its log.
+
+**Fix.** `TwinDetector` remembers 16 earlier incarnations, and takes more than that within two leases as proof of twins. It also notices one
+incarnation that reports from two addresses in turn. For a claim from another zone, `RosterUpdater` enrols a [stand-in](../docs/membership.md#one-id-in-two-zones)
+in the claimant's own zone. It is an ordinary member, so it is durable, is within the zone's pins and limits, and cannot affect the enrolled server.
+
+**Test.** `SharedIdTest`.
+
+**Cost.** A stand-in must be retired by hand if its server is renamed. Ids that end in `~duplicate` are reserved. Stand-ins are made only once the
+catalog is at version 6.
+
+**What remains.** Twins are found only once they have alternated, so a new relay can count one of them for a beat. With keys, a clone repeats its
+original's packet numbers, and is refused as a replay until its own numbers get ahead. That happens when its next request for the time goes unanswered.

@@ -1,0 +1,80 @@
+package io.leeway.relay;
+
+import io.leeway.protocol.time.Timetable;
+import java.net.InetSocketAddress;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Notices that several agents have one id. An agent that has restarted cannot speak again as an
+ * earlier incarnation, and one that has moved does not report again from its earlier address. If
+ * either happens there are twins, and none of them counts for two leases.
+ */
+final class TwinDetector {
+  private static final long NEVER = Long.MIN_VALUE / 2;
+  private static final int REMEMBERED = 16;
+
+  /** Clones of a running machine share an incarnation, and differ only in their addresses. */
+  private record Speaker(long incarnation, InetSocketAddress address) {}
+
+  /** When each earlier incarnation was replaced, oldest first. */
+  private final Map<Long, Long> replacedIncarnations = new LinkedHashMap<>();
+
+  /** When each earlier reporter was replaced, oldest first. */
+  private final Map<Speaker, Long> replacedReporters = new LinkedHashMap<>();
+
+  private @Nullable Speaker reporter;
+  private long twinnedUntilUs = NEVER;
+
+  boolean isTwinned(long nowUs) {
+    return nowUs < twinnedUntilUs;
+  }
+
+  /** Takes note of any message of an incarnation. */
+  void onHeard(long incarnation, long nowUs, Timetable timetable) {
+    if (replacedIncarnations.containsKey(incarnation)) {
+      markTwinned(nowUs, timetable);
+    }
+  }
+
+  void onReplaced(long incarnation, long newcomer, long nowUs, Timetable timetable) {
+    replacedIncarnations.remove(newcomer);
+    remember(replacedIncarnations, incarnation, nowUs, timetable);
+  }
+
+  /** Hellos do not count here, since an agent may send one to each of a relay's addresses. */
+  void onReport(long incarnation, InetSocketAddress from, long nowUs, Timetable timetable) {
+    Speaker speaker = new Speaker(incarnation, from);
+    if (reporter != null && !reporter.equals(speaker)) {
+      Long replacedAtUs = replacedReporters.remove(speaker);
+      // An agent may go back to an earlier address, but not so soon.
+      if (replacedAtUs != null && isRecent(replacedAtUs, nowUs, timetable)) {
+        markTwinned(nowUs, timetable);
+      }
+      remember(replacedReporters, reporter, nowUs, timetable);
+    }
+    reporter = speaker;
+  }
+
+  /** More twins than are remembered show themselves by how quickly they replace each other. */
+  private <T> void remember(Map<T, Long> replaced, T latest, long nowUs, Timetable timetable) {
+    replaced.put(latest, nowUs);
+    if (replaced.size() > REMEMBERED) {
+      Iterator<Long> oldest = replaced.values().iterator();
+      if (isRecent(oldest.next(), nowUs, timetable)) {
+        markTwinned(nowUs, timetable);
+      }
+      oldest.remove();
+    }
+  }
+
+  private static boolean isRecent(long atUs, long nowUs, Timetable timetable) {
+    return nowUs - atUs < 2 * timetable.leaseUs();
+  }
+
+  private void markTwinned(long nowUs, Timetable timetable) {
+    twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
+  }
+}

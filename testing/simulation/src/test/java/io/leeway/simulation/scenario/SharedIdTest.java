@@ -1,0 +1,104 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However many agents have one id, and wherever they are, none of them is silently left out. */
+class SharedIdTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  /** Each is farther from the relay than the last, so they speak in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 7, 40})
+  void anIdWithSeveralTwinsIsMissingUntilOneAgentIsLeft(int count) {
+    List<SourceHost> twins = new ArrayList<>();
+    for (int i = 1; i <= count; i++) {
+      SourceHost twin = scene.addTwin("b1");
+      Conditions farther = Conditions.delayed(i * 40_000L / count, 0);
+      scene.world.network().impair((from, to) -> from == twin, farther);
+      twins.add(twin);
+    }
+    scene.run(2 * BEAT_US);
+    assertIsDuplicate("b1", scene.run(10 * BEAT_US));
+
+    twins.forEach(SourceHost::kill);
+    scene.run(4 * BEAT_US);
+    assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
+  @Test
+  void aCloneOfARunningAgentIsATwin() {
+    SourceHost original = scene.source("b1");
+    original.kill();
+    original.startWithSeed(7);
+    scene.run(2 * BEAT_US);
+    SourceHost clone = scene.addTwin("b1");
+    clone.kill();
+    clone.startWithSeed(7);
+    scene.run(3 * BEAT_US);
+    assertIsDuplicate("b1", scene.run(10 * BEAT_US));
+
+    original.kill();
+    scene.run(4 * BEAT_US);
+    assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
+  @Test
+  void anAgentThatKeepsRestartingIsNoTwin() {
+    for (int restart = 0; restart < 40; restart++) {
+      scene.source("b1").kill();
+      scene.source("b1").start();
+      assertIsBounded("all", scene.run(BEAT_US));
+    }
+  }
+
+  @Test
+  void aServerWithTheIdOfAnotherZonesIsMissingUnderItsOwnLabelsUntilItCanEnrol() {
+    SourceHost enrolled = scene.source("a1");
+    scene.startRun("a1", "b", 1);
+    scene.run(3 * BEAT_US);
+    scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 3 * BEAT_US)));
+
+    List<Told> told = scene.run(6 * BEAT_US);
+    assertIsDuplicate("a1@b~duplicate", told);
+    assertThat(answersTo("b", told)).extracting(Answer::missing).containsOnly(1);
+    assertIsBounded("a", told);
+
+    enrolled.kill();
+    scene.submit(new Command.Retire(List.of("a1")));
+    scene.run(4 * BEAT_US);
+    told = scene.run(2 * BEAT_US);
+    assertIsBounded("all", told);
+    assertThat(answersTo("b", told)).extracting(Answer::members).containsOnly(3);
+  }
+
+  private static void assertIsDuplicate(String id, List<Told> told) {
+    assertThat(answersTo("all", told))
+        .isNotEmpty()
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.reason()).isEqualTo(Reason.DUPLICATE_SOURCE);
+              assertThat(answer.missingSources()).containsExactly(id);
+            });
+  }
+
+  private static void assertIsBounded(String query, List<Told> told) {
+    assertThat(answersTo(query, told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+}
