@@ -175,3 +175,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-517-nan-in-a-ranking](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
 | [bug-607-three-small-faults-of-cells](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.* |
 | [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
+| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. |
+| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |

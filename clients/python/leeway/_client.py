@@ -155,11 +155,8 @@ class Client:
                 limit_s = min(attempt_s + path_s, deadline_s - local_s())
                 if limit_s <= 0:
                     break
-                exchange = self._coordinators.exchange(address, method, path, body, limit_s, key)
                 try:
-                    with exchange as (response, sent_s):
-                        server_us = int(response.getheader("Leeway-Now-Us", "absent"))
-                        return json.load(response), ServerTime(sent_s, server_us)
+                    return self._attempt(address, method, path, body, limit_s, key)
                 except FAILURES as failure:
                     failures[address] = str(failure)
                     self._coordinators.failed(address)
@@ -167,6 +164,28 @@ class Client:
             time.sleep(_PAUSE_BETWEEN_ROUNDS_S)
         details = "".join(f"\n  {address}: {why}" for address, why in failures.items())
         raise Unavailable("no coordinator could serve the request" + details)
+
+    def _attempt(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: Json | None,
+        limit_s: float,
+        key: str | None,
+    ) -> tuple[Json, ServerTime]:
+        """A write is stale if its subject was written after the last reply to this client. The
+        refusal brings the client up to date, so it is sent again at once."""
+        until_s = local_s() + limit_s
+        while True:
+            exchange = self._coordinators.exchange(address, method, path, body, limit_s, key)
+            try:
+                with exchange as (response, sent_s):
+                    server_us = int(response.getheader("Leeway-Now-Us", "absent"))
+                    return json.load(response), ServerTime(sent_s, server_us)
+            except Unavailable as refusal:
+                if refusal.code != "stale_write" or local_s() >= until_s:
+                    raise
 
 
 def _path_of(id: str, collection: str = "queries") -> str:

@@ -63,6 +63,8 @@ class Coordinators:
         self._paths = {address: _Path() for address in addresses}
         self._tls = tls
         self._token = token
+        # How many writes the catalog had had, as of the last reply. Any earlier value is safe too.
+        self._sequence = "0"
 
     def in_order(self) -> list[str]:
         with self._lock:
@@ -149,11 +151,13 @@ class Coordinators:
             headers["Authorization"] = f"Bearer {self._token.strip()}"
         if idempotency_key:
             headers["Idempotency-Key"] = idempotency_key
+            headers["Leeway-After-Sequence"] = self._sequence
         with closing(self._connection(address, silence_s)) as connection:
             connection.connect()
             sent_s = local_s()
             connection.request(method, path, None if body is None else json.dumps(body), headers)
             with connection.getresponse() as response:
+                self._sequence = response.getheader("Leeway-Sequence", self._sequence)
                 if response.status // 100 != 2:
                     raise _refusal(response)
                 yield response, sent_s

@@ -36,6 +36,7 @@ class FakeCoordinator(ThreadingHTTPServer):
         self.reply: tuple[int, Json] = 200, {}
         self.events: list[tuple[str, Json]] = []  # Every stream gets them all, from the first.
         self.keys: list[str | None] = []  # The idempotency key of each request.
+        self.sequence = 0  # A write that does not follow this many others is refused as stale.
         self.authorization: str | None = None  # Of the last request.
         self.healthy = True
         self.paused = False
@@ -64,9 +65,13 @@ class _Handler(BaseHTTPRequestHandler):
             self.server.stopped.wait()
             return
         status, body = self.server.reply
+        after = int(self.headers.get("Leeway-After-Sequence", -1))
+        if self.server.sequence > max(after, 0):
+            status, body = 503, {"error": {"code": "stale_write", "message": "stale"}}
         with contextlib.suppress(ConnectionError):
             self.send_response(status)
             self.send_header("Leeway-Now-Us", str(now_us()))
+            self.send_header("Leeway-Sequence", str(self.server.sequence))
             self.end_headers()
             if self.path == "/v1/watch":
                 self._stream()

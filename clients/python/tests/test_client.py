@@ -72,6 +72,14 @@ class RequestsTest(WithTwoCoordinators):
         self.assertEqual(len(self.first.keys), 1)
         self.assertEqual(len(set(self.second.keys)), 2)
 
+    def test_a_stale_write_is_sent_again_with_the_latest_sequence(self) -> None:
+        self.first.sequence = 7
+
+        self.client.delete_query("q")
+
+        self.assertEqual(self.first.keys, [self.first.keys[0]] * 2)
+        self.assertEqual(self.second.keys, [])
+
     def test_a_refusal_is_final_and_says_where(self) -> None:
         self.first.reply = 400, {"error": {"code": "syntax", "message": "expected )", "column": 6}}
 

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused coordinator accepts a connection and says nothing, so the next is tried after a short
  * wait. It may also wake up and carry out the write long afterwards, which is why every attempt at
- * a write carries the same idempotency key.
+ * a write carries the same idempotency key. Each also says which writes the client knew of when it
+ * was sent, and the catalog refuses it if that would undo another. So a write that was given up
+ * cannot undo a later one.
  */
 final class Requests {
   /** The wait grows by this much with each round, in case the coordinators are only slow. */
@@ -34,6 +36,10 @@ final class Requests {
 
   private static final long PAUSE_BETWEEN_ROUNDS_US = 100_000;
   static final String SERVER_TIME_HEADER = "Leeway-Now-Us";
+  private static final String SEQUENCE_HEADER = "Leeway-Sequence";
+  private static final String AFTER_SEQUENCE_HEADER = "Leeway-After-Sequence";
+  private static final String KEY_HEADER = "Idempotency-Key";
+  private static final String STALE_WRITE = "stale_write";
 
   /** A successful reply, who gave it, and what it tells of that coordinator's clock. */
   record Reply<T>(T body, URI coordinator, ServerTime time) {}
@@ -47,6 +53,9 @@ final class Requests {
   private final LocalClock clock;
   private final long timeoutUs;
   private final AtomicBoolean used = new AtomicBoolean();
+
+  /** As of the last reply. Any earlier value is safe too, and costs a retry at most. */
+  private volatile long sequence;
 
   Requests(Transport transport, Coordinators coordinators, LocalClock clock, Duration timeout) {
     this.transport = transport;
@@ -90,7 +99,7 @@ final class Requests {
   }
 
   private HttpRequest.Builder write() {
-    return transport.newRequest().header("Idempotency-Key", UUID.randomUUID().toString());
+    return transport.newRequest().header(KEY_HEADER, UUID.randomUUID().toString());
   }
 
   private <T> Reply<T> send(HttpRequest.Builder request, String path, Class<T> type) {
@@ -111,14 +120,25 @@ final class Requests {
           if (clock.nowUs() >= deadlineUs) {
             break;
           }
-          attempts.start(coordinator, request.uri(coordinator.resolve(path)).build());
+          attempts.start(coordinator, addressed(request, coordinator, path));
           long pathUs = ROUND_TRIPS_PER_ATTEMPT * coordinators.roundTripUs(coordinator).orElse(0);
           long untilUs = Math.min(clock.nowUs() + round * attemptUs + pathUs, deadlineUs);
           for (Attempt ended = attempts.awaitEnd(untilUs);
               ended != null;
               ended = attempts.awaitEnd(untilUs)) {
             try {
-              return conclude(ended, type);
+              HttpResponse<byte[]> response = ended.exchange().get();
+              response
+                  .headers()
+                  .firstValueAsLong(SEQUENCE_HEADER)
+                  .ifPresent(told -> sequence = told);
+              if (!isStale(response)) {
+                return conclude(ended, response, type);
+              }
+              failures.put(ended.coordinator(), "others kept writing the same thing");
+              if (ended.coordinator().equals(coordinator) && clock.nowUs() < untilUs) {
+                attempts.start(coordinator, addressed(request, coordinator, path));
+              }
             } catch (IOException e) {
               failures.put(ended.coordinator(), String.valueOf(e.getMessage()));
             } catch (ExecutionException e) {
@@ -140,9 +160,20 @@ final class Requests {
     throw LeewayException.unavailable(message.toString());
   }
 
-  private static <T> Reply<T> conclude(Attempt ended, Class<T> type)
-      throws IOException, ExecutionException, InterruptedException {
-    HttpResponse<byte[]> response = ended.exchange().get();
+  private HttpRequest addressed(HttpRequest.Builder request, URI coordinator, String path) {
+    HttpRequest built = request.uri(coordinator.resolve(path)).build();
+    return built.headers().firstValue(KEY_HEADER).isEmpty()
+        ? built
+        : request.setHeader(AFTER_SEQUENCE_HEADER, Long.toString(sequence)).build();
+  }
+
+  private static boolean isStale(HttpResponse<byte[]> response) {
+    return response.statusCode() == 503
+        && refusal(response.statusCode(), response.body()).code().equals(STALE_WRITE);
+  }
+
+  private static <T> Reply<T> conclude(Attempt ended, HttpResponse<byte[]> response, Class<T> type)
+      throws IOException {
     if (response.statusCode() / 100 == 2) {
       long serverUs =
           response

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.Admission;
@@ -36,6 +37,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
+import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -123,6 +125,30 @@ public final class CoordinatorApi {
    * @param key the same for each retry of one write, so that it takes effect only once
    */
   public void submit(String key, Command command, Consumer<Outcome> done) {
+    propose(WriteKey.unchecked(key), command, done);
+  }
+
+  /** Changes the catalog unless that might undo a later write, and calls back once. */
+  public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
+    if (catalog().version() >= Versions.V6) {
+      propose(key, command, done);
+      return;
+    }
+    // A copy that is behind would write an old version, which has no room for the key's check.
+    whenCurrent(
+        current -> {
+          if (current) {
+            propose(key, command, done);
+          } else {
+            done.accept(
+                Outcome.failed(
+                    Outcome.Kind.UNCERTAIN,
+                    "cannot reach the catalog; retry, and check that most catalog members are running"));
+          }
+        });
+  }
+
+  private void propose(WriteKey key, Command command, Consumer<Outcome> done) {
     if (!health.trustsClock()) {
 
       done.accept(

@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import static java.util.stream.Collectors.joining;
 
+import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.catalog.state.Command.CompleteLeaseChange;
 import io.leeway.catalog.state.Command.Configure;
 import io.leeway.catalog.state.Command.DeclareMetric;
@@ -46,7 +47,7 @@ public final class Catalog {
   static final int FIRST_VERSION = 1;
 
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
-  private static final int OUTCOMES_KEPT = 100_000;
+  static final int OUTCOMES_KEPT = 100_000;
 
   /** In a refusal, of those that stand in the way. */
   private static final int QUERIES_NAMED = 5;
@@ -57,6 +58,7 @@ public final class Catalog {
   private final RosterScanner scanner;
   private final Queries queries;
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
+  private final WriteOrder writeOrder = new WriteOrder();
   private final RosterHistory rosters;
   private final Fleet fleet;
   private final FleetChangeHandler fleetChanges;
@@ -98,6 +100,11 @@ public final class Catalog {
    */
   public int version() {
     return version;
+  }
+
+  /** How many writes of clients it has had, since version 6. */
+  public long writeSequence() {
+    return writeOrder.sequence();
   }
 
   /** By id. */
@@ -165,13 +172,19 @@ public final class Catalog {
   }
 
   Outcome apply(Request request, long stampUs) {
-    Outcome earlier = outcomes.get(request.key());
+    Outcome earlier = outcomes.get(request.key().id());
     if (earlier != null) {
       return earlier.recalled();
+    }
+    if (writeOrder.isStale(request)) {
+      return WriteOrder.STALE;
     }
     revision++;
     Outcome outcome = applyOrRefuse(request.command(), stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
+    if (version >= Versions.V6 && !request.key().isEmpty()) {
+      writeOrder.record(request, outcome);
+    }
     int readByAll =
         placement.coordinators().stream()
             .mapToInt(CoordinatorEntry::newestVersion)
@@ -179,7 +192,7 @@ public final class Catalog {
             .orElse(version);
     version = Math.max(version, readByAll);
     if (!request.key().isEmpty()) {
-      outcomes.put(request.key(), outcome.withoutProblem());
+      outcomes.put(request.key().id(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
         outcomes.remove(outcomes.keySet().iterator().next());
       }
@@ -207,6 +220,8 @@ public final class Catalog {
       return put(put, stampUs);
     } else if (command instanceof RestoreQueries backup) {
       return reinstate(backup, stampUs);
+    } else if (command instanceof BeginWrite) {
+      return Outcome.done(writeOrder.sequence() + 1);
     } else if (command instanceof Refuse) {
       return Outcome.failed(Kind.INVALID, "the query was not admitted");
     } else if (command instanceof DeleteQuery delete) {
@@ -328,6 +343,9 @@ public final class Catalog {
     fleet.write(out);
     knownRelays.write(out);
     fleet.writeExpectedLabels(out.unsigned(version));
+    if (written >= Versions.V6) {
+      writeOrder.write(out);
+    }
     return out.toBytes();
   }
 
@@ -358,6 +376,9 @@ public final class Catalog {
       catalog.knownRelays.read(in);
       catalog.version = in.index();
       catalog.fleet.readExpectedLabels(in);
+    }
+    if (in.version() >= Versions.V6) {
+      catalog.writeOrder.read(in);
     }
     return catalog;
   }

@@ -120,6 +120,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
   public void submit(String key, Command command, Consumer<Outcome> done) {
+    submit(WriteKey.unchecked(key), command, done);
+  }
+
+  /** Calls back once, with an outcome that is durable unless it is uncertain. */
+  public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
     Request request = new Request(key, command);
     WireWriter encoded = new WireWriter(supported.newest());
     request.write(encoded);

@@ -52,6 +52,7 @@ public interface Command extends MessageCodec.Message {
           .with(14, CompleteLeaseChange.class, in -> new CompleteLeaseChange(in.unsigned()))
           .with(15, Refuse.class, in -> new Refuse())
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()))
+          .with(90, BeginWrite.class, in -> new BeginWrite(in.choice(BeginWrite.Scope.values())))
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))
           .with(61, ForgetRelay.class, in -> new ForgetRelay(in.text(), in.text()))
           .with(30, StartMaintenance.class, StartMaintenance::read)
@@ -116,6 +117,28 @@ public interface Command extends MessageCodec.Message {
   record Refuse() implements Command {
     @Override
     public void write(WireWriter out) {}
+  }
+
+  /**
+   * Begins a write of several commands, which then count only until a later write of their subject.
+   * Its outcome has its number in the {@link WriteOrder} in place of a revision.
+   */
+  record BeginWrite(Scope scope) implements Command {
+    /** What the write replaces. */
+    public enum Scope {
+      INVENTORY,
+      EVERYTHING
+    }
+
+    @Override
+    public int minVersion() {
+      return Versions.V6;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.choice(scope);
+    }
   }
 
   /** Succeeds whether or not the query exists. */

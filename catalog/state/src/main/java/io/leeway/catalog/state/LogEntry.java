@@ -13,16 +13,21 @@ import java.util.List;
  * @param stampUs the proposer's time
  */
 record LogEntry(long ticket, long stampUs, List<Request> requests) {
-  /** A command, with the key that makes a client's retries of it count once; empty for none. */
-  record Request(String key, Command command) {
+  /** A command, with the key that makes a client's retries of it count once and in order. */
+  record Request(WriteKey key, Command command) {
+    Request(String key, Command command) {
+      this(WriteKey.unchecked(key), command);
+    }
+
     void write(WireWriter out) {
-      Command.WIRE.write(command, out.text(key).octet(out.version()));
+      key.writeCheck(out.text(key.id()).octet(out.version()));
+      Command.WIRE.write(command, out);
     }
 
     static Request read(WireReader in, Versions supported) {
       String key = in.text();
       in.readVersion(Catalog.FIRST_VERSION, supported.newest());
-      return new Request(key, Command.WIRE.read(in));
+      return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
     }
   }
 

@@ -17,7 +17,9 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     INVALID,
     NOT_FOUND,
     CONFLICT,
-    UNCERTAIN
+    UNCERTAIN,
+    /** This try was refused by {@link WriteOrder}. A new one, under the same id, may succeed. */
+    STALE
   }
 
   static Outcome done(long revision) {

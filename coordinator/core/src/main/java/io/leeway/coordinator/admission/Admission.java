@@ -6,6 +6,7 @@ import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.WriteKey;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
@@ -84,7 +85,7 @@ public final class Admission {
   }
 
   /** As {@link CatalogReplica#submit}. */
-  public void submit(String key, PutQuery put, Consumer<Outcome> done) {
+  public void submit(WriteKey key, PutQuery put, Consumer<Outcome> done) {
     int characters = put.query().toString().length() + put.metadata().characters();
     if (waitingCharacters + characters > MAX_WAITING_CHARACTERS) {
       done.accept(OVERLOADED);
@@ -110,7 +111,7 @@ public final class Admission {
     }
   }
 
-  private void submitOrRefuse(String key, PutQuery put, Consumer<Outcome> done) {
+  private void submitOrRefuse(WriteKey key, PutQuery put, Consumer<Outcome> done) {
     String problem = trySubmit(key, put, done);
     if (problem != null) {
       Outcome refusal = Outcome.failed(Kind.INVALID, problem);
@@ -122,7 +123,7 @@ public final class Admission {
   }
 
   /** Returns why it was not submitted, or null if it was. */
-  private @Nullable String trySubmit(String key, PutQuery asTyped, Consumer<Outcome> done) {
+  private @Nullable String trySubmit(WriteKey key, PutQuery asTyped, Consumer<Outcome> done) {
     PutQuery put;
     try {
       put =

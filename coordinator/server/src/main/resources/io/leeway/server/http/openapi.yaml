@@ -32,7 +32,7 @@ paths:
     put:
       operationId: putQuery
       summary: Register a query, or replace it. The same query again keeps its revision.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       requestBody:
         required: true
         content:
@@ -57,7 +57,7 @@ paths:
     delete:
       operationId: deleteQuery
       summary: Delete a query. Succeeds whether or not it exists.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200":
           description: It is gone.
@@ -277,7 +277,7 @@ paths:
     put:
       operationId: putMetric
       summary: Declare a metric, or change its declaration.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       requestBody:
         required: true
         content:
@@ -301,7 +301,7 @@ paths:
     delete:
       operationId: deleteMetric
       summary: Delete a metric's declaration, if there is one. Refused with 409 while a query uses it.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200":
           description: It is gone.
@@ -342,7 +342,7 @@ paths:
     delete:
       operationId: retireSource
       summary: End a source's enrolment. It leaves the roster, unless the inventory lists it.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200":
           description: It no longer counts from the beat at effective_us.
@@ -379,7 +379,7 @@ paths:
     delete:
       operationId: confirmRetirements
       summary: Accept them all, so that automatic retirement may take others.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200":
           description: They no longer count against the limits.
@@ -414,7 +414,7 @@ paths:
       operationId: startMaintenance
       summary: Take sources out of every query for a time, replacing any window of this name.
       description: It needs the role deploy or admin. The reply comes once they are out.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       requestBody:
         required: true
         content:
@@ -444,7 +444,7 @@ paths:
     delete:
       operationId: endMaintenance
       summary: End a window early, if it exists. The reply comes once its sources count again.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200":
           description: They count from effective_us.
@@ -481,6 +481,7 @@ paths:
         enrolled, unless it is forced.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/AfterSequence"
         - {name: force, in: query, schema: {type: boolean}}
         - name: id_label
           in: query
@@ -505,7 +506,7 @@ paths:
     delete:
       operationId: clearInventory
       summary: Expect nobody. The sources that are enrolled stay.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200": {$ref: "#/components/responses/InventoryLoaded"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -520,7 +521,7 @@ paths:
     put:
       operationId: putSettings
       summary: Replace them.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       requestBody:
         required: true
         content:
@@ -542,7 +543,7 @@ paths:
     put:
       operationId: restore
       summary: Load a backup into a cluster that has no other queries. It is safe to repeat.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
@@ -565,7 +566,7 @@ paths:
     delete:
       operationId: forgetCoordinator
       summary: Forget a coordinator that is gone for good.
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters: [$ref: "#/components/parameters/IdempotencyKey", $ref: "#/components/parameters/AfterSequence"]
       responses:
         "200":
           description: It is forgotten.
@@ -582,6 +583,7 @@ paths:
         - {name: zone, in: query, required: true, schema: {type: string}}
         - {name: id, in: query, required: true, schema: {type: string}}
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/AfterSequence"
       responses:
         "200":
           description: It is forgotten, until it connects again.
@@ -597,6 +599,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Id"
       - $ref: "#/components/parameters/IdempotencyKey"
+      - $ref: "#/components/parameters/AfterSequence"
     put:
       operationId: drain
       summary: Have a coordinator give up its zones and clients.
@@ -748,6 +751,13 @@ components:
       in: header
       description: New for each write, and the same on each retry of it, so that it counts once.
       schema: {type: string}
+    AfterSequence:
+      name: Leeway-After-Sequence
+      in: header
+      description: >-
+        The Leeway-Sequence header of an earlier reply, or 0. This try is then refused as stale_write
+        if what it writes has been written since.
+      schema: {type: integer, format: int64}
     Stale:
       name: stale
       in: query
@@ -838,7 +848,7 @@ components:
               type: string
               description: Only uncertain and internal leave open whether a write was made.
               enum: [bad_request, bad_query, unauthenticated, forbidden, not_found,
-                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain]
+                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain, stale_write]
             message: {type: string, description: What to do about it.}
             column: {type: integer, description: "Where a bad query goes wrong, counting from 1."}
 

@@ -4,6 +4,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.server.http.catalog.Backup.SavedQuery;
 import io.leeway.server.http.gateway.CoordinatorGateway;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -65,6 +67,12 @@ public final class BackupEndpoints {
   }
 
   private Future<Reply> restore(ApiRequest request, Restoration restoration) {
+    return gateway
+        .begin(request, BeginWrite.Scope.EVERYTHING)
+        .compose(begun -> restore(request, begun, restoration));
+  }
+
+  private Future<Reply> restore(ApiRequest request, OptionalLong begun, Restoration restoration) {
     Backup backup = restoration.backup();
     int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
     return gateway
@@ -72,7 +80,7 @@ public final class BackupEndpoints {
         .compose(
             present -> {
               requireAllInBackup(present, backup);
-              return gateway.writeAll(request, restoration.commands());
+              return gateway.writeAll(request, begun, restoration.commands());
             })
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
   }

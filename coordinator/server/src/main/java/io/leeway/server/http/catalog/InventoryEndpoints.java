@@ -4,6 +4,7 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
+import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.model.roster.Member;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
@@ -13,6 +14,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -32,10 +34,7 @@ public final class InventoryEndpoints {
   public void addRoutes() {
     routes.add(GET, "/v1/inventory", this::list);
     routes.add(PUT, "/v1/inventory", this::load);
-    routes.add(
-        DELETE,
-        "/v1/inventory",
-        request -> compare(request, new TreeMap<>()).compose(change -> apply(request, change)));
+    routes.add(DELETE, "/v1/inventory", request -> replace(request, new TreeMap<>(), true));
   }
 
   private Future<Reply> list(ApiRequest request) {
@@ -50,13 +49,25 @@ public final class InventoryEndpoints {
     return request.stream(MAX_BODY_BYTES)
         .compose(
             json -> routes.offLoop(request, () -> requireSome(TargetGroups.read(json, idLabel))))
-        .compose(listed -> compare(request, listed))
+        .compose(listed -> replace(request, listed, forced));
+  }
+
+  private Future<Reply> replace(
+      ApiRequest request, SortedMap<String, Member> listed, boolean forced) {
+    return gateway
+        .begin(request, BeginWrite.Scope.INVENTORY)
+        .compose(begun -> replace(request, begun, listed, forced));
+  }
+
+  private Future<Reply> replace(
+      ApiRequest request, OptionalLong begun, SortedMap<String, Member> listed, boolean forced) {
+    return compare(request, listed)
         .compose(
             change ->
                 forced
                     ? Future.succeededFuture(change)
                     : routes.offLoop(request, () -> requirePlausible(change)))
-        .compose(change -> apply(request, change));
+        .compose(change -> apply(request, begun, change));
   }
 
   private Future<InventoryChange> compare(ApiRequest request, SortedMap<String, Member> listed) {
@@ -68,14 +79,14 @@ public final class InventoryEndpoints {
   /**
    * The reply is made first, since a refusal for want of a worker says that nothing was changed.
    */
-  private Future<Reply> apply(ApiRequest request, InventoryChange change) {
+  private Future<Reply> apply(ApiRequest request, OptionalLong begun, InventoryChange change) {
     return routes
         .offLoop(request, () -> Reply.json(change.summary()))
         .compose(
             reply ->
                 routes
                     .offLoop(request, change::commands)
-                    .compose(commands -> gateway.writeAll(request, commands))
+                    .compose(commands -> gateway.writeAll(request, begun, commands))
                     .map(reply));
   }
 

@@ -2,13 +2,13 @@ package io.leeway.server.http.gateway;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Command.BeginWrite;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.WriteKey.Check;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.CoordinatorApi;
-import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
@@ -16,13 +16,13 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
 import io.leeway.server.http.request.PacedQueue;
 import io.leeway.server.http.request.PacedQueue.Timed;
+import io.leeway.server.http.request.WriteSequence;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +38,11 @@ import java.util.function.Function;
  */
 public final class CoordinatorGateway {
   private static final int MAX_WAITING = 20_000;
-  private static final int KEY_BYTES = 16;
+
+  private static final Outcome OVERTAKEN =
+      Outcome.failed(
+          Outcome.Kind.CONFLICT,
+          "a later write has overtaken this one, which was not finished; send it with a new key if you still want it");
 
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
@@ -50,6 +54,8 @@ public final class CoordinatorGateway {
   private final PacedQueue costlyQuestions;
   private final FairQueue costlyWrites;
   private final ApiClock clock;
+  private final WriteSequence sequence;
+  private final OrderedWrites writes;
   private final SingleFlight<ClusterOverview> overview =
       new SingleFlight<>(() -> ask(CoordinatorApi::overview));
   private final SingleFlight<Snapshot> allAnswers = new SingleFlight<>(() -> readAnswers(Set.of()));
@@ -71,7 +77,12 @@ public final class CoordinatorGateway {
       Executor coordinatorThread,
       Vertx vertx,
       Executor apiLoop,
-      ApiClock clock) {
+      ApiClock clock,
+      WriteSequence sequence) {
+    this.sequence = sequence;
+    this.writes =
+        new OrderedWrites(
+            sequence, (key, command) -> visit((api, reply) -> api.submit(key, command, reply)));
     this.vertx = vertx;
     this.costlyQuestions = new PacedQueue(apiLoop, Clock.SYSTEM, vertx::timer);
     this.costlyWrites = new FairQueue(1, apiLoop, Clock.SYSTEM);
@@ -169,10 +180,7 @@ public final class CoordinatorGateway {
 
   /** Succeeds only if the command is done and durable. */
   public Future<Outcome> write(ApiRequest request, Command command) {
-    String key = keyOf(request.idempotencyKey(), command);
-    Future<Outcome> outcome =
-        visit((coordinatorApi, reply) -> coordinatorApi.submit(key, command, reply));
-    return outcome.map(CoordinatorGateway::requireDone);
+    return writes.submit(request, command).map(CoordinatorGateway::requireDone);
   }
 
   /**
@@ -195,16 +203,50 @@ public final class CoordinatorGateway {
     return outcome.future();
   }
 
-  /** Only commands of one kind go together, so that a kind that fails is followed by no other. */
-  public Future<?> writeAll(ApiRequest request, List<Command> commands) {
+  /**
+   * Begins a write of several commands. What they depend on must be read afterwards.
+   *
+   * @return the write's number, or nothing if some coordinator is too old to keep writes in order
+   */
+  public Future<OptionalLong> begin(ApiRequest request, BeginWrite.Scope scope) {
+    BeginWrite begin = new BeginWrite(scope);
+    return read(Catalog::version)
+        .compose(
+            version ->
+                version < begin.minVersion()
+                    ? Future.succeededFuture(OptionalLong.empty())
+                    : write(request, begin).map(done -> OptionalLong.of(done.revision())));
+  }
+
+  /**
+   * Makes the commands of a write that has begun. Only commands of one kind go together, so that a
+   * kind that fails is followed by no other.
+   */
+  public Future<?> writeAll(ApiRequest request, OptionalLong begun, List<Command> commands) {
     if (commands.isEmpty()) {
       return Future.succeededFuture();
     }
     Class<?> kind = commands.get(0).getClass();
     List<Command> next =
         commands.stream().limit(COMMANDS_AT_ONCE).takeWhile(kind::isInstance).toList();
-    return Future.all(next.stream().map(command -> write(request, command)).toList())
-        .compose(done -> writeAll(request, commands.subList(next.size(), commands.size())));
+    return Future.all(next.stream().map(command -> writePart(request, begun, command)).toList())
+        .compose(done -> writeAll(request, begun, commands.subList(next.size(), commands.size())));
+  }
+
+  private Future<Outcome> writePart(ApiRequest request, OptionalLong begun, Command command) {
+    return writes
+        .submit(request, command, begun.isPresent() ? Check.PART : Check.NONE, begun.orElse(0))
+        .map(outcome -> requireDone(outcome.kind() == Outcome.Kind.STALE ? OVERTAKEN : outcome));
+  }
+
+  /**
+   * Keeps the sequence up to date while no request does. A periodic timer would make up for a
+   * pause.
+   */
+  public void followWriteSequence() {
+    sequence.tick();
+    ask(CoordinatorApi::id)
+        .onComplete(asked -> vertx.setTimer(WriteSequence.TICK_MS, timer -> followWriteSequence()));
   }
 
   /** Succeeds once the beat has come from which a change to the roster counts. */
@@ -224,7 +266,11 @@ public final class CoordinatorGateway {
         () -> {
           clock.set(frontCoordinatorApi.nowUs());
           errand.accept(
-              frontCoordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
+              frontCoordinatorApi,
+              value -> {
+                sequence.set(frontCoordinatorApi.catalog().writeSequence());
+                apiLoop.execute(() -> result.complete(value));
+              });
         });
     return result.future().andThen(done -> waiting--);
   }
@@ -248,17 +294,7 @@ public final class CoordinatorGateway {
       case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
       case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
       case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+      case STALE -> throw new ApiException(Code.STALE_WRITE, outcome.problem());
     };
-  }
-
-  /**
-   * The command is part of the key. Otherwise a client that used one key for two different writes
-   * would have the second acknowledged, but never made.
-   */
-  private static String keyOf(String clientKey, Command command) {
-    WireWriter out = new WireWriter().text(clientKey);
-    Command.WIRE.write(command, out);
-    byte[] digest = Sha256.of(out.toBytes());
-    return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, KEY_BYTES));
   }
 }

@@ -18,7 +18,9 @@ public final class ApiException extends RuntimeException {
     /** Nothing was changed. */
     UNAVAILABLE(503),
     /** A write may or may not have been made. */
-    UNCERTAIN(503);
+    UNCERTAIN(503),
+    /** This try changed nothing, since it might have undone a later write. */
+    STALE_WRITE(503);
 
     private final int httpStatus;
 

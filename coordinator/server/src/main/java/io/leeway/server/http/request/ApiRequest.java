@@ -18,6 +18,7 @@ import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +34,17 @@ public final class ApiRequest {
   private final String owner;
   private final Connections connections;
   private final LoopShares loop;
+  private final long sequenceInferred;
+  private @Nullable String idempotencyKey;
   private long bodyBytes;
 
-  ApiRequest(RoutingContext context, String owner, Connections connections, LoopShares loop) {
+  ApiRequest(
+      RoutingContext context,
+      String owner,
+      Connections connections,
+      LoopShares loop,
+      long sequenceInferred) {
+    this.sequenceInferred = sequenceInferred;
     this.loop = loop;
     this.context = context;
     this.owner = owner;
@@ -107,8 +116,25 @@ public final class ApiRequest {
 
   /** The client's, so that its retries count once; or else a new one, so that ours do. */
   public String idempotencyKey() {
-    return Objects.requireNonNullElseGet(
-        header("Idempotency-Key"), () -> UUID.randomUUID().toString());
+    if (idempotencyKey == null) {
+      idempotencyKey =
+          Objects.requireNonNullElseGet(
+              header("Idempotency-Key"), () -> UUID.randomUUID().toString());
+    }
+    return idempotencyKey;
+  }
+
+  /** The {@link WriteSequence} that the client had been told before it sent this, if it says. */
+  public OptionalLong sequenceGiven() {
+    long given = wholeHeader("Leeway-After-Sequence", -1);
+    return given < 0 ? OptionalLong.empty() : OptionalLong.of(given);
+  }
+
+  /**
+   * A value that the {@link WriteSequence} had before this was sent, as far as can be told here.
+   */
+  public long sequenceInferred() {
+    return sequenceInferred;
   }
 
   /** Refuses any parameter but these. */

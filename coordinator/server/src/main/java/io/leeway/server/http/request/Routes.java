@@ -30,6 +30,9 @@ public final class Routes {
   /** Lets a client judge expiry by the coordinator's clock rather than its own. */
   private static final String NOW_HEADER = "Leeway-Now-Us";
 
+  /** Lets a client say which writes its next one follows. */
+  private static final String SEQUENCE_HEADER = "Leeway-Sequence";
+
   /** About what the headers and the buffers of a reply that is waiting take. */
   private static final int REPLY_OVERHEAD_BYTES = 1_024;
 
@@ -53,6 +56,7 @@ public final class Routes {
   private final Connections connections;
   private final Router router;
   private final ApiClock clock;
+  private final WriteSequence sequence;
   private final List<String> endpoints = new ArrayList<>();
   private final FairQueue workers;
   private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
@@ -63,7 +67,9 @@ public final class Routes {
       @Nullable Authorizer authorizer,
       Connections connections,
       FairQueue workers,
-      ApiClock clock) {
+      ApiClock clock,
+      WriteSequence sequence) {
+    this.sequence = sequence;
     this.workers = workers;
     this.connections = connections;
     this.vertx = vertx;
@@ -113,7 +119,12 @@ public final class Routes {
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
     String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
     connections.identify(context.request().connection(), owner);
-    return new ApiRequest(context, owner, connections, loopShares);
+    return new ApiRequest(
+        context,
+        owner,
+        connections,
+        loopShares,
+        sequence.onRequest(context.request().connection()));
   }
 
   private Future<Void> inTurn(ApiRequest request, Supplier<Future<Void>> endpoint) {
@@ -171,6 +182,7 @@ public final class Routes {
           .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
           .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
           .putHeader(NOW_HEADER, Long.toString(clock.nowUs()))
+          .putHeader(SEQUENCE_HEADER, Long.toString(sequence.latest()))
           .end(Buffer.buffer(reply.body()))
           .onComplete(sent -> connections.release(request.connection(), bytes));
     }

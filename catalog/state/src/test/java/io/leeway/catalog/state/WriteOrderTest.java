@@ -1,0 +1,107 @@
+package io.leeway.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command.BeginWrite;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.WriteKey.Check;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.RosterScanner;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class WriteOrderTest {
+  private static final long NOW_US = 1_800_000_000L;
+
+  private final RosterScanner scanner = new RosterScanner(Progress.IGNORED);
+  private Catalog catalog = new Catalog(scanner);
+  private int keys;
+
+  WriteOrderTest() {
+    catalog.apply(new Request("", new Command.Announce("c1", "c1:1", "c1:2")), NOW_US);
+    apply(request(Check.STRICT, new Command.DeclareMetric(new Metric("load", "", 0, 100, 1))));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STRICT", "LENIENT"})
+  void aTryCannotUndoALaterWriteOnceItsKeyAndItsSubjectAreForgotten(Check check) {
+    Request first = request(check, put("50%"));
+    apply(first);
+    apply(request(check, put("1%")));
+    for (int i = 0; i < Catalog.OUTCOMES_KEPT; i++) {
+      apply(request(Check.STRICT, new DeleteQuery("other" + i)));
+    }
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+
+    assertThat(apply(first)).isEqualTo(Kind.STALE);
+
+    assertThat(catalog.queries().values())
+        .extracting(StandingQuery::query)
+        .containsExactly(put("1%").query());
+    assertThat(apply(request(check, put("2%")))).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aStaleTryChangesNothingAndDoesNotUseUpItsKey() {
+    Request late = request(Check.STRICT, put("50%"));
+    apply(request(Check.STRICT, put("1%")));
+    byte[] before = catalog.toSnapshot();
+
+    assertThat(apply(late)).isEqualTo(Kind.STALE);
+    assertThat(catalog.toSnapshot()).isEqualTo(before);
+
+    WriteKey again = new WriteKey(late.key().id(), Check.STRICT, catalog.writeSequence());
+    assertThat(apply(new Request(again, late.command()))).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aWriteThatChangedNothingStillOvertakesAnEarlierOne() {
+    apply(request(Check.STRICT, put("1%")));
+    Request late = request(Check.STRICT, put("50%"));
+    apply(request(Check.STRICT, put("1%")));
+
+    assertThat(apply(late)).isEqualTo(Kind.STALE);
+  }
+
+  @Test
+  void aNumberFromAnotherCatalogIsRefused() {
+    assertThat(apply(new Request(new WriteKey("k", Check.STRICT, 99), put("1%"))))
+        .isEqualTo(Kind.STALE);
+  }
+
+  @Test
+  void thePartsOfARestoreCountUntilTheirOwnSubjectsAreWritten() {
+    Request begin = request(Check.STRICT, new BeginWrite(BeginWrite.Scope.EVERYTHING));
+    long begun = catalog.apply(begin, NOW_US).revision();
+    apply(request(Check.STRICT, new DeleteQuery("q")));
+    StandingQuery saved = new StandingQuery("q", put("1%").query(), 1, 0, "");
+
+    assertThat(applyPart(begun, new Command.Configure(Settings.DEFAULT))).isEqualTo(Kind.DONE);
+    assertThat(applyPart(begun, new Command.Configure(Settings.DEFAULT))).isEqualTo(Kind.DONE);
+    assertThat(applyPart(begun, new Command.RestoreQueries(1, List.of(saved))))
+        .isEqualTo(Kind.STALE);
+  }
+
+  private static PutQuery put(String bound) {
+    return new PutQuery("q", Query.parse("sum(load) within " + bound));
+  }
+
+  private Request request(Check check, Command command) {
+    return new Request(new WriteKey("key" + keys++, check, catalog.writeSequence()), command);
+  }
+
+  private Kind applyPart(long begun, Command command) {
+    return apply(new Request(new WriteKey("key" + keys++, Check.PART, begun), command));
+  }
+
+  private Kind apply(Request request) {
+    return catalog.apply(request, NOW_US).kind();
+  }
+}

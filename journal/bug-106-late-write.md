@@ -1,0 +1,24 @@
+# Bug 106: an old write undid an acknowledged one
+
+**How it showed.** A put waited in a paused coordinator while its client went on elsewhere and changed the bound again. When the coordinator woke, the old
+bound came back. That took either 100,000 other writes, or a client that had given the first put up and sent it again under a new key.
+
+**Cause.** Only the `Idempotency-Key` stood between a late try and the catalog. Keys are forgotten, and a key that was never recorded stops nothing.
+
+**Fix.** `WriteOrder` numbers the writes of clients, and keeps the number of each subject's last write. Each try names a number from before it was sent, and is refused
+as `stale_write` if its subject has a higher one. Whatever the client wrote afterwards has a higher number, so no clock is involved. A client that still waits tries
+again with the new number. A subject that has been forgotten counts as written when it was forgotten.
+
+The libraries send the number. For plain HTTP, `WriteSequence` takes one from before the connection's previous request, or from a few turns of a timer before the connection was accepted.
+`OrderedWrites` retries for such a client while its connection is open, unless 50,000 writes have followed.
+
+A deadline in each write was the alternative. It trusts two clocks, and a client would have to wait it out before its next write.
+
+**What is left.** A plain request without `Leeway-After-Sequence` does not say when it was sent. If a proxy holds it, or its client gives it up without hanging up, only its key protects later writes.
+The same goes for its third try inside the coordinator, which is lenient so that a crowd of writers cannot starve it.
+
+**Cost.** Version 6 of the log and the snapshot, with up to 240 KB more in a snapshot. A write takes a second round trip and log entry if its subject was written since the client's last reply, as for
+a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and two under contention. It gets a 503 if its connection was idle
+through 50,000 writes, or if its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
+
+**Tests.** `LateWritesTest`, `WriteOrderTest`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.
