@@ -23,31 +23,21 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Fills a {@link KeyFolder} and keeps it consistent. Use one at a time on a folder. */
+/**
+ * Fills a {@link KeyFolder} and keeps it consistent. Any number may use a folder at once: each
+ * change holds the folder's lock, and reads what it builds on while it does.
+ */
 public final class Authority {
   private final KeyFolder folder;
 
-  /** The first is the one that signs new certificates. */
-  private List<CertifiedKey> generations;
-
-  private Authority(KeyFolder folder, List<CertifiedKey> generations) {
+  private Authority(KeyFolder folder) {
     this.folder = folder;
-    this.generations = generations;
   }
 
   /** Makes all that a catalog and coordinators on these hosts, and an administrator, need. */
   public static Authority initialise(KeyFolder folder, List<String> hosts) throws IOException {
-    if (Files.exists(folder.authorityKey())) {
-      throw new IOException(
-          folder.root() + " has a cluster's keys already: use 'leeway keys', or another folder");
-    }
-    Authority authority = new Authority(folder, List.of(Certificates.newAuthority(1)));
-    authority.issueServers(hosts);
-    String secret = Tokens.newSecret();
-    Tokens tokens = Tokens.NONE.with(new Tokens.Holder("admin", Access.ADMIN), secret);
-    writeDurably(folder.tokens(), tokens.text());
-    writeDurably(folder.adminToken(), secret + "\n");
-    authority.save();
+    Authority authority = new Authority(folder);
+    authority.change(() -> authority.found(hosts));
     return authority;
   }
 
@@ -55,30 +45,32 @@ public final class Authority {
     if (!Files.exists(folder.authorityKey())) {
       throw new IOException(folder.root() + " is not a folder that 'leeway init' made");
     }
-    return new Authority(folder, CertifiedKey.parseAll(Files.readString(folder.authorityKey())));
+    return new Authority(folder);
   }
 
   /**
    * Issues the catalog's certificate and the coordinators', for the names by which they are called.
    */
   public List<Path> issueServers(List<String> hosts) throws IOException {
-    return List.of(
-        issue(folder.catalog(), Identity.catalog(hosts)),
-        issue(folder.coordinator(), Identity.coordinator(hosts)));
+    change(() -> writeServers(hosts, generations()));
+    return List.of(folder.catalog(), folder.coordinator());
   }
 
   /** Issues the certificate of a zone's relays, and the zone's key if it has none yet. */
   public Path issueRelay(String zone, List<Identity.Pin> pins) throws IOException {
-    if (!Files.exists(folder.zoneKey(zone))) {
-      writeDurably(folder.zoneKey(zone), KeyRing.random().text());
-    }
-    return issue(folder.relay(zone), Identity.relay(zone, pins));
+    change(
+        () -> {
+          if (!Files.exists(folder.zoneKey(zone))) {
+            writeDurably(folder.zoneKey(zone), KeyRing.random().text());
+          }
+          issue(folder.relay(zone), Identity.relay(zone, pins), generations());
+        });
+    return folder.relay(zone);
   }
 
   public Path issueSource(String zone, String source) throws IOException {
-    Path file = folder.sourceKey(zone, source);
-    write(file, zoneKeys(zone).forSource(source).text());
-    return file;
+    change(() -> writeSource(zone, source));
+    return folder.sourceKey(zone, source);
   }
 
   /**
@@ -93,10 +85,13 @@ public final class Authority {
 
   /** Gives one source a new key, and returns the file that the zone's relays must be given. */
   public Path revokeSource(String zone, String source) throws IOException {
-    writeDurably(folder.zoneKey(zone), zoneKeys(zone).revoking(source).text());
-    if (Files.exists(folder.sourceKey(zone, source))) {
-      issueSource(zone, source);
-    }
+    change(
+        () -> {
+          writeDurably(folder.zoneKey(zone), zoneKeys(zone).revoking(source).text());
+          if (Files.exists(folder.sourceKey(zone, source))) {
+            writeSource(zone, source);
+          }
+        });
     return folder.zoneKey(zone);
   }
 
@@ -105,9 +100,13 @@ public final class Authority {
    * exchanged for a new key. Returns the file that the zone's relays must be given.
    */
   public Path revokeZone(String zone) throws IOException {
-    KeyRing before = zoneKeys(zone);
-    int newest = before.keys().stream().mapToInt(KeyRing.Key::generation).max().orElseThrow();
-    saveZoneKeys(zone, new KeyRing(List.of(KeyRing.Key.random(newest + 1)), before.revocations()));
+    change(
+        () -> {
+          KeyRing before = zoneKeys(zone);
+          int newest = before.keys().stream().mapToInt(KeyRing.Key::generation).max().orElseThrow();
+          saveZoneKeys(
+              zone, new KeyRing(List.of(KeyRing.Key.random(newest + 1)), before.revocations()));
+        });
     return folder.zoneKey(zone);
   }
 
@@ -123,12 +122,12 @@ public final class Authority {
   /** Returns the token, which is kept nowhere. */
   public String issueToken(Tokens.Holder holder) throws IOException {
     String secret = Tokens.newSecret();
-    writeDurably(folder.tokens(), tokens().with(holder, secret).text());
+    change(() -> writeDurably(folder.tokens(), tokens().with(holder, secret).text()));
     return secret;
   }
 
   public void revokeToken(String name) throws IOException {
-    writeDurably(folder.tokens(), tokens().without(name).text());
+    change(() -> writeDurably(folder.tokens(), tokens().without(name).text()));
   }
 
   public Tokens tokens() throws IOException {
@@ -137,35 +136,71 @@ public final class Authority {
 
   /** Applies one step of a rotation to every certificate and every zone key. */
   public void rotateEverything(Rotation step) throws IOException {
-    rotateCertificates(step);
-    for (String zone : folder.zones()) {
-      boolean madeSinceTheFirstStep = step == Rotation.SWITCH && zoneKeys(zone).keys().size() == 1;
-      if (!madeSinceTheFirstStep) {
-        rotateZone(zone, step);
-      }
-    }
+    change(
+        () -> {
+          applyToCertificates(step);
+          for (String zone : folder.zones()) {
+            boolean madeSinceTheFirstStep =
+                step == Rotation.SWITCH && zoneKeys(zone).keys().size() == 1;
+            if (!madeSinceTheFirstStep) {
+              applyToZone(zone, step);
+            }
+          }
+        });
   }
 
   /** Applies one step of a rotation to a zone's key, and so to the key of each of its sources. */
   public void rotateZone(String zone, Rotation step) throws IOException {
+    change(() -> applyToZone(zone, step));
+  }
+
+  /** Applies one step of a rotation to the authority's own key, and so to every certificate. */
+  public void rotateCertificates(Rotation step) throws IOException {
+    change(() -> applyToCertificates(step));
+  }
+
+  private void change(FolderLock.Change change) throws IOException {
+    FolderLock.holding(folder, change);
+  }
+
+  private void found(List<String> hosts) throws IOException {
+    if (Files.exists(folder.authorityKey())) {
+      throw new IOException(
+          folder.root() + " has a cluster's keys already: use 'leeway keys', or another folder");
+    }
+    List<CertifiedKey> generations = List.of(Certificates.newAuthority(1));
+    writeServers(hosts, generations);
+    String secret = Tokens.newSecret();
+    Tokens tokens = Tokens.NONE.with(new Tokens.Holder("admin", Access.ADMIN), secret);
+    writeDurably(folder.tokens(), tokens.text());
+    writeDurably(folder.adminToken(), secret + "\n");
+    save(generations);
+  }
+
+  private void applyToZone(String zone, Rotation step) throws IOException {
     KeyRing before = zoneKeys(zone);
     List<KeyRing.Key> keys =
         step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
     saveZoneKeys(zone, new KeyRing(keys, before.revocations()));
   }
 
-  /** Applies one step of a rotation to the authority's own key, and so to every certificate. */
-  public void rotateCertificates(Rotation step) throws IOException {
-    generations = step.apply(generations, Certificates::generationOf, Certificates::newAuthority);
-    save();
+  private void applyToCertificates(Rotation step) throws IOException {
+    List<CertifiedKey> generations =
+        step.apply(generations(), Certificates::generationOf, Certificates::newAuthority);
+    save(generations);
     for (Path holder : holders()) {
       if (step == Rotation.SWITCH) {
         String old = Files.readString(holder.resolve(Credentials.IDENTITY_FILE));
-        issue(holder, Identity.of(CertifiedKey.parse(old).certificate()));
+        issue(holder, Identity.of(CertifiedKey.parse(old).certificate()), generations);
       } else {
-        write(holder.resolve(Credentials.AUTHORITY_FILE), trusted());
+        write(holder.resolve(Credentials.AUTHORITY_FILE), trusted(generations));
       }
     }
+  }
+
+  /** The authority's keys. The first is the one that signs new certificates. */
+  private List<CertifiedKey> generations() throws IOException {
+    return CertifiedKey.parseAll(Files.readString(folder.authorityKey()));
   }
 
   private List<Path> holders() throws IOException {
@@ -184,24 +219,33 @@ public final class Authority {
   private void saveZoneKeys(String zone, KeyRing keys) throws IOException {
     writeDurably(folder.zoneKey(zone), keys.text());
     for (String source : folder.sources(zone)) {
-      issueSource(zone, source);
+      writeSource(zone, source);
     }
   }
 
-  private Path issue(Path holder, Identity identity) throws IOException {
-    CertifiedKey issued = Certificates.issue(identity, generations.get(0));
-    write(holder.resolve(Credentials.AUTHORITY_FILE), trusted());
-    write(holder.resolve(Credentials.IDENTITY_FILE), issued.pem());
-    return holder;
+  private void writeSource(String zone, String source) throws IOException {
+    write(folder.sourceKey(zone, source), zoneKeys(zone).forSource(source).text());
   }
 
-  private void save() throws IOException {
+  private void writeServers(List<String> hosts, List<CertifiedKey> generations) throws IOException {
+    issue(folder.catalog(), Identity.catalog(hosts), generations);
+    issue(folder.coordinator(), Identity.coordinator(hosts), generations);
+  }
+
+  private static void issue(Path holder, Identity identity, List<CertifiedKey> generations)
+      throws IOException {
+    CertifiedKey issued = Certificates.issue(identity, generations.get(0));
+    write(holder.resolve(Credentials.AUTHORITY_FILE), trusted(generations));
+    write(holder.resolve(Credentials.IDENTITY_FILE), issued.pem());
+  }
+
+  private void save(List<CertifiedKey> generations) throws IOException {
     writeDurably(
         folder.authorityKey(), generations.stream().map(CertifiedKey::pem).collect(joining()));
-    write(folder.authorityCertificate(), trusted());
+    write(folder.authorityCertificate(), trusted(generations));
   }
 
-  private String trusted() {
+  private static String trusted(List<CertifiedKey> generations) {
     return generations.stream().map(key -> Pem.of(key.certificate())).collect(joining());
   }
 

@@ -69,6 +69,10 @@ public record KeyFolder(Path root) {
     return root.resolve("authority.pem");
   }
 
+  Path lockFile() {
+    return root.resolve(".lock");
+  }
+
   Path tokens() {
     return coordinator().resolve(Credentials.TOKENS_FILE);
   }
