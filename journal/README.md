@@ -177,3 +177,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
 | [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. |
 | [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |
+| [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
+| [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
+| [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
+| [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |
+| [503](bug-503-slow-caller-holds-a-port.md) | One connection with no certificate kept catalog members from rejoining. |
+| [115](bug-115-torn-write.md) | A catalog member did not start after a torn write, and its folder was never synced. |

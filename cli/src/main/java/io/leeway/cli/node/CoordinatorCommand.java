@@ -1,6 +1,5 @@
 package io.leeway.cli.node;
 
-import io.leeway.cli.Exit;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.share.Answering;
 import io.leeway.network.EventLoops;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -126,7 +126,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Mixin TrafficOption traffic;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     Credentials credentials =
         security.credentials(
             Role.COORDINATOR,
@@ -156,10 +156,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
       }
       LoggerFactory.getLogger(CoordinatorCommand.class)
           .info("{}: clients on {}, relays on {}", id, host.httpAddress(), host.address());
-      // Neither has anything to save, so they simply run until the process is ended.
-      Thread.sleep(Long.MAX_VALUE);
+      // Neither has anything to save, so they run until the process is ended or the host fails.
+      throw new IOException(host.failure().get());
     }
-    return Exit.OK.code();
   }
 
   /** Null if there is no built-in relay, or no security. */

@@ -27,12 +27,14 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** A running coordinator: its thread, its links, its view of the catalog, and its HTTP API. */
 public final class CoordinatorHost implements AutoCloseable {
   /** What undoes each step of starting, the latest first. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
+  private final CompletableFuture<String> failure = new CompletableFuture<>();
   private final List<Notifier> notifiers;
   private final HttpApi api;
   private final String httpScheme;
@@ -79,6 +81,14 @@ public final class CoordinatorHost implements AutoCloseable {
     return URI.create(httpScheme + "://" + config.httpAddress());
   }
 
+  /**
+   * Completes, with the reason, if this coordinator's state can no longer be trusted. It must then
+   * be closed, or it would keep its zones and go on giving its peers evidence.
+   */
+  public CompletableFuture<String> failure() {
+    return failure;
+  }
+
   List<String> endpoints() {
     return api.endpoints();
   }
@@ -97,6 +107,7 @@ public final class CoordinatorHost implements AutoCloseable {
     Credentials forCatalog = options.externalZooKeeper() ? null : options.credentials();
     ZooKeeperLog log = new ZooKeeperLog(options.catalog(), forCatalog, runner);
     closers.push(log::close);
+    log.abandoned().thenAccept(failure::complete);
     TcpLinks links =
         new TcpLinks(
             CoordinatorFrames.WIRE, loops, runner, meter.atCoordinator(), options.credentials());

@@ -1,9 +1,9 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.seal.WholeFiles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,8 @@ public final class CatalogMember implements AutoCloseable {
       throws IOException {
     this.config = config;
     this.statusServer = statusServer;
-    this.disk = new MemberDisk(Files.createDirectories(config.dataDir()), this::onDiskFailure);
+    WholeFiles.createParents(config.dataDir().resolve(VoteGuard.ACCEPT_LOSS_FILE));
+    this.disk = new MemberDisk(config.dataDir(), this::onDiskFailure);
     this.peer = load(distances);
     this.thread = Threads.daemon("catalog-member-" + config.id(), this::run);
   }
@@ -95,8 +96,8 @@ public final class CatalogMember implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       throw new IOException(
           "cannot use %s (%s). ".formatted(config.dataDir(), e.getMessage())
-              + "If its disk is full, make room. If it is damaged and the other members are well,"
-              + " empty it: this member will copy from them.",
+              + "If its disk is full, make room. If it is damaged: "
+              + adviceOnDamage(),
           e);
     }
   }
@@ -153,7 +154,20 @@ public final class CatalogMember implements AutoCloseable {
     }
   }
 
+  private String adviceOnDamage() {
+    return config.members().size() == 1
+        ? "keep a copy of the folder, and restore the catalog from a backup."
+        : "keep a copy of the folder, check that the other members are well, and empty it: this"
+            + " member will copy from them.";
+  }
+
   private void onDiskFailure(IOException cause) {
+    if (cause instanceof DamagedFolderException) {
+      fail(
+          "%s is damaged (%s): %s"
+              .formatted(config.dataDir(), cause.getMessage(), adviceOnDamage()));
+      return;
+    }
     fail(
         "it cannot write to %s (%s). Make room or replace the disk, and start it again."
             .formatted(config.dataDir(), cause.getMessage()));

@@ -5,11 +5,11 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.Queue;
-import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
 import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.Vote;
 import org.apache.zookeeper.server.util.ZxidUtils;
@@ -30,6 +30,8 @@ final class GuardedPeer extends QuorumPeer {
   private static final int OWN_PROPOSALS_TIMEOUT_MS = 1_000;
 
   private final MemberDisk disk;
+  private final MemberDatabase database;
+  private final long catalogIdAtStart;
   private final VoteGuard guard;
   private final MemberDistances distances;
   private final LeaderPlacement placement;
@@ -43,8 +45,13 @@ final class GuardedPeer extends QuorumPeer {
     this.distances = distances;
     this.placement = new LeaderPlacement(config, guard, distances);
     PeerSettings.apply(this, config, disk);
+    this.database = new MemberDatabase(disk, config.dataDir());
+    setZKDatabase(database);
+    LogTail.repair(disk.getSnapDir(), config.members().size() == 1);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
-    settleAt(new ZKDatabase(disk).loadDataBase());
+    MemberDatabase copy = new MemberDatabase(disk, config.dataDir());
+    settleAt(copy.loadDataBase());
+    this.catalogIdAtStart = copy.catalogId();
   }
 
   void awaitEvidence() throws IOException, InterruptedException {
@@ -60,8 +67,19 @@ final class GuardedPeer extends QuorumPeer {
   MemberStatus status() throws IOException, InterruptedException {
     awaitOwnProposals();
     long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
+    long historyZxid = Math.max(epochStart, disk.durableZxid());
+    long catalogId = database.catalogId();
     return new MemberStatus(
-        Math.max(epochStart, disk.durableZxid()), getAcceptedEpoch(), distances.toQuorumUs());
+        historyZxid,
+        getAcceptedEpoch(),
+        distances.toQuorumUs(),
+        catalogId == MemberStatus.NO_CATALOG ? catalogIdAtStart : catalogId,
+        caughtUp);
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new ElectionPort(this);
   }
 
   @Override
@@ -109,18 +127,19 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long epoch) throws IOException {
-    disk.perform(() -> super.setCurrentEpoch(epoch));
+    disk.performAndSyncFolder(() -> super.setCurrentEpoch(epoch));
   }
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
-    disk.perform(() -> super.setAcceptedEpoch(epoch));
+    disk.performAndSyncFolder(() -> super.setAcceptedEpoch(epoch));
   }
 
   /** Like ZooKeeper's election, returns null only when the server is shutting down. */
   @SuppressWarnings("NullAway")
   private Vote elect(Election election) throws IOException, InterruptedException {
     settleAt(getLastLoggedZxid());
+    database.requireIntact();
     if (placement.maybeAbstain()) {
       discardNotifications(election);
     }

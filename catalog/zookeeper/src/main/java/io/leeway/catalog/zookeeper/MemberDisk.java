@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.seal.WholeFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,9 +16,10 @@ import org.apache.zookeeper.server.persistence.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
- * ZooKeeper's files, with three additions: it knows how far they durably reach, it deletes those
- * that are no longer needed, and after one failed write it refuses all others. Left alone,
- * ZooKeeper would rejoin after a failed write and carry on with the same torn file.
+ * ZooKeeper's files, with four additions: it knows how far they durably reach, it syncs their
+ * folder, it deletes those that are no longer needed, and after one failed write it refuses all
+ * others. Left alone, ZooKeeper would rejoin after a failed write and carry on with the same torn
+ * file.
  */
 final class MemberDisk extends FileTxnSnapLog {
   private static final int SNAPSHOTS_KEPT = 3;
@@ -35,9 +37,13 @@ final class MemberDisk extends FileTxnSnapLog {
   private volatile long appendedZxid;
   private volatile long durableZxid;
 
+  /** Whether the next transaction begins a log file. */
+  private volatile boolean betweenLogs = true;
+
   MemberDisk(Path dir, Consumer<IOException> onFailure) throws IOException {
     super(dir.toFile(), dir.toFile());
     this.onFailure = onFailure;
+    WholeFiles.sync(dir);
   }
 
   /** No transaction beyond this one has been acknowledged. */
@@ -56,6 +62,10 @@ final class MemberDisk extends FileTxnSnapLog {
     boolean appended = write(() -> super.append(request));
     if (appended) {
       appendedZxid = request.getHdr().getZxid();
+      if (betweenLogs) {
+        betweenLogs = false;
+        perform(this::syncFolder);
+      }
     }
     return appended;
   }
@@ -70,6 +80,13 @@ final class MemberDisk extends FileTxnSnapLog {
   @Override
   public void rollLog() throws IOException {
     perform(super::rollLog);
+    betweenLogs = true;
+  }
+
+  @Override
+  public boolean truncateLog(long zxid) {
+    betweenLogs = true;
+    return super.truncateLog(zxid);
   }
 
   @Override
@@ -77,6 +94,7 @@ final class MemberDisk extends FileTxnSnapLog {
       throws IOException {
     // Always synced, because older files are deleted next.
     File snapshot = write(() -> super.save(tree, sessions, true));
+    perform(this::syncFolder);
     perform(this::purge);
     return snapshot;
   }
@@ -88,6 +106,16 @@ final class MemberDisk extends FileTxnSnapLog {
           action.run();
           return true;
         });
+  }
+
+  /** For an action that makes or renames a file, whose name must outlast a loss of power. */
+  void performAndSyncFolder(Action action) throws IOException {
+    perform(action);
+    perform(this::syncFolder);
+  }
+
+  private void syncFolder() throws IOException {
+    WholeFiles.sync(getSnapDir().toPath());
   }
 
   private <T> T write(Write<T> write) throws IOException {

@@ -54,6 +54,7 @@ final class MemberLink implements AutoCloseable {
   private final Events events;
   private final Thread thread;
   private volatile boolean closed;
+  private boolean shunned;
 
   MemberLink(
       InetSocketAddress member,
@@ -127,9 +128,10 @@ final class MemberLink implements AutoCloseable {
       try {
         OptionalLong lastIndex = prepare(session);
         if (lastIndex.isEmpty()) {
-          events.onHistoryChanged();
+          shun();
           return false;
         }
+        shunned = false;
         events.onOpened(session, lastIndex.getAsLong());
         LOG.info("Connected to catalog member {}", connectString);
         broken.await();
@@ -144,6 +146,16 @@ final class MemberLink implements AutoCloseable {
       LOG.warn("Cannot use catalog member {}: {}", connectString, e.getMessage());
       return false;
     }
+  }
+
+  private void shun() {
+    if (!shunned) {
+      LOG.error(
+          "Not using catalog member {}: its history is not the one that has been read so far",
+          connectString);
+    }
+    shunned = true;
+    events.onHistoryChanged();
   }
 
   private ZooKeeper connect(CountDownLatch broken) throws IOException {
@@ -168,10 +180,10 @@ final class MemberLink implements AutoCloseable {
         Request.watch(Nodes.LOG, event -> onLogEvent(session, event)).sendTo(zooKeeper);
     OptionalLong lastIndex;
     try {
-      lastIndex = historyCheck.lastIndexIfUnchanged(zooKeeper);
+      lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper);
     } catch (KeeperException.NoNodeException e) {
       createFixedNodes(zooKeeper);
-      lastIndex = historyCheck.lastIndexIfUnchanged(zooKeeper);
+      lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper);
     }
     Request.await(watching);
     return lastIndex;

@@ -8,8 +8,40 @@ package io.leeway.catalog.zookeeper;
  *     every committed write that the other has
  * @param promisedEpoch it has promised to follow no leader of an earlier epoch
  * @param toQuorumUs its round trip to a majority, or {@link MemberDistances#UNKNOWN}
+ * @param catalogId which catalog the history belongs to: see {@link MemberDatabase#catalogId}
+ * @param caughtUp whether a leader has brought it up to date since it started
  */
-record MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {
+record MemberStatus(
+    long historyZxid, long promisedEpoch, long toQuorumUs, long catalogId, boolean caughtUp) {
+  /** The id of a catalog that has never had an entry. */
+  static final long NO_CATALOG = 0;
+
+  static final MemberStatus EMPTY =
+      new MemberStatus(0, 0, MemberDistances.UNKNOWN, NO_CATALOG, false);
+
+  private static final long UNKNOWN_CATALOG = -1;
+
+  /** The status of a member of an earlier release, which says no more than this. */
+  MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {
+    this(historyZxid, promisedEpoch, toQuorumUs, UNKNOWN_CATALOG, true);
+  }
+
+  /**
+   * Whether the two histories cannot be of one catalog. One that has no entry yet may be the
+   * beginning of any, unless it reaches as far as one that has entries.
+   */
+  boolean conflictsWith(MemberStatus other) {
+    if (catalogId == other.catalogId
+        || catalogId == UNKNOWN_CATALOG
+        || other.catalogId == UNKNOWN_CATALOG) {
+      return false;
+    }
+    if (catalogId == NO_CATALOG) {
+      return historyZxid >= other.historyZxid;
+    }
+    return other.catalogId != NO_CATALOG || other.historyZxid >= historyZxid;
+  }
+
   /** Whether it has never been part of a catalog, as far as its disk knows. */
   boolean isEmpty() {
     return historyZxid == 0;

@@ -10,9 +10,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.LongConsumer;
-import javax.net.ServerSocketFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,14 +21,15 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) | us to a quorum (8) |
+ * | catalog id (8) | caught up (1) |
  * </pre>
  *
- * <p>Members of earlier releases neither send the last field nor read it.
+ * <p>Members of earlier releases neither send nor read the last two fields, or the last three.
  */
 final class MemberStatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberStatusServer.class);
   private static final int MAGIC = 0x4c575331;
-  private static final int REPLY_BYTES = 32;
+  private static final int REPLY_BYTES = 41;
   private static final int TIMEOUT_MS = 2_000;
 
   /** Throws if it cannot be sure that the status covers all that the member has proposed. */
@@ -39,17 +39,16 @@ final class MemberStatusServer implements AutoCloseable {
 
   private final int id;
   private final ServerSocket socket;
+  private final @Nullable SSLContext tls;
+  private final Handshakes handshakes;
 
   /** Takes the port. Those who ask are kept waiting until {@link #serve}. */
   MemberStatusServer(int id, InetSocketAddress address, @Nullable SSLContext tls)
       throws IOException {
     this.id = id;
-    ServerSocketFactory factory =
-        tls == null ? ServerSocketFactory.getDefault() : tls.getServerSocketFactory();
-    this.socket = factory.createServerSocket(address.getPort(), 0, address.getAddress());
-    if (socket instanceof SSLServerSocket secure) {
-      secure.setNeedClientAuth(true);
-    }
+    this.tls = tls;
+    this.handshakes = new Handshakes("catalog-status-" + id);
+    this.socket = new ServerSocket(address.getPort(), 0, address.getAddress());
   }
 
   static Optional<MemberStatus> ask(int id, InetSocketAddress address, @Nullable SSLContext tls) {
@@ -70,7 +69,7 @@ final class MemberStatusServer implements AutoCloseable {
         LOG.warn("{} is not member {}: give every member the same list", address, id);
         return Optional.empty();
       }
-      return Optional.of(new MemberStatus(in.readLong(), in.readLong(), readDistanceUs(in)));
+      return Optional.of(readStatus(in));
     } catch (IOException e) {
       return Optional.empty();
     }
@@ -85,30 +84,53 @@ final class MemberStatusServer implements AutoCloseable {
     socket.close();
   }
 
-  private static long readDistanceUs(DataInputStream in) throws IOException {
+  private static MemberStatus readStatus(DataInputStream in) throws IOException {
+    long historyZxid = in.readLong();
+    long promisedEpoch = in.readLong();
+    long toQuorumUs = MemberDistances.UNKNOWN;
     try {
-      return in.readLong();
+      toQuorumUs = in.readLong();
+      return new MemberStatus(
+          historyZxid, promisedEpoch, toQuorumUs, in.readLong(), in.readBoolean());
     } catch (EOFException e) {
-      return MemberDistances.UNKNOWN;
+      return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
   }
 
   private void answerAll(Source source) {
     while (!socket.isClosed()) {
-      try (Socket asker = socket.accept()) {
-        // A handshake reads, and a caller that says nothing must not hold the port for ever.
-        asker.setSoTimeout(TIMEOUT_MS);
-        asker.setTcpNoDelay(true);
-        MemberStatus status = source.status();
-        ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
-        reply.putLong(status.historyZxid()).putLong(status.promisedEpoch());
-        reply.putLong(status.toQuorumUs());
-        asker.getOutputStream().write(reply.array());
+      try {
+        Socket asker = socket.accept();
+        handshakes.start(asker, () -> answer(asker, source));
       } catch (IOException e) {
-        LOG.debug("Left a status request unanswered", e);
-      } catch (InterruptedException e) {
-        return;
+        LOG.debug("Could not accept a status request", e);
       }
     }
+  }
+
+  private void answer(Socket plain, Source source) {
+    try (plain;
+        Socket asker = authenticate(plain)) {
+      MemberStatus status = source.status();
+      ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
+      reply.putLong(status.historyZxid()).putLong(status.promisedEpoch());
+      reply.putLong(status.toQuorumUs()).putLong(status.catalogId());
+      reply.put((byte) (status.caughtUp() ? 1 : 0));
+      asker.getOutputStream().write(reply.array());
+    } catch (IOException | InterruptedException e) {
+      LOG.debug("Left a status request unanswered", e);
+    }
+  }
+
+  private Socket authenticate(Socket plain) throws IOException {
+    plain.setSoTimeout(TIMEOUT_MS);
+    plain.setTcpNoDelay(true);
+    if (tls == null) {
+      return plain;
+    }
+    SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(plain, null, true);
+    secure.setNeedClientAuth(true);
+    secure.startHandshake();
+    return secure;
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
 import io.leeway.protocol.time.CatalogTimes;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -22,10 +23,30 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
     /** An acknowledged write may be only with the absent, if the disk of someone here is old. */
     SOME_ABSENT,
     /** Those who answered cannot form a quorum with any history, even if loss is accepted. */
-    TOO_FEW
+    TOO_FEW,
+    /** Those who answered hold different catalogs. */
+    DISPUTED
+  }
+
+  /** Whether a majority holds a catalog other than this member's. */
+  boolean isStranger(int id) {
+    MemberStatus member = statuses.get(id);
+    return member != null
+        && statuses.values().stream().filter(member::conflictsWith).count() > size / 2;
+  }
+
+  /** A stranger takes no part in elections, and has nothing of this catalog, like an empty disk. */
+  StatusSurvey withStrangersAsEmpty() {
+    Map<Integer, MemberStatus> ours = new HashMap<>(statuses);
+    ours.replaceAll((id, status) -> isStranger(id) ? MemberStatus.EMPTY : status);
+    return new StatusSurvey(size, ours);
   }
 
   Verdict verdict() {
+    if (statuses.values().stream()
+        .anyMatch(one -> statuses.values().stream().anyMatch(one::conflictsWith))) {
+      return Verdict.DISPUTED;
+    }
     long empty = statuses.values().stream().filter(MemberStatus::isEmpty).count();
     if (empty == size) {
       return Verdict.ALL_EMPTY;

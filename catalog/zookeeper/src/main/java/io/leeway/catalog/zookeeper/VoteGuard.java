@@ -24,6 +24,10 @@ import org.slf4j.LoggerFactory;
  * member. The others need not be voting to answer, so an ensemble that restarts as a whole recovers
  * by itself.
  *
+ * <p>Only histories of one catalog can be compared. A member whose folder is of another catalog
+ * than the majority's stays out of elections for good. It goes on answering, so that the others can
+ * start.
+ *
  * <p>The price is that a member cannot return while another is away. The override is a file that is
  * deleted on use, because a command-line option would stay in a service file and apply to later
  * starts.
@@ -61,9 +65,9 @@ final class VoteGuard {
   StatusSurvey awaitEvidence() throws IOException, InterruptedException {
     Retries retries = new Retries();
     while (true) {
-      StatusSurvey survey = takeSurvey(config.id());
-      if (suffices(survey)) {
-        return survey;
+      Optional<StatusSurvey> survey = sufficient(takeSurvey(config.id()));
+      if (survey.isPresent()) {
+        return survey.get();
       }
       retries.rest();
     }
@@ -73,15 +77,14 @@ final class VoteGuard {
    * Surveys the members now, and returns the survey if it shows that this leader is safe to follow.
    */
   Optional<StatusSurvey> approve(int leaderId) throws IOException, InterruptedException {
-    StatusSurvey survey = takeSurvey(leaderId);
-    if (!suffices(survey)) {
+    Optional<StatusSurvey> survey = sufficient(takeSurvey(leaderId));
+    if (survey.isPresent() && !survey.get().hasLongestHistory(leaderId)) {
+      warn(
+          "member %d was elected, but another has writes that it lacks. %s"
+              .formatted(leaderId, survey.get()));
       return Optional.empty();
     }
-    if (!survey.hasLongestHistory(leaderId)) {
-      warn("member " + leaderId + " was elected, but another has writes that it lacks. " + survey);
-      return Optional.empty();
-    }
-    return Optional.of(survey);
+    return survey;
   }
 
   /**
@@ -104,16 +107,30 @@ final class VoteGuard {
     return new StatusSurvey(size, statuses);
   }
 
-  private boolean suffices(StatusSurvey survey) throws IOException {
+  /** Returns what the survey says of this catalog, if that is enough for this member to vote. */
+  private Optional<StatusSurvey> sufficient(StatusSurvey taken) throws IOException {
+    if (taken.isStranger(config.id())) {
+      warn(
+          config.dataDir()
+              + " holds another catalog than most members do. Stop this member, check --data, or"
+              + " move the folder's contents away, and start it again: it will copy from them.");
+      return Optional.empty();
+    }
+    StatusSurvey survey = taken.withStrangersAsEmpty();
     Optional<String> obstacle = obstacle(survey);
     obstacle.ifPresent(this::warn);
-    return obstacle.isEmpty();
+    return obstacle.isEmpty() ? Optional.of(survey) : Optional.empty();
   }
 
   private Optional<String> obstacle(StatusSurvey survey) throws IOException {
     String absent = "no answer from members " + survey.absent();
     return switch (survey.verdict()) {
       case COMPLETE -> Optional.empty();
+      case DISPUTED ->
+          Optional.of(
+              "the members' folders hold different catalogs, and none has a majority. Start any"
+                  + " that are stopped, and move the wrong folder's contents away. "
+                  + survey);
       case TOO_FEW -> Optional.of(absent + ". Start them.");
       case SOME_ABSENT ->
           unlessLossAccepted(absent + ", which may hold the latest writes. Start them.");

@@ -49,6 +49,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
   private final AtomicReference<@Nullable Snapshot> offeredSnapshot = new AtomicReference<>();
 
+  private final CompletableFuture<String> abandoned = new CompletableFuture<>();
+
   // The rest belongs to the log's thread.
   private final Confirmations confirmations = new Confirmations(this::maybeCurrent);
   private @Nullable LogReader reader;
@@ -91,6 +93,14 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
             this::maybeCurrent);
     loop.execute(() -> reader = started);
     links.forEach(MemberLink::start);
+  }
+
+  /**
+   * Completes, with the reason, if the log has closed itself because the catalog lost what had been
+   * read from it. Whatever was built on that must be thrown away. A lost quorum does not cause it.
+   */
+  public CompletableFuture<String> abandoned() {
+    return abandoned;
   }
 
   /** Writes through each member, and tells which of them are serving. */
@@ -168,12 +178,19 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
   }
 
-  /** What the listener has been told is no longer true, and it cannot be told otherwise. */
-  private void abandon() {
-    LOG.error(
-        "The catalog is not the one that this coordinator has been reading: it was erased or rolled"
-            + " back, or the members given are not one ensemble. Restart this coordinator.");
-    close();
+  /**
+   * If a majority differs, what the listener was told is untrue, and it cannot be told otherwise.
+   */
+  private void maybeAbandon() {
+    if (historyCheck.shunnedMembers() > links.size() / 2) {
+      String reason =
+          "the catalog is not the one that this coordinator has been reading: it was erased or"
+              + " rolled back, or the members given are not one ensemble. Start this coordinator"
+              + " again.";
+      LOG.error("Stopping: {}", reason);
+      close();
+      abandoned.complete(reason);
+    }
   }
 
   private final class LinkEvents implements MemberLink.Events {
@@ -206,7 +223,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
 
     @Override
     public void onHistoryChanged() {
-      loop.execute(ZooKeeperLog.this::abandon);
+      loop.execute(ZooKeeperLog.this::maybeAbandon);
     }
 
     @Override

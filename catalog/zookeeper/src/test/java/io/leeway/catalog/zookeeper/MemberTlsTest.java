@@ -19,8 +19,11 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** One test, since the members in a process share their credentials. */
+/** One test at a time, since the members in a process share their credentials. */
+@Execution(ExecutionMode.SAME_THREAD)
 class MemberTlsTest {
   private static final int READ_TIMEOUT_MS = 1_500;
   private static final long REREAD_MS = 2_000;
@@ -73,6 +76,37 @@ class MemberTlsTest {
     try (Client client = new Client(Addresses.format(addresses.get(2)), coordinator)) {
       client.write("after");
       assertThat(client.read()).containsOnly("before", "after");
+    }
+  }
+
+  @Test
+  void strangersWithSlowHandshakesKeepNoMemberFromRejoining() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority.initialise(keys, List.of("127.0.0.1"));
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    Credentials coordinator = Credentials.open(keys.coordinator(), Role.COORDINATOR);
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    List<MemberConfig> configs = new ArrayList<>();
+    for (int id = 1; id <= 3; id++) {
+      configs.add(new MemberConfig(id, addresses, dir.resolve("member" + id), true, member));
+      members.add(CatalogMember.start(configs.get(id - 1)));
+    }
+    for (InetSocketAddress address : addresses) {
+      try (Client client = new Client(Addresses.format(address), coordinator)) {
+        client.write("before");
+      }
+    }
+
+    try (SlowCallers strangers = new SlowCallers();
+        Client client = new Client(Addresses.format(addresses.get(2)), coordinator)) {
+      for (int id = 1; id <= 2; id++) {
+        strangers.call(configs.get(0).statusAddress(id), 40);
+        strangers.call(configs.get(0).electionAddress(id), 1);
+      }
+      members.get(2).close();
+      members.set(2, CatalogMember.start(configs.get(2)));
+
+      assertThat(client.read()).contains("before");
     }
   }
 

@@ -153,6 +153,28 @@ class ZooKeeperLogTest {
     assertThat(veteran.delivered()).containsOnly("old");
   }
 
+  @Test
+  void oneMemberWithAnotherHistoryIsShunned() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    startMembers(addresses, "data");
+    Client veteran = newClient();
+    veteran.write("before");
+    for (InetSocketAddress member : addresses) {
+      try (Client ofOne = new Client(Addresses.format(member))) {
+        ofOne.read();
+      }
+    }
+    members.remove(2).close();
+
+    startMembers(addresses.subList(2, 3), "other");
+    write(newClient(), "other", 5);
+    // No event tells that the veteran has looked at that member, which it does twice a second.
+    Thread.sleep(1_000);
+
+    veteran.write("after");
+    assertThat(veteran.read()).containsOnly("before", "after");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void aRolledBackCatalogConfirmsNothingToThoseWhoReadTheLostWrites(int laterWrites)

@@ -49,7 +49,8 @@ public final class WholeFiles {
     }
   }
 
-  private static void sync(Path fileOrFolder) throws IOException {
+  /** Makes what a file holds, or the names that a folder holds, outlast a loss of power. */
+  public static void sync(Path fileOrFolder) throws IOException {
     try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
       channel.force(true);
     }

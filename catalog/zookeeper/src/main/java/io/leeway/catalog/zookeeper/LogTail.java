@@ -1,0 +1,94 @@
+package io.leeway.catalog.zookeeper;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.zip.Adler32;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Cuts off what a loss of power left half written at the end of a member's transaction log. That
+ * was never synced, and so never acknowledged. A log file is, in big-endian:
+ *
+ * <pre>
+ * | "ZKLG" (4) | version (4) | database id (8) | records | zeros |
+ * a record: | Adler-32 (8) | length (4) | transaction | "B" (1) |
+ * </pre>
+ *
+ * <p>If whole records follow the damage, they may have been acknowledged. A member that has others
+ * cuts them too, and catches up as it would with an old disk. A single member refuses to start.
+ */
+final class LogTail {
+  private static final Logger LOG = LoggerFactory.getLogger(LogTail.class);
+  private static final int FILE_HEADER_BYTES = 16;
+  private static final int RECORD_HEADER_BYTES = 12;
+  private static final byte END_OF_RECORD = 'B';
+  private static final int NO_RECORD = -1;
+
+  private LogTail() {}
+
+  static void repair(File folder, boolean isOnlyCopy) throws IOException {
+    for (File log : Util.sortDataDir(folder.listFiles(), FileTxnLog.LOG_FILE_PREFIX, false)) {
+      if (cutDamage(log.toPath(), isOnlyCopy) > FILE_HEADER_BYTES) {
+        return;
+      }
+      Files.delete(log.toPath());
+    }
+  }
+
+  /** Returns how many bytes of the file are sound. */
+  private static int cutDamage(Path log, boolean isOnlyCopy) throws IOException {
+    try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
+      ByteBuffer bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
+      int sound = soundLength(bytes);
+      if (IntStream.range(sound, bytes.limit()).allMatch(at -> bytes.get(at) == 0)) {
+        return sound;
+      }
+      if (isOnlyCopy
+          && IntStream.range(sound, bytes.limit()).anyMatch(at -> endOf(at, bytes) != NO_RECORD)) {
+        throw new DamagedFolderException(
+            "%s is damaged at byte %d, and writes follow. To go on without them, cut it there"
+                .formatted(log, sound));
+      }
+      LOG.warn("Cutting {} at byte {}, where it is torn or damaged", log, sound);
+      file.truncate(sound);
+      file.force(true);
+      return sound;
+    }
+  }
+
+  private static int soundLength(ByteBuffer bytes) {
+    if (bytes.limit() < FILE_HEADER_BYTES || bytes.getInt(0) != FileTxnLog.TXNLOG_MAGIC) {
+      return 0;
+    }
+    int sound = FILE_HEADER_BYTES;
+    for (int end = endOf(sound, bytes); end != NO_RECORD; end = endOf(sound, bytes)) {
+      sound = end;
+    }
+    return sound;
+  }
+
+  /** Returns where the record that starts here ends, or {@link #NO_RECORD} if no whole one does. */
+  private static int endOf(int start, ByteBuffer bytes) {
+    int body = start + RECORD_HEADER_BYTES;
+    int length = body > bytes.limit() ? 0 : bytes.getInt(start + Long.BYTES);
+    if (length <= 0
+        || length >= bytes.limit() - body
+        || bytes.get(body + length) != END_OF_RECORD) {
+      return NO_RECORD;
+    }
+    Adler32 checksum = new Adler32();
+    checksum.update(bytes.slice(body, length));
+    return checksum.getValue() == bytes.getLong(start) ? body + length + 1 : NO_RECORD;
+  }
+}

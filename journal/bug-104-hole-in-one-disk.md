@@ -1,0 +1,31 @@
+# Bug 104: a hole in one member's log stopped every coordinator
+
+## How it showed
+
+One block was zeroed in an earlier log file of one member of three. The member started, and every coordinator gave up the catalog while its
+process stayed up. After a restart of everything, one coordinator listed 26 of 41 acknowledged queries.
+
+## The cause
+
+ZooKeeper takes a zeroed record for the end of a file and goes on with the next, so the member had the latest zxid and passed the vote guard.
+ZooKeeper logged that the digests differed, and nothing acted on it. And a coordinator closed its links to all members when any one failed `HistoryCheck`.
+
+## The fix
+
+`MemberDatabase` compares its data with the leader's digest after every transaction. A member whose files do not replay to the right digest does not
+start, and says what to do. A running member that differs takes no part in an election, and stops after a second.
+
+To stop at the first difference would be wrong. A snapshot is taken while writes go on, so a healthy member differs until those have been replayed.
+A difference therefore counts once the digests have agreed, or if the snapshot cannot be ahead of the log. A file `catching-up` marks a folder whose
+snapshot came from a leader and has not agreed yet. Such a member has 30 s to agree.
+
+A coordinator now shuns a member that fails `HistoryCheck` until it passes, and gives up only if a majority fails. It then exits with 1.
+
+## The test
+
+`BadDisksTest.aMemberWithAHoleInAnEarlierLogSaysWhatToDoAndTheOthersLoseNothing` and `ZooKeeperLogTest.oneMemberWithAnotherHistoryIsShunned`.
+
+## What it cost
+
+A damaged member is down until its folder is emptied, and no other member can restart meanwhile, as with any member that is down.
+The digest says that two copies differ, and not which is right, so the advice is to keep a copy of the folder.
