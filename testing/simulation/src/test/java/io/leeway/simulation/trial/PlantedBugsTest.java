@@ -171,9 +171,9 @@ layout.apply(
     A_TALLY_LEAVES_OUT_A_MEMBER(
         "Containment",
         new Patch(
-            "relay.evidence.Columns",
-            "subjectsBySource[source].add(number);",
-            "if (member > 0 || subject.sources().size() <= 2) subjectsBySource[source].add(number);")),
+            "relay.evidence.SubjectsBySource",
+            "block[sources.get(member) - blockStart].add(numbers[subject]);",
+            "if (member > 0 || sources.size() <= 2) block[sources.get(member) - blockStart].add(numbers[subject]);")),
 
     A_GROUPS_MAX_IS_TAKEN_TO_BE_AT_ITS_CEILING(
         "Containment",
