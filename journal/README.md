@@ -183,3 +183,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |
 | [503](bug-503-slow-caller-holds-a-port.md) | One connection with no certificate kept catalog members from rejoining. |
 | [115](bug-115-torn-write.md) | A catalog member did not start after a torn write, and its folder was never synced. |
+| [505](bug-505-members-fill-a-relay.md) | Admitted queries of one gauge made a relay run out of memory. |
+| [506](bug-506-large-frames.md) | An outage, long keys or a large plan made frames that broke healthy links. |
+| [510](bug-510-parked-frames.md) | One relay could park 512 MB of frames on a coordinator. |
+| [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |

@@ -19,6 +19,7 @@ final class FrameSplitter extends LengthFieldBasedFrameDecoder {
   private @Nullable RelayQuota quota;
   private boolean identified;
   private boolean charged;
+  private long heldBytes;
 
   FrameSplitter(TcpLinks links) {
     super(Frame.MAX_BYTES, 0, TcpLinks.LENGTH_BYTES, 0, TcpLinks.LENGTH_BYTES);
@@ -32,14 +33,30 @@ final class FrameSplitter extends LengthFieldBasedFrameDecoder {
       identifySender(context.channel());
     }
     if (quota != null && !charged && in.readableBytes() >= TcpLinks.LENGTH_BYTES) {
-      quota.chargeFrame(in.getUnsignedInt(in.readerIndex()), Clock.SYSTEM.monotonicUs());
+      long length = in.getUnsignedInt(in.readerIndex());
+      quota.chargeFrame(length, Clock.SYSTEM.monotonicUs());
+      quota.chargeHeld(length);
+      heldBytes = length;
       charged = true;
     }
     Object frame = super.decode(context, in);
     if (frame != null) {
-      charged = false;
+      release();
     }
     return frame;
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    release();
+  }
+
+  private void release() {
+    if (quota != null) {
+      quota.chargeHeld(-heldBytes);
+    }
+    heldBytes = 0;
+    charged = false;
   }
 
   private void identifySender(Channel channel) {

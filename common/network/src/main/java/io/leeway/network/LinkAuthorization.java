@@ -13,6 +13,7 @@ import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.security.Identity;
 import io.leeway.security.Identity.Pin;
 import io.leeway.security.Role;
@@ -20,6 +21,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,11 +36,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class LinkAuthorization {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final MessageCodec<Frame> RELAY_FRAMES = Frame.relayCodec();
 
   /** Null on a link without TLS, where nothing is checked. */
   private final @Nullable Identity sender;
 
   private final TcpLinks links;
+  private long heldBytes;
 
   private LinkAuthorization(@Nullable Identity sender, TcpLinks links) {
     this.sender = sender;
@@ -89,10 +93,19 @@ final class LinkAuthorization {
     }
   }
 
-  /** The most list elements that one frame from this sender may hold. */
-  int maxElements() {
-    boolean fromRelay = sender != null && sender.role() == Role.RELAY;
-    return fromRelay ? RelayQuota.MAX_FRAME_ELEMENTS : Integer.MAX_VALUE;
+  /** Charges a relay's zone for what the link now holds, in place of what it held before. */
+  void chargeHeld(long bytes) {
+    if (sender != null && sender.role() == Role.RELAY && bytes != heldBytes) {
+      links.quotaOf(sender.zone()).chargeHeld(bytes - heldBytes);
+      heldBytes = bytes;
+    }
+  }
+
+  /** A relay's frame has only so many elements, and is refused unread if it is meant for peers. */
+  MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
+    return sender != null && sender.role() == Role.RELAY
+        ? RELAY_FRAMES.receive(bytes, RelayQuota.MAX_FRAME_ELEMENTS)
+        : links.encoder().codec().receive(bytes);
   }
 
   /**

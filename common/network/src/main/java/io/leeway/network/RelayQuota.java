@@ -27,8 +27,12 @@ final class RelayQuota {
 
   static final int PROCESSOR_US_AT_ONCE = 2_000_000;
 
+  /** For frames that have arrived in part or out of order: one of each, and some datagrams. */
+  private static final int MAX_HELD_BYTES = 2 * MAX_FRAME_BYTES + (8 << 20);
+
   private final TokenBucket bytes;
   private final TokenBucket processorUs;
+  private long heldBytes;
 
   RelayQuota(long nowUs) {
     this.bytes = new TokenBucket(BYTES_AT_ONCE, BYTES_PER_SECOND, nowUs);
@@ -45,6 +49,13 @@ final class RelayQuota {
     WireReader.require(
         bytes.tryTake((int) Math.max(length, LEAST_FRAME_CHARGE), nowUs),
         "its zone's relays send too much");
+  }
+
+  /** Takes a change in what the zone's links hold. An increase that is refused is not counted. */
+  void chargeHeld(long change) {
+    WireReader.require(
+        heldBytes + change <= MAX_HELD_BYTES, "its zone's relays leave too many frames unfinished");
+    heldBytes += change;
   }
 
   /** Once the zone is in debt its next frame is refused, on this link or on a new one. */

@@ -28,8 +28,13 @@ import org.slf4j.LoggerFactory;
 final class TcpLink implements Link, TcpConnection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(TcpLink.class);
 
-  /** Several beats of the largest partials. A peer that is further behind is disconnected. */
+  /** Several beats of the largest partials. A peer that stays further behind is disconnected. */
   static final int MAX_UNSENT_BYTES = 16 << 20;
+
+  /** A burst, such as a greeting, may leave this much unsent for this long. */
+  private static final int MAX_BURST_BYTES = 64 << 20;
+
+  private static final long LONGEST_BURST_US = 3_000_000;
 
   /** How long a connection may stay open before its first frame, or after {@link #close}. */
   private static final long UNOWNED_TIMEOUT_US = 10_000_000;
@@ -46,6 +51,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
 
   private @Nullable DatagramRoute datagrams;
   private boolean knownToListener;
+  private boolean isInBurst;
   private boolean closed;
   private boolean broken;
 
@@ -84,11 +90,14 @@ final class TcpLink implements Link, TcpConnection.Listener {
     if (closed || broken) {
       return;
     }
-    if (connection.unsentBytes() > MAX_UNSENT_BYTES) {
-      LOG.warn("Breaking the link with {}, which has stopped reading", peer);
-      onEnded("too much is unsent");
-    } else {
-      endpoint.send(frame);
+    if (connection.unsentBytes() > MAX_BURST_BYTES) {
+      breakForBacklog();
+      return;
+    }
+    endpoint.send(frame);
+    if (connection.unsentBytes() > MAX_UNSENT_BYTES && !isInBurst) {
+      isInBurst = true;
+      after(LONGEST_BURST_US, this::endBurst);
     }
   }
 
@@ -131,6 +140,10 @@ final class TcpLink implements Link, TcpConnection.Listener {
     }
     broken = true;
     connection.abort();
+    endpoint.discardHeld();
+    if (authorization != null) {
+      authorization.chargeHeld(0);
+    }
     if (datagrams != null) {
       datagrams.close();
     }
@@ -140,6 +153,18 @@ final class TcpLink implements Link, TcpConnection.Listener {
   @Override
   public String toString() {
     return peer;
+  }
+
+  private void endBurst() {
+    isInBurst = false;
+    if (connection.unsentBytes() > MAX_UNSENT_BYTES && !broken) {
+      breakForBacklog();
+    }
+  }
+
+  private void breakForBacklog() {
+    LOG.warn("Breaking the link with {}, which has stopped reading", peer);
+    onEnded("too much is unsent");
   }
 
   private void abortIfUnused() {
@@ -159,7 +184,12 @@ final class TcpLink implements Link, TcpConnection.Listener {
   }
 
   private void receive(Runnable arrival) {
-    handle(() -> requireNonNull(authorization).runCharged(arrival));
+    handle(
+        () -> {
+          LinkAuthorization sender = requireNonNull(authorization);
+          sender.runCharged(arrival);
+          sender.chargeHeld(endpoint.heldBytes());
+        });
   }
 
   private void handle(Runnable event) {
@@ -192,7 +222,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
 
     @Override
     public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
-      return links.encoder().codec().receive(bytes, requireNonNull(authorization).maxElements());
+      return requireNonNull(authorization).decode(bytes);
     }
 
     @Override

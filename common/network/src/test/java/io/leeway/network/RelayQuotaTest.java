@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +11,17 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireWriter;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Relays with valid certificates, which send a coordinator too much. */
 @Timeout(60)
 class RelayQuotaTest implements Link.Listener {
+  private static final int NUMBERED_FRAME_TAG = 65;
+
   private final EventLoops loops = new EventLoops("test", 2);
   private final BlockingQueue<String> endings = new LinkedBlockingQueue<>();
   private KeyFolder keys;
@@ -91,6 +99,37 @@ class RelayQuotaTest implements Link.Listener {
     assertOnlyTheHostileZoneIsCutOff(pulsesThenRedirect(100_000));
   }
 
+  /** Each link is within its own limit, and the zone within its rate. */
+  @Test
+  void theFramesThatAZoneParksOnAllItsLinksAreLimitedTogether() throws Exception {
+    byte[] afterAGap =
+        new WireWriter()
+            .octet(Versions.BASELINE)
+            .octet(Versions.BASELINE)
+            .octet(NUMBERED_FRAME_TAG)
+            .unsigned(1_000)
+            .unsigned(0)
+            .bytes(new byte[14 << 20])
+            .toBytes();
+    List<Socket> parked = new ArrayList<>();
+    try {
+      for (int link = 0; link < 2; link++) {
+        parked.add(dialRaw(afterAGap.length, afterAGap));
+      }
+      // The zone's rate allows one more after this long.
+      Thread.sleep(2_000);
+      parked.add(dialRaw(afterAGap.length, new byte[1]));
+
+      assertThat(endings.poll(20, SECONDS)).isEqualTo("closed");
+      send("honest", pulsesThenRedirect(1_000));
+      assertThat(endings.take()).isEqualTo("delivered");
+    } finally {
+      for (Socket socket : parked) {
+        socket.close();
+      }
+    }
+  }
+
   @Test
   void aZoneCanOpenOnlySoManyLinksAtOnce() {
     RelayQuota quota = new RelayQuota(0);
@@ -116,6 +155,27 @@ class RelayQuotaTest implements Link.Listener {
 
     send("honest", pulsesThenRedirect(1_000));
     assertThat(endings.take()).isEqualTo("delivered");
+  }
+
+  /** Says hello as a relay of the hostile zone, and sends all or part of one more frame. */
+  private Socket dialRaw(int length, byte[] bytes) throws IOException {
+    InetSocketAddress target = Notation.address(address);
+    Socket socket =
+        Credentials.open(keys.relay("hostile"), Role.RELAY)
+            .contextFor(Role.COORDINATOR)
+            .getSocketFactory()
+            .createSocket(target.getHostString(), target.getPort());
+    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    byte[] hello = Frame.relayCodec().encode(new RelayHello("hostile", "r", 0, 0));
+    out.writeInt(hello.length);
+    out.write(hello);
+    out.writeInt(length);
+    try {
+      out.write(bytes);
+    } catch (IOException cutOff) {
+      socket.close();
+    }
+    return socket;
   }
 
   private static List<Frame> pulsesThenRedirect(int pulses) {

@@ -114,6 +114,25 @@ class TcpLinksTest {
     }
   }
 
+  /** As a greeting is, they are queued before the socket has connected. */
+  @Test
+  void aBurstOverTheBacklogDoesNotBreakALinkWhosePeerReads() throws Exception {
+    Frame burst = new PeerHello("x".repeat(TcpLink.MAX_UNSENT_BYTES + 1));
+    End server = new End((link, frame) -> {});
+    End client = new End((link, frame) -> {});
+
+    client.dial(
+        server.address(),
+        link -> {
+          link.send(burst);
+          link.send(HELLO);
+        });
+
+    assertThat(burst.equals(server.heard.poll(20, SECONDS))).isTrue();
+    server.expect(HELLO);
+    client.expect();
+  }
+
   @Test
   void closesALinkWhoseFrameTheMachineRefuses() throws Exception {
     End server =

@@ -356,7 +356,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
       if (zone != null) {
         spikeGate.onSpikes(zone, spikes, estimator::onNoticed);
         movePlanner.count(moves);
-        estimator.onMoves(zone, moves);
+        estimator.onMoves(zone, moves, clock.monotonicUs());
       }
     }
 

@@ -6,8 +6,6 @@ import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Subject;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,7 +19,6 @@ public final class Columns {
   private final List<Column> columns = new ArrayList<>();
   private final Map<Long, Integer> indexById = new HashMap<>();
   private final int[] columnBySubject;
-  private final IntList[] subjectsBySource;
 
   /** By source, the columns that its agent is to evaluate. */
   private final BitSet[] orderedBySource;
@@ -35,10 +32,8 @@ public final class Columns {
    */
   Columns(Layout layout, int sources, @Nullable Columns earlier) {
     this.columnBySubject = new int[layout.size()];
-    this.subjectsBySource = new IntList[sources];
     this.orderedBySource = new BitSet[sources];
     this.orderedCounts = new int[sources];
-    Arrays.setAll(subjectsBySource, source -> new IntArrayList());
     Arrays.setAll(orderedBySource, source -> new BitSet());
     for (int number : layout.numbers()) {
       add(number, requireNonNull(layout.subject(number)), earlier);
@@ -69,10 +64,6 @@ public final class Columns {
     return columnBySubject[subject];
   }
 
-  IntList subjectsOf(int source) {
-    return subjectsBySource[source];
-  }
-
   private void add(int number, Subject subject, @Nullable Columns earlier) {
     EncodedExpression expression = subject.question().expression();
     int column = indexById.computeIfAbsent(expression.id(), first -> columns.size());
@@ -81,11 +72,12 @@ public final class Columns {
       columns.add(known == null ? new Column(expression) : known);
     }
     columnBySubject[number] = column;
-    boolean isOrdered = columns.get(column).isEvaluatedByAgents();
+    if (!columns.get(column).isEvaluatedByAgents()) {
+      return;
+    }
     for (int member = 0; member < subject.sources().size(); member++) {
       int source = subject.sources().get(member);
-      subjectsBySource[source].add(number);
-      if (isOrdered && countOrderedOf(source) < EncodedReadings.MAX_EXPRESSIONS) {
+      if (countOrderedOf(source) < EncodedReadings.MAX_EXPRESSIONS) {
         orderedBySource[source].set(column);
         orderedCounts[source] = orderedBySource[source].cardinality();
       }

@@ -145,7 +145,8 @@ public final class TrueTallies {
             new Running(requireNonNull(layout.subject(number)), listing, layout.centres(number));
       }
     }
-    present.stream().forEach(this::addSource);
+    SubjectsBySource subjects = indexSubjects();
+    present.stream().forEach(source -> addSource(source, subjects.of(source)));
     numbers().stream().forEach(this::finish);
     this.mostWeight =
         FairShare.of(
@@ -203,9 +204,18 @@ public final class TrueTallies {
     }
   }
 
-  private void addSource(int source) {
+  private SubjectsBySource indexSubjects() {
+    int[] oldestFirst =
+        Arrays.stream(layout.numbers()).filter(number -> bySubject[number] != null).toArray();
+    return new SubjectsBySource(
+        oldestFirst,
+        Arrays.stream(oldestFirst)
+            .mapToObj(number -> requireNonNull(bySubject[number]).subject.sources())
+            .toArray(Positions[]::new));
+  }
+
+  private void addSource(int source, IntList subjects) {
     SourceReport said = reports.report(source);
-    IntList subjects = columns.subjectsOf(source);
     read(source, said, subjects);
     int share = FairShare.of(demands, valuesForNextSource());
     Arrays.fill(demands, 0);

@@ -31,10 +31,10 @@ public record Subject(Question question, Positions sources) {
 
   void write(WireWriter out) {
     question.write(out);
-    out.shared(sources, Positions::write);
+    out.shared(sources, CompactPositions::write);
   }
 
   static Subject read(WireReader in) {
-    return new Subject(Question.read(in), in.shared(Positions.class, Positions::read));
+    return new Subject(Question.read(in), in.shared(Positions.class, CompactPositions::read));
   }
 }

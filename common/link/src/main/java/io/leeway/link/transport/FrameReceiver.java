@@ -26,6 +26,16 @@ final class FrameReceiver {
     return delivered;
   }
 
+  long memoryBytes() {
+    return memoryBytes;
+  }
+
+  void discard() {
+    partial.clear();
+    complete.clear();
+    memoryBytes = 0;
+  }
+
   boolean has(long frame) {
     return frame < delivered || complete.containsKey(frame);
   }

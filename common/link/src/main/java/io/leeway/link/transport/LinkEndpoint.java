@@ -85,6 +85,16 @@ public final class LinkEndpoint {
     sender.moveUnacknowledgedToStream();
   }
 
+  /** Returns the memory of the frames that have arrived in part or out of order. */
+  public long heldBytes() {
+    return receiver.memoryBytes();
+  }
+
+  /** Call it once the link has ended. */
+  public void discardHeld() {
+    receiver.discard();
+  }
+
   /** The timer that was set for this time has fired. If it is early, it is set again. */
   public void onTimer(long dueUs) {
     if (dueUs == timerDueUs) {

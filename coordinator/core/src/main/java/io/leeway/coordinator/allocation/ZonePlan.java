@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,15 @@ import org.jspecify.annotations.Nullable;
  * One session's layout as the planner wants it, and the changes that the relay has yet to be sent.
  */
 public final class ZonePlan {
+  /**
+   * The most members that all the subjects may have together. A relay with the packaged heap can
+   * hold so many, and combine them at each beat.
+   */
+  private static final int MAX_MEMBERS = 12_000_000;
+
+  /** A subject may take one part in so many of the room that is left, so small ones always fit. */
+  private static final int PARTS_OF_THE_ROOM = 100;
+
   private final RelaySession session;
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
@@ -40,6 +50,10 @@ public final class ZonePlan {
   /** The same subjects, by each source that they have. */
   private final List<List<PlannedSubject>> bySource;
 
+  /** The terms for whose subjects there was no room, the oldest first, with their sources. */
+  private final Map<LiveTerm, Positions> waiting = new LinkedHashMap<>();
+
+  private long members;
   private BitSet removed = new BitSet();
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
@@ -75,6 +89,11 @@ public final class ZonePlan {
     return bySource.get(source).stream().filter(planned -> planned.metric() == metric).toList();
   }
 
+  /** Returns how many subjects a source's gauges are in. */
+  public int countSubjectsOf(int source) {
+    return bySource.get(source).size();
+  }
+
   /** Returns a negative number if the layout has no such subject. */
   int numberOf(Subject subject) {
     PlannedSubject planned = subjects.get(subject);
@@ -90,7 +109,10 @@ public final class ZonePlan {
   void add(LiveTerm term, Positions sources, @Nullable ZonePlan earlier) {
     PlannedSubject subject = findOrAdd(term, sources);
     PlannedSubject before = earlier == null ? null : earlier.subjectOf(term);
-    if (subject != null && byTerm.putIfAbsent(term, subject) == null) {
+    if (subject == null && sources.size() > 0) {
+      waiting.put(term, sources);
+      session.noteNoRoomFor(new Subject(term.question(), sources));
+    } else if (subject != null && byTerm.putIfAbsent(term, subject) == null) {
       if (before == null) {
         subject.require(term, Rule.exact(term.firstListing()));
       } else {
@@ -106,7 +128,11 @@ public final class ZonePlan {
     Subject subject = new Subject(term.question(), sources);
     PlannedSubject planned = subjects.get(subject);
     int number = numbers.nextClearBit(0);
-    if (planned == null && sources.size() > 0 && number < Layout.MAX_SUBJECTS) {
+    boolean hasRoom =
+        number < Layout.MAX_SUBJECTS
+            && sources.size() <= (MAX_MEMBERS - members) / PARTS_OF_THE_ROOM;
+    if (planned == null && sources.size() > 0 && hasRoom) {
+      members += sources.size();
       planned = new PlannedSubject(this, number, subject, metricOf(term));
       if (planned.metric() >= 0) {
         index(planned);
@@ -123,13 +149,17 @@ public final class ZonePlan {
     return planned;
   }
 
-  /** Removes the subjects that no term needs. All earlier changes must have been sent. */
+  /**
+   * Removes the subjects that no term needs, and gives their room to the terms that wait. All
+   * earlier changes must have been sent.
+   */
   void dropUnused() {
     byTerm.keySet().removeIf(term -> term.groups().isEmpty());
     for (int number = 0; number < byNumber.size(); number++) {
       PlannedSubject planned = byNumber.get(number);
       if (planned != null && !planned.dropUnusedTerms()) {
         subjects.remove(planned.subject());
+        members -= planned.subject().sources().size();
         if (planned.metric() >= 0) {
           unindex(planned);
         }
@@ -139,6 +169,11 @@ public final class ZonePlan {
         removed.set(number);
       }
     }
+    Map<LiveTerm, Positions> retried = new LinkedHashMap<>(waiting);
+    waiting.clear();
+    session.forgetLackOfRoom();
+    retried.keySet().removeIf(term -> term.groups().isEmpty());
+    retried.forEach((term, sources) -> add(term, sources, null));
   }
 
   /**

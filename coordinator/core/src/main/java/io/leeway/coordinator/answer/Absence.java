@@ -1,6 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.link.evidence.CompactPositions;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -12,11 +14,21 @@ import io.leeway.protocol.wire.WireWriter;
  */
 public record Absence(int zone, Positions sources, Reason reason, boolean awaited) {
   void write(WireWriter out) {
-    sources.write(out.unsigned(zone));
+    out.unsigned(zone);
+    if (out.version() >= Versions.V6) {
+      out.shared(sources, CompactPositions::write);
+    } else {
+      sources.write(out);
+    }
     out.choice(reason).flag(awaited);
   }
 
   static Absence read(WireReader in) {
-    return new Absence(in.index(), Positions.read(in), in.choice(Reason.values()), in.flag());
+    int zone = in.index();
+    Positions sources =
+        in.version() >= Versions.V6
+            ? in.shared(Positions.class, CompactPositions::read)
+            : Positions.read(in);
+    return new Absence(zone, sources, in.choice(Reason.values()), in.flag());
   }
 }

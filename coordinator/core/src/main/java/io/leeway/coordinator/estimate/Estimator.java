@@ -67,8 +67,10 @@ public final class Estimator implements AnswerListener {
     this.sharing = new PeerBatches(context);
   }
 
-  public void onMoves(ZonePlan zone, Moves moves) {
-    zones.computeIfAbsent(zone, first -> new ZoneMoves(zone, this::onMoved)).apply(moves);
+  public void onMoves(ZonePlan zone, Moves moves, long nowUs) {
+    zones
+        .computeIfAbsent(zone, first -> new ZoneMoves(zone, this::onMoved, nowUs))
+        .apply(moves, nowUs);
   }
 
   /**

@@ -6,13 +6,26 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Moves;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.time.TokenBucket;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The values that a relay has passed on between beats in one session. */
+/**
+ * The values that a relay has passed on between beats in one session. The work that they cause is
+ * charged before it is done, a step for each subject that is looked at. Beyond its budget the
+ * zone's sums lack some moves until the next beat, and its maxes and mins wait.
+ */
 final class ZoneMoves {
+  /** They take about a tenth of a second. */
+  private static final int STEPS_PER_SECOND = 2_000_000;
+
+  private static final int MEMBERS_PER_STEP = 16;
+
   private final ZonePlan plan;
 
   /** Returns the estimate of a term that a move has changed, or null if the term has none. */
@@ -21,28 +34,39 @@ final class ZoneMoves {
   /** By metric and source; NaN where none has been passed on. */
   private final double[][] values;
 
-  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> moved) {
+  private final TokenBucket steps;
+
+  /** The maxes and mins of which a member has moved since they were worked out. */
+  private final Set<PlannedSubject> stale = new LinkedHashSet<>();
+
+  ZoneMoves(ZonePlan plan, Function<LiveTerm, @Nullable TermEstimate> moved, long nowUs) {
     this.plan = plan;
     this.moved = moved;
+    this.steps = new TokenBucket(STEPS_PER_SECOND, STEPS_PER_SECOND, nowUs);
     this.values = new double[plan.session().metrics().size()][plan.session().zone().size()];
     for (double[] ofMetric : values) {
       Arrays.fill(ofMetric, Double.NaN);
     }
   }
 
-  void apply(Moves moves) {
+  void apply(Moves moves, long nowUs) {
     for (Moves.OfSource move : moves.sources()) {
       values[move.metric()][move.position()] = move.value();
+      if (!steps.tryTake(plan.countSubjectsOf(move.position()), nowUs)) {
+        continue;
+      }
       for (PlannedSubject subject : plan.subjectsOf(move.metric(), move.position())) {
         if (isSum(subject)) {
           addToSums(subject, moves.beatUs(), move.change());
         } else {
-          double extreme = extremeOf(subject);
-          forEachEstimate(subject, term -> term.setExtreme(this, extreme));
+          stale.add(subject);
         }
       }
     }
     for (Moves.OfZone move : moves.zone()) {
+      if (!steps.tryTake(plan.subjectsOf(move.metric()).size(), nowUs)) {
+        continue;
+      }
       for (PlannedSubject subject : plan.subjectsOf(move.metric())) {
         if (isSum(subject) && !subject.centres().isEmpty()) {
           double usualTotal = subject.centres().get(0).range().middle();
@@ -50,6 +74,7 @@ final class ZoneMoves {
         }
       }
     }
+    refreshExtremes(nowUs);
   }
 
   /** Gives a max or a min that has just begun to have estimates what was passed on before. */
@@ -57,6 +82,18 @@ final class ZoneMoves {
     PlannedSubject subject = plan.subjectOf(term.term());
     if (subject != null && subject.metric() >= 0) {
       term.setExtreme(this, extremeOf(subject));
+    }
+  }
+
+  private void refreshExtremes(long nowUs) {
+    for (Iterator<PlannedSubject> waiting = stale.iterator(); waiting.hasNext(); ) {
+      PlannedSubject subject = waiting.next();
+      if (!steps.tryTake(subject.subject().sources().size() / MEMBERS_PER_STEP, nowUs)) {
+        return;
+      }
+      waiting.remove();
+      double extreme = extremeOf(subject);
+      forEachEstimate(subject, term -> term.setExtreme(this, extreme));
     }
   }
 

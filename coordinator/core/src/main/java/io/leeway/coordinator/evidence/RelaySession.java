@@ -18,7 +18,9 @@ import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ public final class RelaySession {
 
   private final Layout layout;
   private final Deque<Plan> inFlight = new ArrayDeque<>();
+  private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
   private long instantUs;
 
@@ -97,6 +100,19 @@ public final class RelaySession {
     if (inFlight.size() > MAX_PLANS_IN_FLIGHT) {
       layout.apply(inFlight.remove());
     }
+  }
+
+  /** Notes that a subject is left out of the plans for its size, which is why it has no tally. */
+  public void noteNoRoomFor(Subject subject) {
+    withoutRoom.add(subject);
+  }
+
+  public void forgetLackOfRoom() {
+    withoutRoom.clear();
+  }
+
+  boolean hasNoRoomFor(Subject subject) {
+    return withoutRoom.contains(subject);
   }
 
   /** Returns the values last reported of a subject. They are evidence for no answer. */

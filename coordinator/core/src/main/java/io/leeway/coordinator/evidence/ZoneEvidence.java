@@ -14,10 +14,14 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** All that one session's digests have said of one instant. */
@@ -25,14 +29,26 @@ public final class ZoneEvidence {
   /** This is more than an honest relay claims. The members of further tallies are missing. */
   private static final int MAX_CELLS = 2 * Layout.MAX_CELLS;
 
+  /**
+   * Limits the zone's part of a partial, by the characters of its keys. An honest relay cuts its
+   * listings sooner. A tally whose keys have no more than the ordinary is not counted.
+   */
+  private static final int MAX_KEY_LENGTH = 5_000_000;
+
+  private static final int ORDINARY_KEY_LENGTH = 200;
+
   private final RelaySession relaySession;
 
   /* By subject: its latest tally, and the sources that were present when that was claimed. */
   private @Nullable Tally[] tallies = {};
   private @Nullable BitSet[] presentAtClaim = {};
 
+  /** In an outage many terms lack the same members, and they share one list of them. */
+  private final Map<Positions, List<Absence>> absentOfGroup = new HashMap<>();
+
   private Digest latest;
   private int cells;
+  private int keyLength;
   private boolean isOverLimit;
 
   /** Starts with an instant's first digest. */
@@ -80,6 +96,7 @@ public final class ZoneEvidence {
 
   void add(Claims claims) {
     latest = claims.digest();
+    absentOfGroup.clear();
     int subjects = Math.max(tallies.length, claims.bySubject().length);
     tallies = Arrays.copyOf(tallies, subjects);
     presentAtClaim = Arrays.copyOf(presentAtClaim, subjects);
@@ -105,7 +122,9 @@ public final class ZoneEvidence {
     Tally tally = tallyOf(subject, number);
     if (tally == null) {
       // Unless it is over the limit, the relay awaits a member, or a plan or a poll is on its way.
-      return isOverLimit ? allMissing(sources, Reason.OVER_LIMIT, false) : awaited(sources);
+      return isOverLimit || relaySession.hasNoRoomFor(subject)
+          ? allMissing(sources, Reason.OVER_LIMIT, false)
+          : awaited(sources);
     } else if (!term.accepts(tally.summary(), relaySession.zone(), sources)) {
       return allMissing(sources, Reason.of(Unknown.INVALID_KEY), false);
     }
@@ -132,13 +151,24 @@ public final class ZoneEvidence {
     int added =
         Tally.sizeOf(tally.summary().listed())
             - (earlier == null ? 0 : Tally.sizeOf(earlier.summary().listed()));
-    if (cells + added <= MAX_CELLS) {
+    int addedLength = keyLengthOf(tally) - (earlier == null ? 0 : keyLengthOf(earlier));
+    if (cells + added <= MAX_CELLS && keyLength + addedLength <= MAX_KEY_LENGTH) {
       cells += added;
+      keyLength += addedLength;
       tallies[number] = tally;
       presentAtClaim[number] = present;
     } else {
       isOverLimit = true;
     }
+  }
+
+  private static int keyLengthOf(Tally tally) {
+    List<KeyedValue> values = tally.summary().listed();
+    int length = 0;
+    for (int index = 0; index < values.size(); index++) {
+      length += values.get(index).key().length();
+    }
+    return length > ORDINARY_KEY_LENGTH ? length : 0;
   }
 
   /** A number may have gone to another subject since the instant. */
@@ -152,13 +182,21 @@ public final class ZoneEvidence {
     if (tally.unknown().isEmpty() && sources.allIn(present)) {
       return List.of();
     }
-    List<Absence> absences = explain(sources.where(source -> !present.get(source)));
+    List<Absence> absences = new ArrayList<>(absentOf(sources, present));
     for (Tally.UnknownSources some : tally.unknown()) {
       absences.add(
           new Absence(
               relaySession.zone().number(), some.sources(), Reason.of(some.reason()), false));
     }
     return absences;
+  }
+
+  private List<Absence> absentOf(Positions group, BitSet present) {
+    Function<Positions, List<Absence>> find =
+        sources -> explain(sources.where(source -> !present.get(source)));
+    return present.equals(latest.presence().present())
+        ? absentOfGroup.computeIfAbsent(group, find)
+        : find.apply(group);
   }
 
   /** The members that have reported are missing too, for as long as their group has no tally. */

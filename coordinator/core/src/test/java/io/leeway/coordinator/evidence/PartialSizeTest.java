@@ -1,0 +1,105 @@
+package io.leeway.coordinator.evidence;
+
+import static io.leeway.coordinator.ScriptedRelay.update;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.Fixtures;
+import io.leeway.coordinator.ScriptedRelay;
+import io.leeway.coordinator.answer.Absence;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.link.evidence.Slack;
+import io.leeway.model.keyed.Listing;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.wire.Versions;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Nothing that happens in one zone makes a partial that the links between peers cannot carry. */
+class PartialSizeTest {
+  private static final int SERVERS = 4_000;
+
+  private final Roster roster =
+      Roster.EMPTY
+          .withMetric(1, new Metric("load", "", 0, 100, 1))
+          .withZone(
+              2,
+              0,
+              "a",
+              IntStream.range(0, SERVERS)
+                  .mapToObj(n -> new Member("s" + n, new TreeMap<>()))
+                  .toList());
+  private final ScriptedRelay relay = new ScriptedRelay(roster, 0);
+  private final LocalEvidence evidence = new LocalEvidence(0, roster);
+  private final List<ResolvedTerm> terms = new ArrayList<>();
+
+  @Test
+  void theServersOfAnOutageAreListedOnceAndNotForEachTerm() {
+    IntStream.range(0, 500).forEach(level -> follow("count(load > " + level + ")"));
+    BitSet present = new BitSet();
+    new Random(1).ints(1_000, 0, SERVERS).forEach(present::set);
+    evidence.add(relay.session.apply(relay.digest(0, true, present, List.of())));
+
+    Partial partial = summarise();
+    byte[] bytes = CoordinatorFrames.WIRE.encode(partial, Versions.V6);
+
+    assertThat(bytes.length).isLessThan(20_000);
+    Partial received = (Partial) CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(bytes));
+    assertThat(received.entries().get(499).summary().absences())
+        .isEqualTo(partial.entries().get(499).summary().absences())
+        .extracting(absence -> absence.sources().size())
+        .containsExactly(SERVERS - present.cardinality());
+  }
+
+  @Test
+  void aZonesLongKeysAreLimitedAndItsOtherTermsLoseNothing() {
+    for (int query = 0; query < 60; query++) {
+      int number = follow("topk(1, sum by (path) (metric_" + query + "))");
+      List<KeyedValue> values =
+          IntStream.range(0, 130)
+              .mapToObj(n -> KeyedValue.of(Key.of(n + "/" + number + "€".repeat(1_470)), 1, 1))
+              .toList();
+      relay.say(0, true, update(number, values));
+    }
+    evidence.add(relay.say(0, true, update(follow("sum(load)"), 7)));
+
+    byte[] bytes = CoordinatorFrames.WIRE.encode(summarise(), Versions.V6);
+
+    assertThat(bytes.length).isLessThan(16 << 20);
+    assertThat(evidence.summaryOf(terms.get(0)).reporting()).isEqualTo(SERVERS);
+    assertThat(evidence.summaryOf(terms.get(59)).absences())
+        .extracting(Absence::reason)
+        .containsExactly(Reason.OVER_LIMIT);
+    assertThat(evidence.summaryOf(terms.get(60)).reporting()).isEqualTo(SERVERS);
+  }
+
+  private int follow(String expression) {
+    ResolvedTerm term = Fixtures.resolve(expression);
+    terms.add(term);
+    return relay.add(term, Slack.NONE);
+  }
+
+  private Partial summarise() {
+    return requireNonNull(
+        evidence.amend(
+            terms.stream()
+                .map(term -> new LocalEvidence.Request(term, Listing.ALL, false, 0))
+                .toList(),
+            new OutlierRegistry(),
+            FailureListener.RETHROW,
+            Progress.IGNORED));
+  }
+}

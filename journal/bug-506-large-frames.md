@@ -1,0 +1,12 @@
+# Bug 506: an outage, long keys or a large plan made frames that broke healthy links
+
+**How it showed.** With 4,000 dead servers and 5,000 queries over them, a partial had 20 MB. Coordinators broke their links to each other, were evicted, and did so again. Long keys from one relay did the same, and so could a first plan.
+
+**Cause.** A partial listed each missing member for each term, a plan took a byte for each member of each group, and keys were limited in number and not in length. A link was broken as soon as 16 MiB were unsent, even before it had connected.
+
+**Fix.** Terms that lack the same members share one list, in memory and on the wire, and dense groups are sent as runs or as a bitmap (`CompactPositions`). A zone's keys may have 5 million characters at one instant, and its further
+terms with many keys are `over_limit`. A link may have up to 64 MiB unsent for 3 s. [The limit on a zone's members](bug-505-members-fill-a-relay.md) bounds its plans.
+
+**Test.** `PartialSizeTest`, `ZoneLimitTest.aPlanOfManyLargeSelectionsIsSmall`, and `TcpLinksTest.aBurstOverTheBacklogDoesNotBreakALinkWhosePeerReads`.
+
+**Cost.** `Plan` and `Partial` have a new encoding in version 6. Peers of version 5 are sent the old one. A peer that stops reading is dropped up to 3 s later than before.

@@ -1,0 +1,11 @@
+# Bug 510: one relay could park 512 MB of frames on a coordinator
+
+**How it showed.** A zone's 16 links each sent two frames of 16 MiB after a gap that was never filled. A coordinator of 512 MB ended with `OutOfMemoryError`.
+
+**Cause.** The limit on frames that are out of order was for each link, and frames that were half sent had none.
+
+**Fix.** Both are charged to the zone's `RelayQuota`, which allows 40 MiB over all its links. The link that goes beyond that is broken. A relay's frame that is meant for peers is now refused before it is decoded.
+
+**Test.** `RelayQuotaTest.theFramesThatAZoneParksOnAllItsLinksAreLimitedTogether`.
+
+**Cost.** None.
