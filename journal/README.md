@@ -187,3 +187,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [506](bug-506-large-frames.md) | An outage, long keys or a large plan made frames that broke healthy links. |
 | [510](bug-510-parked-frames.md) | One relay could park 512 MB of frames on a coordinator. |
 | [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |
+| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. |
+| [111](bug-111-late-change-alters-the-past.md) | A change of the roster that was committed late took effect in the past. |

@@ -11,6 +11,7 @@ import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.cluster.Failover;
@@ -46,7 +47,9 @@ record CatalogChangeRouter(
       backup.queries().forEach(query -> syncQuery(query.id()));
     } else if (command instanceof DeleteQuery delete) {
       syncQuery(delete.id());
-    } else if (!(command instanceof Refuse)) {
+    } else if (command instanceof TimeChange.RescheduleQueries) {
+      syncChangedQueries();
+    } else if (!(command instanceof Refuse || command instanceof TimeChange.SettleRoster)) {
       budget.setCapacity(capacity.get());
       syncPlacement();
     }
@@ -71,6 +74,13 @@ record CatalogChangeRouter(
         .sorted(Comparator.comparingLong(StandingQuery::revision))
         .forEach(query -> syncQuery(query.id()));
     syncPlacement();
+  }
+
+  private void syncChangedQueries() {
+    List.copyOf(registry.queries()).stream()
+        .map(LiveQuery::standing)
+        .filter(known -> !known.equals(replica.catalog().queries().get(known.id())))
+        .forEach(known -> syncQuery(known.id()));
   }
 
   private void syncQuery(String id) {

@@ -92,6 +92,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
+  private final CatalogTimekeeper timekeeper;
   private final SpikeGate spikeGate;
   private final CatalogConfirmations confirmations;
   private final Planner planner;
@@ -155,6 +156,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.rounds = new Rounds(wiring, registry, latestAnswers);
     this.leaseChangeTimer = new LeaseChangeTimer(replica);
     this.maintenanceTimer = new MaintenanceTimer(replica);
+    this.timekeeper = new CatalogTimekeeper(config.id(), replica, health);
     this.confirmations = new CatalogConfirmations(replica, wallClock);
     this.spikeGate =
         new SpikeGate(
@@ -250,7 +252,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, planner.poll(now, replica.catalog().settings(), roster));
     nextUs = Math.min(nextUs, estimator.poll(now));
     nextUs = Math.min(nextUs, leaseChangeTimer.poll(now));
-    if (health.trustsClock()) {
+    timekeeper.poll(now);
+    if (timekeeper.speaksForCluster()) {
       nextUs = Math.min(nextUs, maintenanceTimer.poll(now));
     }
     nextUs = Math.min(nextUs, statisticsRequests.poll(now.monotonicUs()));

@@ -157,7 +157,7 @@ public final class CoordinatorApi {
     } else if (command instanceof PutQuery put) {
       admission.submit(key, put, done);
     } else {
-      replica.submit(key, command, done);
+      replica.submit(key, command, outcome -> replica.whenSettled(outcome, done));
     }
   }
 

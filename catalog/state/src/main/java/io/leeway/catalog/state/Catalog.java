@@ -62,6 +62,7 @@ public final class Catalog {
   private final RosterHistory rosters;
   private final Fleet fleet;
   private final FleetChangeHandler fleetChanges;
+  private final TimeChangeHandler timeChanges;
   private final Placement placement;
   private final KnownRelays knownRelays = new KnownRelays();
   private Settings settings;
@@ -86,6 +87,7 @@ public final class Catalog {
     this.rosters = rosters;
     this.fleet = new Fleet(rosters);
     this.fleetChanges = new FleetChangeHandler(fleet, rosters, scanner);
+    this.timeChanges = new TimeChangeHandler(rosters, fleet, queries);
     this.placement = placement;
   }
 
@@ -110,6 +112,11 @@ public final class Catalog {
   /** By id. */
   public SortedMap<String, StandingQuery> queries() {
     return queries.byId();
+  }
+
+  /** No query has a later {@link StandingQuery#sinceUs} than this. */
+  public long latestSinceUs() {
+    return queries.latestSinceUs();
   }
 
   public RosterHistory rosters() {
@@ -215,7 +222,7 @@ public final class Catalog {
   }
 
   private Outcome apply(Command command, long stampUs) {
-    Effect effect = Effect.of(revision, stampUs, settings.timetable());
+    Effect effect = Effect.of(revision, stampUs, settings.timetable(), version);
     if (command instanceof PutQuery put) {
       return put(put, stampUs);
     } else if (command instanceof RestoreQueries backup) {
@@ -245,6 +252,8 @@ public final class Catalog {
       return knownRelays.forget(gone, revision);
     } else if (command instanceof FleetChange change) {
       return fleetChanges.apply(change, settings.timetable(), effect);
+    } else if (command instanceof TimeChange change) {
+      return timeChanges.apply(change, stampUs, settings.timetable(), effect);
     }
     return placement.apply(command, rosters.latest().zones(), revision, stampUs);
   }

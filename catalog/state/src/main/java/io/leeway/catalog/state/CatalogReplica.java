@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One coordinator's copy of the catalog, and its way of changing it and proving it current. */
@@ -70,6 +71,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Deque<Write> waiting = new ArrayDeque<>();
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
+  private final CatalogWaits waits = new CatalogWaits();
   private final Compaction compaction = new Compaction();
   private final RosterScanner scanner;
   private final RoundTrip writeTime = new RoundTrip();
@@ -165,6 +167,30 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
   }
 
+  /** Calls back with true once the roster of an instant is settled, or with false after a time. */
+  public void whenSettledAt(long instantUs, Consumer<Boolean> done) {
+    await(state -> state.rosters().isSettledAt(instantUs), done);
+  }
+
+  /** Calls back with the outcome once the beat from which it counts is settled. */
+  public void whenSettled(Outcome outcome, Consumer<Outcome> done) {
+    if (outcome.effectiveUs() == 0) {
+      done.accept(outcome);
+      return;
+    }
+    await(
+        state -> state.rosters().isSettledUpTo(outcome.revision()),
+        settled -> done.accept(settled ? outcome.settledBy(catalog.rosters()) : NO_QUORUM));
+  }
+
+  private void await(Predicate<Catalog> condition, Consumer<Boolean> done) {
+    if (condition.test(catalog)) {
+      done.accept(true);
+    } else {
+      waits.add(condition, clock.monotonicUs() + giveUpUs(), done);
+    }
+  }
+
   /**
    * Sends what is waiting, and gives up on what has waited too long.
    *
@@ -173,7 +199,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
    */
   public long poll(long stampUs) {
     long nowUs = clock.monotonicUs();
-    return Math.min(pollWrites(nowUs, stampUs), pollReads(nowUs));
+    long nextUs = waits.poll(catalog, nowUs);
+    return Math.min(nextUs, Math.min(pollWrites(nowUs, stampUs), pollReads(nowUs)));
   }
 
   private long pollWrites(long nowUs, long stampUs) {
@@ -255,6 +282,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     catalog = Catalog.fromSnapshot(snapshot, supported, scanner);
     compaction.onSnapshot();
     observer.onReplaced();
+    waits.poll(catalog, clock.monotonicUs());
   }
 
   @Override
@@ -274,6 +302,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (!inFlight.isEmpty() && entry.ticket() == ticket) {
       complete(outcomes);
     }
+    waits.poll(catalog, clock.monotonicUs());
     if (compaction.onEntry(entry.ticket(), bytes.length, catalog.rosters().sources())) {
       log.compact(index, catalog.toSnapshot(supported));
     }

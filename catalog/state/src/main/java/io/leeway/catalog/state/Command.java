@@ -8,6 +8,9 @@ import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
+import io.leeway.catalog.state.TimeChange.RescheduleQueries;
+import io.leeway.catalog.state.TimeChange.RescheduleRoster;
+import io.leeway.catalog.state.TimeChange.SettleRoster;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
@@ -55,6 +58,9 @@ public interface Command extends MessageCodec.Message {
           .with(90, BeginWrite.class, in -> new BeginWrite(in.choice(BeginWrite.Scope.values())))
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))
           .with(61, ForgetRelay.class, in -> new ForgetRelay(in.text(), in.text()))
+          .with(85, SettleRoster.class, in -> new SettleRoster(in.unsigned(), in.signed()))
+          .with(86, RescheduleRoster.class, in -> new RescheduleRoster(in.signed(), in.texts()))
+          .with(87, RescheduleQueries.class, in -> new RescheduleQueries(in.unsigned()))
           .with(30, StartMaintenance.class, StartMaintenance::read)
           .with(31, EndMaintenance.class, in -> new EndMaintenance(in.text(), in.text()))
           .with(32, ExpireMaintenance.class, in -> new ExpireMaintenance(in.signed()))

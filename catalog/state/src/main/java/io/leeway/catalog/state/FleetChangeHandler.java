@@ -119,7 +119,7 @@ final class FleetChangeHandler {
             .orElse(effect.beatUs());
     return fleet.renew(
         maintenance.replace(window -> window.untilUs() <= byUs, List.of()),
-        new Effect(effect.revision(), Math.min(endUs, effect.beatUs())));
+        effect.from(Math.min(endUs, effect.beatUs())));
   }
 
   private Outcome restore(MaintenanceWindow part, Effect effect) {

@@ -22,6 +22,10 @@ public record MaintenanceWindow(String name, List<String> sources, long untilUs,
     return new MaintenanceWindow(name, others, untilUs, owner);
   }
 
+  MaintenanceWindow endingAt(long endUs) {
+    return new MaintenanceWindow(name, sources, endUs, owner);
+  }
+
   void write(WireWriter out) {
     out.text(name).texts(sources).signed(untilUs).text(owner);
   }

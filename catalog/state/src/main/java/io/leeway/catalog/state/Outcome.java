@@ -45,6 +45,11 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
             kind, "an earlier try of this write was refused; send it with a new key to see why");
   }
 
+  /** The same, with the beat that its change was given when it was settled. */
+  Outcome settledBy(RosterHistory rosters) {
+    return new Outcome(kind, revision, rosters.settledStartUs(revision, effectiveUs), problem);
+  }
+
   void write(WireWriter out) {
     out.choice(kind).unsigned(revision).signed(effectiveUs).text(problem);
   }

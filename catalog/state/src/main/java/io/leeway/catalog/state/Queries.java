@@ -20,6 +20,7 @@ final class Queries {
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
+  private long latestSinceUs = Long.MIN_VALUE;
 
   Queries(PollingBudget polling) {
     this.polling = polling;
@@ -51,9 +52,27 @@ final class Queries {
   void put(StandingQuery query) {
     remove(query.id());
     byId.put(query.id(), query);
+    latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(query.id(), query.query());
+    }
+  }
+
+  /** No query is dated later than this. One that was may have been deleted since. */
+  long latestSinceUs() {
+    return latestSinceUs;
+  }
+
+  /** Dates those queries up to a revision that are dated after an instant to that instant. */
+  void redate(long revision, long sinceUs) {
+    latestSinceUs = Long.MIN_VALUE;
+    for (Map.Entry<String, StandingQuery> entry : byId.entrySet()) {
+      StandingQuery query = entry.getValue();
+      if (query.revision() <= revision && query.sinceUs() > sinceUs) {
+        entry.setValue(query.withSince(sinceUs));
+      }
+      latestSinceUs = Math.max(latestSinceUs, entry.getValue().sinceUs());
     }
   }
 

@@ -8,6 +8,7 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -15,47 +16,73 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The roster through time. A change counts from a beat that is still some way off when it is
  * proposed, so that by then every coordinator and relay has it and they agree on the members.
+ * {@link RosterSchedule} says what happens if they do not.
  */
 public final class RosterHistory {
-
-  /** Longer than any instant is worked on after the change that replaces its roster is made. */
-  private static final int VERSIONS_KEPT = 4;
-
-  private final NavigableMap<Long, Roster> byStart = new TreeMap<>();
+  private final RosterSchedule schedule;
   private final Map<String, Integer> zoneByName = new HashMap<>();
   private final Map<String, Integer> zoneBySource = new HashMap<>();
 
-  /** The revision that a change would be, and the beat from which it would count. */
-  record Effect(long revision, long beatUs) {
-    static Effect of(long revision, long stampUs, Timetable timetable) {
-      return new Effect(revision, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US));
+  /**
+   * The revision that a change would be, and the beat from which it would count.
+   *
+   * @param version of the protocol, whose rules apply to the change
+   */
+  record Effect(long revision, long beatUs, int version) {
+    static Effect of(long revision, long stampUs, Timetable timetable, int version) {
+      return new Effect(
+          revision, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US), version);
+    }
+
+    Effect from(long startUs) {
+      return new Effect(revision, startUs, version);
     }
   }
 
   RosterHistory() {
-    this(Long.MIN_VALUE, Roster.EMPTY);
+    this(new RosterSchedule(Long.MIN_VALUE, Roster.EMPTY));
   }
 
-  private RosterHistory(long startUs, Roster roster) {
-    byStart.put(startUs, roster);
+  private RosterHistory(RosterSchedule schedule) {
+    this.schedule = schedule;
   }
 
-  /** Null for an instant too far in the past. */
+  /**
+   * The roster to expect, which is certain only if {@link #isSettledAt}. Null for an instant too
+   * far in the past.
+   */
   public @Nullable Roster at(long instantUs) {
-    Map.Entry<Long, Roster> entry = byStart.floorEntry(instantUs);
-    return entry == null ? null : entry.getValue();
+    return schedule.at(instantUs);
+  }
+
+  /** The same, without the changes that are only proposed. */
+  public @Nullable Roster settledAt(long instantUs) {
+    return schedule.settledAt(instantUs);
+  }
+
+  /** Whether no change that is only proposed could count at this instant. */
+  public boolean isSettledAt(long instantUs) {
+    return schedule.isSettledAt(instantUs);
+  }
+
+  /** Whether every change up to this revision of the catalog has been settled. */
+  public boolean isSettledUpTo(long revision) {
+    return schedule.isSettledUpTo(revision);
+  }
+
+  /** The beat from which a revision counts, or the proposed one if no other is known. */
+  public long settledStartUs(long revision, long proposedUs) {
+    return schedule.settledStartUs(revision, proposedUs);
   }
 
   /** With every change made so far, including those that do not count yet. */
   public Roster latest() {
-    return byStart.lastEntry().getValue();
+    return schedule.latest();
   }
 
   /** In the latest roster. */
@@ -65,7 +92,7 @@ public final class RosterHistory {
 
   /** The beat from which the latest roster counts. */
   public long latestStartUs() {
-    return byStart.lastKey();
+    return schedule.latestStartUs();
   }
 
   /** In the latest roster. */
@@ -149,24 +176,34 @@ public final class RosterHistory {
     return done(effect);
   }
 
+  void settle(long revision, long seenUs, Timetable timetable) {
+    schedule.settle(revision, seenUs, timetable);
+  }
+
+  /** Proposes the latest roster for an earlier beat than it has. */
+  void reschedule(Effect effect) {
+    schedule.propose(effect.revision(), effect.beatUs(), latest());
+  }
+
   private void advance(Roster roster, Effect effect) {
-    byStart.put(Math.max(effect.beatUs(), byStart.lastKey()), roster);
-    if (byStart.size() > VERSIONS_KEPT) {
-      byStart.pollFirstEntry();
+    long startUs = Math.max(effect.beatUs(), latestStartUs());
+    if (effect.version() >= Versions.V6) {
+      schedule.propose(effect.revision(), startUs, roster);
+    } else {
+      schedule.putSettled(startUs, roster);
     }
   }
 
   private Outcome done(Effect effect) {
-    return new Outcome(Kind.DONE, effect.revision(), byStart.lastKey(), "");
+    return new Outcome(Kind.DONE, effect.revision(), latestStartUs(), "");
   }
 
-  /** Only the latest roster is written, so a reader cannot answer for instants before it starts. */
   void write(WireWriter out, RosterScanner scanner) {
-    scanner.write(latest(), out.signed(byStart.lastKey()));
+    schedule.write(out, scanner);
   }
 
   static RosterHistory read(WireReader in, RosterScanner scanner) {
-    RosterHistory history = new RosterHistory(in.signed(), scanner.read(in));
+    RosterHistory history = new RosterHistory(RosterSchedule.read(in, scanner));
     for (Zone zone : scanner.scan(history.latest().zones())) {
       history.zoneByName.put(zone.name(), zone.number());
       zone.members().forEach(member -> history.zoneBySource.put(member.id(), zone.number()));

@@ -22,6 +22,10 @@ public record StandingQuery(
     Names.checkText("query id", id);
   }
 
+  StandingQuery withSince(long instantUs) {
+    return new StandingQuery(id, query, revision, instantUs, owner, metadata);
+  }
+
   void write(WireWriter out) {
     out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
     metadata.write(out);

@@ -8,6 +8,7 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -142,6 +143,33 @@ public final class RosterScanner {
     searched = Roster.EMPTY;
     lastFound = MemberSet.NONE;
     return new Roster(version, metrics, zones);
+  }
+
+  /** Writes only the zones that differ from those of an earlier version. */
+  public void writeChanges(Roster earlier, Roster roster, WireWriter out) {
+    out.unsigned(roster.version()).list(roster.metrics(), Metric::write);
+    List<Zone> changed =
+        roster.zones().stream().filter(zone -> zone != earlier.zone(zone.number())).toList();
+    out.unsigned(changed.size());
+    scan(changed).forEach(zone -> zone.write(out));
+  }
+
+  /** Reads what {@link #writeChanges} wrote. The result shares the other zones with the earlier. */
+  public Roster readChanges(Roster earlier, WireReader in) {
+    long version = in.unsigned();
+    List<Metric> metrics = in.list(Metric::read);
+    List<Zone> zones = new ArrayList<>(earlier.zones());
+    for (int left = in.length(); left > 0; left--) {
+      Zone zone = Zone.read(in);
+      WireReader.require(zone.number() <= zones.size(), "a zone is out of place");
+      if (zone.number() == zones.size()) {
+        zones.add(zone);
+      } else {
+        zones.set(zone.number(), zone);
+      }
+      progress.onStep();
+    }
+    return new Roster(version, metrics, zones.toArray(Zone[]::new));
   }
 
   /** In this roster or a newer one, so that the indexes never move back. */

@@ -125,6 +125,11 @@ public final class CatalogTimes {
     return 5_000_000 + 30 * roundTripUs;
   }
 
+  /** No right clock has given a change of the roster, or a query, a later start than this. */
+  public static long latestSoundStartUs(long nowUs, Timetable timetable) {
+    return nowUs + ROSTER_NOTICE_US + 2 * timetable.beatUs();
+  }
+
   static void check(long beatUs) {
     require(RETRY_US, AnswerTimes.LOCAL_DUE_US, "a lost confirmation is retried before it is due");
     require(

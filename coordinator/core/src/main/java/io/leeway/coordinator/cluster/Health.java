@@ -54,6 +54,11 @@ public final class Health {
     return clockSound;
   }
 
+  /** Whether its clock is sound, and another coordinator's has agreed with it. */
+  public boolean isClockConfirmed() {
+    return clockSound && peers.count(Comparison.AGREES) > 0;
+  }
+
   public boolean isHealthy() {
     return clockSound && catalogCurrent;
   }

@@ -47,7 +47,9 @@ public final class LatestAnswers {
     if (answer != null && isCurrent(answer, query, nowUs)) {
       return answer;
     }
-    long timestampUs = answer == null ? Math.max(floorUs, query.sinceUs()) : answer.timestampUs();
+    // A query that a wrong clock has dated ahead must not hold back the answers until then.
+    long sinceUs = Math.min(query.sinceUs(), nowUs);
+    long timestampUs = answer == null ? Math.max(floorUs, sinceUs) : answer.timestampUs();
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);
     answerListener.onLapsed(query.id());

@@ -98,7 +98,8 @@ public final class Certifier {
 
   private void onReply(boolean current, Consumer<Roster> done) {
     Roster confirmed = view.catalog().rosters().at(instantUs);
-    if (current && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
+    boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
+    if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
       done.accept(confirmed);

@@ -25,13 +25,21 @@ public final class CatalogConfirmations {
     this.clock = clock;
   }
 
-  /** As {@link CatalogReplica#whenCurrent}. */
+  /** As {@link CatalogReplica#whenCurrent}, but it also waits until the roster is settled. */
   public void whenCurrent(Consumer<Boolean> done) {
     long askedAtUs = clock.read().time().earliestUs();
+    Consumer<Boolean> finish =
+        certain -> {
+          currentAsOfUs = certain ? askedAtUs : currentAsOfUs;
+          done.accept(certain);
+        };
     replica.whenCurrent(
         current -> {
-          currentAsOfUs = current ? askedAtUs : currentAsOfUs;
-          done.accept(current);
+          if (current) {
+            replica.whenSettledAt(askedAtUs, finish);
+          } else {
+            finish.accept(false);
+          }
         });
   }
 

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
@@ -29,8 +31,16 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   /** A revision of a query, and when it went out of force. */
   public record Revision(StandingQuery standing, long untilUs) {}
 
-  /** A version of the roster, when it was committed, and from when it counts. */
-  public record Enrolment(Roster roster, long committedUs, long startUs) {}
+  /**
+   * A version of the roster, when it was committed, the beat first proposed, and from when it
+   * counts.
+   */
+  public record Enrolment(Roster roster, long committedUs, long proposedUs, long startUs) {
+    private Enrolment settledBy(RosterHistory rosters) {
+      return new Enrolment(
+          roster, committedUs, proposedUs, rosters.settledStartUs(roster.version(), startUs));
+    }
+  }
 
   private final Timeline timeline;
   private final CatalogReplica replica;
@@ -43,7 +53,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   CatalogHistory(World world) {
     this.timeline = world.timeline();
     this.replica = world.log().witness(this);
-    enrolments.add(new Enrolment(Roster.EMPTY, Long.MIN_VALUE, Long.MIN_VALUE));
+    enrolments.add(new Enrolment(Roster.EMPTY, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE));
     timetables.put(Long.MIN_VALUE, Timetable.DEFAULT);
   }
 
@@ -58,8 +68,8 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   /**
-   * The roster that counted at an instant, by all that had been committed then. A change whose
-   * commit was delayed past its own beat alters the past, and then each version is listed.
+   * The roster that counted at an instant, by all that had been committed then. If a change was
+   * committed after its own beat, each version is listed until the change has been settled.
    */
   public List<Roster> rostersAt(long instantUs) {
     List<Roster> rosters = new ArrayList<>();
@@ -76,7 +86,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /**
    * Those that an answer may go by. One that is unconfirmed goes by the last that its coordinator
-   * knew for the instant.
+   * knew for the instant. If a change was moved to another beat, it may have known either beat.
    *
    * @param knownVersion the latest version of the roster that had reached that coordinator
    */
@@ -84,13 +94,18 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     if (answer.reason() != Reason.CATALOG_UNCONFIRMED) {
       return rostersAt(answer.timestampUs());
     }
-    return enrolments.stream()
-        .filter(enrolment -> enrolment.startUs() <= answer.timestampUs())
-        .map(Enrolment::roster)
-        .filter(roster -> roster.version() <= knownVersion)
-        .max(Comparator.comparingLong(Roster::version))
-        .stream()
-        .toList();
+    List<Roster> rosters = new ArrayList<>();
+    for (Enrolment enrolment : enrolments) {
+      boolean byProposal = enrolment.proposedUs() <= answer.timestampUs();
+      boolean bySettlement = enrolment.startUs() <= answer.timestampUs();
+      if (enrolment.roster().version() <= knownVersion && (byProposal || bySettlement)) {
+        if (byProposal && bySettlement) {
+          rosters.clear();
+        }
+        rosters.add(enrolment.roster());
+      }
+    }
+    return rosters;
   }
 
   /** Every version that has been committed, oldest first. The last may not count yet. */
@@ -142,13 +157,18 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       noteQuery(delete.id());
     } else if (command instanceof Command.Configure) {
       timetables.put(timeline.nowUs(), catalog().settings().timetable());
+    } else if (command instanceof TimeChange.SettleRoster) {
+      enrolments.replaceAll(enrolment -> enrolment.settledBy(catalog().rosters()));
+    } else if (command instanceof TimeChange.RescheduleQueries) {
+      catalog().queries().values().forEach(this::noteDate);
     }
     if (!(command instanceof Command.PutQuery || command instanceof Command.DeleteQuery)) {
       clusterChangedUs = timeline.nowUs();
     }
     Roster latest = catalog().rosters().latest();
     if (latest.version() != enrolments.get(enrolments.size() - 1).roster().version()) {
-      enrolments.add(new Enrolment(latest, timeline.nowUs(), catalog().rosters().latestStartUs()));
+      long startUs = catalog().rosters().latestStartUs();
+      enrolments.add(new Enrolment(latest, timeline.nowUs(), startUs, startUs));
     }
     followers.forEach(follower -> follower.accept(command));
   }
@@ -156,6 +176,14 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   @Override
   public void onReplaced() {
     throw new IllegalStateException("this replica is given every entry");
+  }
+
+  /** A query that is dated anew keeps its revision. */
+  private void noteDate(StandingQuery standing) {
+    List<Revision> history = revisionsOf(standing.id());
+    if (!history.isEmpty()) {
+      history.set(history.size() - 1, new Revision(standing, Long.MAX_VALUE));
+    }
   }
 
   private void noteQuery(String id) {

@@ -81,6 +81,22 @@ final class ScenarioCluster {
     return host;
   }
 
+  /** Adds a coordinator that is not started, and whose answers nobody hears. */
+  CoordinatorHost addUncheckedCoordinator() {
+    AnswerListener deaf =
+        new AnswerListener() {
+          @Override
+          public void onAnswers(List<Answer> answers) {}
+
+          @Override
+          public void onNotice(Notice notice) {}
+
+          @Override
+          public void onDeleted(String query) {}
+        };
+    return world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> deaf);
+  }
+
   SourceHost source(String id) {
     return requireNonNull(sources.get(id));
   }

@@ -1,0 +1,26 @@
+# Bug 105: a clock that was briefly ahead froze the roster, and later stopped every answer
+
+**How it showed.** A coordinator started with its clock a day ahead, and made one change of the roster. With every clock put right, a new server was
+not counted while the sum stayed bounded, retirements had no effect, and a query that it had acknowledged was never answered. After a snapshot and a
+restart nothing was answered at all.
+
+**Cause.** The catalog took its times from the stamp of each entry's proposer. No change may count before an earlier one, so one stamp in the future
+postponed all later changes. A query's first instant and a maintenance window's end came from the same stamp. A snapshot held only the latest roster,
+so its reader had none for the present.
+
+**Fix.** `CatalogTimekeeper` looks for a start that is farther ahead than any right clock could have given: the notice and two beats.
+
+- It proposes the latest roster again for the present. That proposal is [settled like any other](bug-111-late-change-alters-the-past.md), so it cannot change an instant
+  that was answered. The maintenance windows that were counted from the far start move with it.
+- It dates the queries that were put for the future to the present. `LatestAnswers` no longer gives such a query's date as a timestamp.
+- Only a clock that a peer has agreed with, or that of the only active coordinator, may do this, settle a change or end a window. So a clock that is *behind*
+  cannot pull the catalog back.
+- A snapshot holds every version of the roster that is kept.
+
+A catalog that is already damaged mends itself within a beat or two, once every coordinator has been upgraded or forgotten.
+
+**Tests.** `CatalogTimeTest.whatAClockThatWasAheadHasWrittenCountsFromNow` and `whatAClockThatWasBehindHasWrittenLeavesThePastAlone`.
+`RosterScheduleTest` mends a snapshot of version 5.
+
+**Cost.** Two new commands and a new form of snapshot, in version 6. If a damaged snapshot has no roster for the present, it does not show which windows
+were in force, and every window that ends after the far start ends sooner by the clock's error. A clock that is ahead by less than two beats still delays changes by that much.

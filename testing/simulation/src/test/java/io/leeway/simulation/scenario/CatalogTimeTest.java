@@ -1,0 +1,133 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.SimulatedLog;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No one clock decides the catalog's time, and the past never changes. */
+class CatalogTimeTest {
+  private static final long DAY_US = 86_400 * SECOND_US;
+  private static final long WINDOW_US = 20 * BEAT_US;
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+
+  @Test
+  void aChangeThatIsCommittedLateCountsFromABeatThatNobodyHasAnswered() {
+    scene.submit(maintenanceOf("a1", DAY_US));
+    scene.run(3 * BEAT_US);
+    CoordinatorHost slow = scene.world.coordinators().get(1);
+    scene.runPastBeat(600_000);
+    List<Outcome> outcomes = new ArrayList<>();
+    Command end = new FleetChange.EndMaintenance("a1", "");
+
+    Runnable mend =
+        scene
+            .world
+            .log()
+            .impair(
+                (host, way) -> host == slow && way == SimulatedLog.Way.WRITING,
+                Conditions.delayed(3_400_000, 0));
+    slow.request(api -> api.submit("end", end, outcome -> {}));
+    List<Told> told = new ArrayList<>(scene.run(3_500_000));
+    mend.run();
+    scene.world.coordinators().get(0).request(api -> api.submit("end", end, outcomes::add));
+    told.addAll(scene.run(5 * BEAT_US));
+
+    long effectiveUs = outcomes.get(0).effectiveUs();
+    List<Answer> bounded =
+        told.stream()
+            .map(Told::answer)
+            .filter(answer -> answer.query().equals("all") && answer.status() == Status.BOUNDED)
+            .toList();
+    assertThat(bounded).map(Answer::members).contains(7, 8);
+    assertThat(bounded)
+        .allMatch(answer -> answer.members() == (answer.timestampUs() < effectiveUs ? 7 : 8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50 * SECOND_US, DAY_US})
+  void whatAClockThatWasAheadHasWrittenCountsFromNow(long aheadUs) {
+    scene.submit(maintenanceOf("b1", 2 * DAY_US));
+    scene.run(3 * BEAT_US);
+    long longEndUs = scene.catalog().fleet().maintenance().firstEndUs();
+
+    writeWithClockOffBy(
+        aheadUs,
+        maintenanceOf("a1", WINDOW_US),
+        new Command.PutQuery("early", Query.parse("max(load) within 1")));
+    scene.startRun("c3", "c", 1);
+    scene.run(5 * BEAT_US);
+    assertAllBounded("all", 7);
+    assertAllBounded("early", 7);
+
+    scene.world.log().compact(scene.catalog().toSnapshot());
+    scene.world.coordinators().forEach(this::restart);
+    scene.run(WINDOW_US);
+    assertAllBounded("all", 8);
+    assertThat(scene.catalog().fleet().maintenance().firstEndUs()).isEqualTo(longEndUs);
+  }
+
+  @Test
+  void whatAClockThatWasBehindHasWrittenLeavesThePastAlone() {
+    long beforeUs = scene.nowUs();
+
+    writeWithClockOffBy(-DAY_US, maintenanceOf("a1", 2 * DAY_US));
+
+    assertThat(scene.catalog().rosters().latestStartUs()).isGreaterThan(beforeUs);
+    scene.run(3 * BEAT_US);
+    assertAllBounded("all", 7);
+  }
+
+  /**
+   * A coordinator starts with a wrong clock, and takes writes before it has met a peer. Its own
+   * answers are beyond any promise, and are not checked.
+   */
+  private void writeWithClockOffBy(long errorUs, Command... commands) {
+    CoordinatorHost wrong = scene.addUncheckedCoordinator();
+    wrong.clock().stepWall(errorUs);
+    scene.world.network().impair((from, to) -> from == wrong || to == wrong, Conditions.CUT);
+    wrong.start();
+    scene.run(3 * SECOND_US);
+    for (Command command : commands) {
+      wrong.request(api -> api.submit(command.toString(), command, outcome -> {}));
+    }
+    scene.run(SECOND_US);
+    wrong.kill();
+  }
+
+  private void restart(CoordinatorHost host) {
+    if (host.isAlive()) {
+      host.kill();
+      host.start();
+      scene.run(3 * BEAT_US);
+    }
+  }
+
+  private void assertAllBounded(String query, int members) {
+    assertThat(scene.run(2 * BEAT_US))
+        .map(Told::answer)
+        .filteredOn(answer -> answer.query().equals(query))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == members);
+  }
+
+  private static Command maintenanceOf(String source, long durationUs) {
+    return new FleetChange.StartMaintenance(source, List.of(source), null, durationUs, "");
+  }
+}
