@@ -189,3 +189,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |
 | [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. |
 | [111](bug-111-late-change-alters-the-past.md) | A change of the roster that was committed late took effect in the past. |
+| [301](bug-301-late-totals.md) | A total that appeared late counted as one step's rise. |
+| [302](bug-302-micrometer-gauges.md) | A Micrometer gauge that threw or hung was left out. |
+| [303](bug-303-statsd-lines.md) | StatsD lines were dropped or misread. |
+| [304](bug-304-second-uplink.md) | `[host]` counted one of two uplinks. |
+| [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. |
+| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. |
+| [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
+| [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |

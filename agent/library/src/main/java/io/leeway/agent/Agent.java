@@ -4,6 +4,7 @@ import io.leeway.agent.instrument.Instrument;
 import io.leeway.agent.instrument.Instruments;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
@@ -38,17 +39,20 @@ public final class Agent implements AutoCloseable {
   public record Statistics(
       boolean connected, long sentDatagrams, long sentBytes, long refusedDatagrams) {}
 
+  private static final String THREAD_NAME = "leeway-agent";
   private static final long RETIREMENT_CHECK_MS = 20;
 
   private final AgentLoop loop;
+  private final SourceConfig config;
   private final Source source;
   private final List<Thread> threads = new ArrayList<>();
   private @Nullable Instruments instruments;
   private boolean closed;
 
-  private Agent(AgentLoop loop, SourceConfig config, Consumer<SeriesStore> addFeeds) {
+  private Agent(AgentLoop loop, SourceConfig config, Source source) {
     this.loop = loop;
-    this.source = loop.add(config, Clock.SYSTEM, datagram -> !awaitsKey(config), addFeeds);
+    this.config = config;
+    this.source = source;
     source.useRelays(config.lookUpRelays());
     startThread(new ConnectionMonitor(config, source, loop), "leeway-agent-monitor");
   }
@@ -63,7 +67,31 @@ public final class Agent implements AutoCloseable {
   /** For a program with inputs of its own, which adds their feeds before anything is reported. */
   public static Agent start(SourceConfig config, Consumer<SeriesStore> addFeeds)
       throws IOException {
-    return new Agent(new AgentLoop(bindAddress(config), "leeway-agent"), config, addFeeds);
+    AgentLoop loop = new AgentLoop(bindAddress(config), THREAD_NAME);
+    return new Agent(
+        loop, config, loop.add(config, Clock.SYSTEM, datagram -> !awaitsKey(config), addFeeds));
+  }
+
+  /**
+   * Closes this agent, and starts one that goes on with its {@link #series} and their windows. It
+   * is for a program that publishes its own feeds, since instruments are not handed over. If it
+   * throws, this agent is still running.
+   *
+   * @param next a config with the same id and labels, which are part of every series
+   */
+  public Agent restartWith(SourceConfig next) throws IOException {
+    if (!next.id().equals(config.id()) || !next.labels().equals(config.labels())) {
+      throw new IllegalArgumentException("series cannot be handed to another id or other labels");
+    }
+    AgentLoop nextLoop = new AgentLoop(bindAddress(next), THREAD_NAME);
+    close();
+    return new Agent(
+        nextLoop, next, nextLoop.addSuccessor(source, next, datagram -> !awaitsKey(next)));
+  }
+
+  /** Where a program's own inputs add their feeds. */
+  public SeriesStore series() {
+    return source.series();
   }
 
   private static InetSocketAddress bindAddress(SourceConfig config) {
@@ -86,14 +114,26 @@ public final class Agent implements AutoCloseable {
   public synchronized Instruments instruments() {
     if (instruments == null) {
       instruments = new Instruments();
-      sample(instruments);
+      sample(instruments, NewCounters.START_AT_ZERO);
     }
     return instruments;
   }
 
-  /** Collects series that are kept elsewhere, about once a second, on a thread of their own. */
+  /**
+   * Collects series that are kept elsewhere, about once a second, on a thread of their own. A
+   * counter that appears among them may be an old one.
+   */
   public void sample(Instrument instrument) {
-    Feed feed = source.series().addFeed(FeedConfig.of(InstrumentSampler.MAX_AGE));
+    sample(instrument, NewCounters.MAY_BE_OLD);
+  }
+
+  /** Collects series whose owner can say what the first value of a counter means. */
+  public void sample(Instrument instrument, NewCounters newCounters) {
+    FeedConfig config =
+        FeedConfig.of(InstrumentSampler.MAX_AGE)
+            .withNewCounters(newCounters)
+            .gainingMetricsUnread();
+    Feed feed = source.series().addFeed(config);
     SamplingScheduler scheduler = samplingScheduler(InstrumentSampler.INTERVAL);
     startThread(new InstrumentSampler(instrument, feed, scheduler), "leeway-agent-sampler");
   }

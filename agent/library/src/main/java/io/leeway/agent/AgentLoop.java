@@ -102,10 +102,19 @@ public final class AgentLoop implements AutoCloseable {
       Clock clock,
       Predicate<Datagram> passes,
       Consumer<SeriesStore> addFeeds) {
-    Hosted entry = new Hosted(config, clock, passes);
+    return add(new Hosted(config, clock, passes, null), addFeeds);
+  }
+
+  /** Starts a source with the series of one whose loop has been closed. */
+  Source addSuccessor(Source predecessor, SourceConfig config, Predicate<Datagram> passes) {
+    return add(new Hosted(config, Clock.SYSTEM, passes, predecessor), store -> {});
+  }
+
+  private Source add(Hosted entry, Consumer<SeriesStore> addFeeds) {
     addFeeds.accept(entry.source.series());
-    if (hosted.putIfAbsent(config.id(), entry) != null) {
-      throw new IllegalArgumentException("a source named " + config.id() + " is already running");
+    if (hosted.putIfAbsent(entry.source.id(), entry) != null) {
+      throw new IllegalArgumentException(
+          "a source named " + entry.source.id() + " is already running");
     }
     entry.wake();
     return entry.source;
@@ -226,13 +235,19 @@ public final class AgentLoop implements AutoCloseable {
     @Nullable Hosted nextWoken;
     long dueUs = Long.MAX_VALUE;
 
-    Hosted(SourceConfig config, Clock clock, Predicate<Datagram> passes) {
+    Hosted(
+        SourceConfig config,
+        Clock clock,
+        Predicate<Datagram> passes,
+        @Nullable Source predecessor) {
       this.passes = passes;
       this.codec =
           config.keys() == null
               ? PacketCodec.plain(this::transmit)
               : PacketCodec.atSource(config.id(), config.keys(), clock, this::transmit);
-      this.source = new Source(config, clock, new SplittableRandom(seed()), this::send, this::wake);
+      this.source =
+          new Source(
+              config, clock, new SplittableRandom(seed()), this::send, this::wake, predecessor);
     }
 
     void wake() {

@@ -38,6 +38,15 @@ final class ExpressionReporter {
         expressions.computeIfAbsent(added.id(), id -> decode(added));
       }
     }
+    evaluateAll();
+  }
+
+  void takeOver(ExpressionReporter predecessor) {
+    expressions.putAll(predecessor.expressions);
+    evaluateAll();
+  }
+
+  private void evaluateAll() {
     List<ServerExpression> decoded =
         expressions.values().stream().flatMap(Optional::stream).toList();
     store.setExpressions(decoded);

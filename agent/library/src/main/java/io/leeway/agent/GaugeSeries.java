@@ -10,6 +10,8 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Samples a source's gauges as series without labels, while some expression names one. */
 final class GaugeSeries {
@@ -25,14 +27,27 @@ final class GaugeSeries {
   private final GaugesAtInstant atInstant;
   private long dueUs = Long.MIN_VALUE;
 
-  GaugeSeries(SourceConfig config, List<Gauge> gauges, SeriesStore store) {
+  /** Goes on with the predecessor's feed, and so with its windows, if the gauges are the same. */
+  GaugeSeries(
+      SourceConfig config,
+      List<Gauge> gauges,
+      SeriesStore store,
+      @Nullable GaugeSeries predecessor) {
     this.config = config;
     this.gauges = gauges;
     this.store = store;
     this.atInstant = new GaugesAtInstant(config, gauges);
-    this.feed =
-        store.addFeedOfGauges(
-            FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
+    if (predecessor != null
+        && Set.copyOf(predecessor.config.gauges()).equals(Set.copyOf(config.gauges()))) {
+      this.feed = predecessor.feed;
+    } else {
+      this.feed =
+          store.addFeedOfGauges(
+              FeedConfig.of(InstrumentSampler.MAX_AGE).withOnly(config.gauges()::contains));
+      if (predecessor != null) {
+        predecessor.feed.close();
+      }
+    }
   }
 
   /** Returns when it is next due. */

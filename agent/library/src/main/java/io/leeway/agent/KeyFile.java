@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,18 @@ final class KeyFile implements Supplier<KeyRing> {
           "cannot save a new key as " + file + ": check that this user may write to its folder", e);
     }
     refresh();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof KeyFile that
+        && file.equals(that.file)
+        && Objects.equals(tokenFile, that.tokenFile);
+  }
+
+  @Override
+  public int hashCode() {
+    return file.hashCode();
   }
 
   private void refresh() throws IOException {

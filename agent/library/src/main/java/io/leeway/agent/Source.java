@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The protocol of one source. It says hello until a relay tells it the time, and from then on sends
@@ -87,13 +88,30 @@ public final class Source implements StateMachine {
       RandomGenerator random,
       DatagramPort port,
       Runnable wakeUp) {
+    this(config, clock, random, port, wakeUp, null);
+  }
+
+  /**
+   * Creates a source that takes over the gauges, feeds, expressions and windows of one that has
+   * stopped. The two must have the same id and labels.
+   */
+  Source(
+      SourceConfig config,
+      Clock clock,
+      RandomGenerator random,
+      DatagramPort port,
+      Runnable wakeUp,
+      @Nullable Source predecessor) {
     this.config = config;
     this.clock = clock;
     this.random = random;
     this.port = port;
     this.wakeUp = wakeUp;
     this.time = new ClockSync(clock, config.clockError());
-    this.series = new SeriesStore(clock, config.id(), config.labels());
+    this.series =
+        predecessor == null
+            ? new SeriesStore(clock, config.id(), config.labels())
+            : predecessor.series;
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
@@ -103,12 +121,22 @@ public final class Source implements StateMachine {
     this.nextHelloAtUs = clock.monotonicUs();
     AlarmBudget alarms = new AlarmBudget(config.gauges().size(), clock.monotonicUs());
     for (int i = 0; i < config.gauges().size(); i++) {
-      Gauge gauge = new Gauge(new History(clock, config.historySlots()), wakeUp);
+      String name = config.gauges().get(i);
+      History history =
+          predecessor != null && predecessor.config.gauges().contains(name)
+              ? predecessor.gauge(name).history()
+              : new History(clock, config.historySlots());
+      Gauge gauge = new Gauge(history, wakeUp);
       filters.add(new Filter(gauge, config.maxAgeUs(), alarms.of(i), clock.monotonicUs()));
     }
     List<Gauge> gauges = filters.stream().map(Filter::gauge).toList();
-    this.gaugeSeries = new GaugeSeries(config, gauges, series);
+    this.gaugeSeries =
+        new GaugeSeries(
+            config, gauges, series, predecessor == null ? null : predecessor.gaugeSeries);
     this.expressions = new ExpressionReporter(series, gaugeSeries);
+    if (predecessor != null) {
+      expressions.takeOver(predecessor.expressions);
+    }
   }
 
   String id() {

@@ -32,7 +32,8 @@ public final class FakeRelay implements AutoCloseable {
 
   private final DatagramSocket socket = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0));
   private final DatagramPacket packet = new DatagramPacket(new byte[2_000], 2_000);
-  private final ReadingsDecoder decoder = new ReadingsDecoder();
+  private long incarnation;
+  private ReadingsDecoder decoder = new ReadingsDecoder();
   private ReadingsDecoder.Readings readings = ReadingsDecoder.Readings.NONE;
 
   public FakeRelay() throws IOException {
@@ -55,6 +56,10 @@ public final class FakeRelay implements AutoCloseable {
           Datagram.WIRE.decode(ByteBuffer.wrap(packet.getData(), 0, packet.getLength()));
       if (datagram instanceof Hello hello) {
         order(hello.source(), hello.incarnation(), hello.sentAtUs(), true);
+        if (hello.incarnation() != incarnation) {
+          incarnation = hello.incarnation();
+          decoder = new ReadingsDecoder();
+        }
       }
       reply(new ReportRequest(datagram.source(), Clock.SYSTEM.wallUs() + 100_000, false));
       if (datagram instanceof Report report && report.expressions() != null) {
@@ -73,6 +78,13 @@ public final class FakeRelay implements AutoCloseable {
     Report first = await(report -> true);
     reply(new ExpressionOrder(first.source(), first.incarnation(), List.of(), List.of(encoded)));
     await(report -> expected.equals(readingOf(encoded)));
+  }
+
+  /** Returns an expression's reading in the first report that is sent from now on. */
+  public String nextReading(ServerExpression expression) throws IOException {
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    await(report -> report.sentAtUs() > nowUs);
+    return readingOf(EncodedExpression.of(expression));
   }
 
   public void confirmRetirement(Report leaving) throws IOException {

@@ -6,6 +6,7 @@ import io.leeway.agent.Agent;
 import io.leeway.agent.Rate;
 import io.leeway.agent.SamplingScheduler;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.time.Clock;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Meter;
@@ -133,7 +134,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
       selections.forEach(selection -> source.gauges(selection.metric()));
       Agent agent = Agent.start(source.maxAge(MAX_AGE).build());
       LeewayMeterRegistry registry = new LeewayMeterRegistry(agent, List.copyOf(selections));
-      agent.sample(registry.series);
+      agent.sample(registry.series, NewCounters.START_AT_ZERO);
       if (!selections.isEmpty()) {
         registry.sampler.setDaemon(true);
         registry.sampler.start();

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A registry's meters as series, with the names that Micrometer gives them for Prometheus. */
 final class MeterSeries implements Instrument {
@@ -45,7 +44,10 @@ final class MeterSeries implements Instrument {
     instruments.values().forEach(instrument -> instrument.collect(scrape));
   }
 
-  /** A gauge's function is called only if some query needs it. */
+  /**
+   * A gauge's function is called only if some query needs it. Micrometer gives NaN for one that
+   * throws, or whose object has been collected.
+   */
   private static Instrument measuring(Meter meter) {
     Labels labels = labelsOf(meter.getId());
     List<Instrument> parts = new ArrayList<>();
@@ -53,19 +55,14 @@ final class MeterSeries implements Instrument {
       String metric = nameOf(meter.getId(), measurement.getStatistic());
       parts.add(
           scrape -> {
-            if (scrape.accepts(metric)) {
+            if (meter instanceof Counter) {
               scrape.add(metric, labels, measurement.getValue());
+            } else if (scrape.accepts(metric)) {
+              scrape.addReading(metric, labels, measurement.getValue());
             }
           });
     }
-    // A meter that reads a function may find a total that had been rising before it was registered.
-    AtomicBoolean mayBeOld = new AtomicBoolean(!(meter instanceof Counter));
-    return scrape -> {
-      if (mayBeOld.getAndSet(false)) {
-        scrape.mayRevealOldCounters();
-      }
-      parts.forEach(part -> part.collect(scrape));
-    };
+    return scrape -> parts.forEach(part -> part.collect(scrape));
   }
 
   private static String nameOf(Meter.Id id, Statistic statistic) {

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,25 @@ class LeewayMeterRegistryTest {
       relay.await(report -> !report.readings().get(0).isKnown());
     } finally {
       application.close();
+    }
+  }
+
+  @Test
+  void aGaugeThatHangsFromItsFirstCallIsUnknownAndNotAbsent() throws IOException {
+    CompletableFuture<Integer> waiting = new CompletableFuture<>();
+    try (FakeRelay relay = new FakeRelay()) {
+      MeterRegistry registry =
+          LeewayMeterRegistry.builder().start(SourceConfig.builder("s1").relay(relay.address()));
+      try {
+        relay.awaitReading(SeriesSelector.of("waiting"), "");
+        Gauge.builder("waiting", waiting::join).register(registry);
+        relay.awaitReading(SeriesSelector.of("waiting"), "INPUT_FAILED");
+        waiting.complete(900);
+        relay.awaitReading(SeriesSelector.of("waiting"), "900.0");
+      } finally {
+        waiting.complete(0);
+        registry.close();
+      }
     }
   }
 }

@@ -28,10 +28,12 @@ public final class HostInput implements Input {
   /** Columns of stat: idle and iowait. */
   private static final int[] IDLE_COLUMNS = {4, 5};
 
+  private static final int DEVICE_HEADER_LINES = 2;
   private static final int RECEIVED_BYTES_COLUMN = 1;
   private static final int SENT_BYTES_COLUMN = 9;
   private static final int ROUTE_MASK_COLUMN = 7;
 
+  private final List<?> settings;
   private final Path proc;
   private final Path sys;
   private final List<String> namedInterfaces;
@@ -49,6 +51,7 @@ public final class HostInput implements Input {
   public HostInput(Path proc, Path sys, List<String> interfaces, Sampling sampling) {
     this.proc = proc;
     this.sys = sys;
+    this.settings = List.of(proc, sys, interfaces, sampling);
     this.namedInterfaces = List.copyOf(interfaces);
     this.busy = sampling.newRate();
     this.idle = sampling.newRate();
@@ -59,6 +62,11 @@ public final class HostInput implements Input {
   @Override
   public String name() {
     return "host";
+  }
+
+  @Override
+  public Object settings() {
+    return settings;
   }
 
   @Override
@@ -130,6 +138,10 @@ public final class HostInput implements Input {
     return namedInterfaces.isEmpty() ? defaultRoutes() : namedInterfaces;
   }
 
+  /**
+   * The table shows only the first next hop of a route, so it serves only a host with no other way
+   * out.
+   */
   private List<String> defaultRoutes() throws IOException {
     List<String> interfaces = new ArrayList<>();
     for (List<String> route : rows("net/route", "")) {
@@ -140,7 +152,22 @@ public final class HostInput implements Input {
     if (interfaces.isEmpty()) {
       throw new IOException("there is no default IPv4 route: name some host.interfaces");
     }
+    List<String> others = new InterfaceStack(sys).otherWaysOut(interfaces, activeInterfaces());
+    if (!others.isEmpty()) {
+      throw new IOException(
+          "%s may be uplinks as well as %s: name those that count in host.interfaces"
+              .formatted(others, interfaces));
+    }
     return interfaces;
+  }
+
+  /** Returns the interfaces that have ever carried traffic. */
+  private List<String> activeInterfaces() throws IOException {
+    return rows("net/dev", "").stream()
+        .skip(DEVICE_HEADER_LINES)
+        .filter(row -> sum(row, RECEIVED_BYTES_COLUMN, SENT_BYTES_COLUMN) > 0)
+        .map(row -> row.get(0))
+        .toList();
   }
 
   /** The words of each line that starts in a certain way. */

@@ -10,6 +10,13 @@ public interface Input extends AutoCloseable {
   /** What to call it in logs. */
   String name();
 
+  /**
+   * All that it was made with. A reload keeps an input whose settings are equal to the new ones.
+   */
+  default Object settings() {
+    return this;
+  }
+
   /** Its gauges, which are named in advance. */
   List<String> metrics();
 
@@ -29,6 +36,9 @@ public interface Input extends AutoCloseable {
   /** Adds the feeds of those series. Called once, before it is read. */
   default void addFeeds(SeriesStore store) {}
 
+  /** Closes its feeds, once the daemon has been told to do without it. */
+  default void removeFeeds() {}
+
   /**
    * Puts the values that it knows now into the sample, and leaves the others out.
    *
@@ -39,6 +49,7 @@ public interface Input extends AutoCloseable {
   /** Hands its series to its feeds. Called after each read, when no beat is at hand. */
   default void publish(InputSample sample) {}
 
+  /** Frees what it holds. Any thread may call, more than once, and during a read. */
   @Override
   default void close() {}
 }

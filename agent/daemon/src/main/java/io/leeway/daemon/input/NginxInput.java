@@ -4,6 +4,7 @@ import io.leeway.agent.Rate;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +23,7 @@ public final class NginxInput implements Input {
       Pattern.compile(
           "Active connections: (\\d+) +server accepts handled requests +\\d+ \\d+ (\\d+) ");
 
+  private final List<?> settings;
   private final URI statusUrl;
   private final Page statusPage;
   private final Rate requests;
@@ -31,6 +33,7 @@ public final class NginxInput implements Input {
 
   public NginxInput(URI statusUrl, @Nullable Path accessLog, Sampling sampling) {
     this.statusUrl = statusUrl;
+    this.settings = Arrays.asList(statusUrl, accessLog, sampling);
     this.statusPage = new Page(statusUrl, sampling.interval());
     this.requests = sampling.newRate();
     this.recentRequests = sampling.newRecentRate();
@@ -40,6 +43,11 @@ public final class NginxInput implements Input {
   @Override
   public String name() {
     return "nginx";
+  }
+
+  @Override
+  public Object settings() {
+    return settings;
   }
 
   @Override

@@ -30,6 +30,7 @@ public final class PrometheusInput implements Input {
 
   private record Feeds(Feed page, Feed up) {}
 
+  private final List<?> settings;
   private final URI url;
   private final Page page;
   private final FeedConfig feedConfig;
@@ -51,6 +52,7 @@ public final class PrometheusInput implements Input {
       Map<String, SeriesName> rates,
       Sampling sampling) {
     this.url = url;
+    this.settings = List.of(url, labels, gauges, rates, sampling);
     this.page = new Page(url, sampling.interval());
     this.feedConfig =
         FeedConfig.of(sampling.maxAge())
@@ -64,6 +66,11 @@ public final class PrometheusInput implements Input {
   @Override
   public String name() {
     return "prometheus " + url;
+  }
+
+  @Override
+  public Object settings() {
+    return settings;
   }
 
   @Override
@@ -82,6 +89,12 @@ public final class PrometheusInput implements Input {
         new Feeds(
             store.addFeed(feedConfig.withOnly(metric -> !metric.equals(UP))),
             store.addFeed(feedConfig.withOnly(UP::equals)));
+  }
+
+  @Override
+  public void removeFeeds() {
+    requireNonNull(feeds).page().close();
+    feeds.up().close();
   }
 
   @Override

@@ -16,9 +16,9 @@ public final class PushRounds {
     this.lengthUs = staleness.maxSilenceUs();
   }
 
-  /** Only an exporter's page has {@code up}, so that is not held up by the wait for senders. */
+  /** Senders may push any metric, and go on pushing while the input is not read. */
   public static FeedConfig feedConfig(Duration maxAge) {
-    return FeedConfig.of(maxAge).withOnly(metric -> !metric.equals(PageParser.UP));
+    return FeedConfig.of(maxAge).gainingMetricsUnread();
   }
 
   /** Returns whether a round has begun. The first call begins the first. */

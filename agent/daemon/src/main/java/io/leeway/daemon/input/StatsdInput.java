@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What programs push over UDP: every name as labelled series, and chosen ones as gauges too. */
 public final class StatsdInput implements Input {
+  private final List<?> settings;
   private final InetSocketAddress listen;
   private final Map<String, String> gauges;
   private final Map<String, String> counters;
@@ -47,6 +48,7 @@ public final class StatsdInput implements Input {
       Sampling sampling,
       Clock clock) {
     this.listen = listen;
+    this.settings = List.of(listen, labels, gauges, counters, staleness, sampling);
     this.gauges = gauges;
     this.counters = counters;
     this.sampling = sampling;
@@ -62,6 +64,11 @@ public final class StatsdInput implements Input {
   @Override
   public String name() {
     return "statsd";
+  }
+
+  @Override
+  public Object settings() {
+    return settings;
   }
 
   @Override
@@ -88,6 +95,11 @@ public final class StatsdInput implements Input {
   @Override
   public void addFeeds(SeriesStore store) {
     feed = store.addFeed(feedConfig);
+  }
+
+  @Override
+  public void removeFeeds() {
+    requireNonNull(feed).close();
   }
 
   @Override

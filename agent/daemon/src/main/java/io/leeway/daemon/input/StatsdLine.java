@@ -28,7 +28,9 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     COUNTER,
     /** In milliseconds. */
     TIMER,
-    DISTRIBUTION
+    DISTRIBUTION,
+    /** Only its name is known: it is of another type, such as a set, or cannot be parsed. */
+    UNREADABLE
   }
 
   private static final Pattern SEPARATOR = Pattern.compile("[:=]");
@@ -41,16 +43,38 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
           "h", Type.DISTRIBUTION,
           "d", Type.DISTRIBUTION);
 
-  /** Null if it is not a metric, or is of a type that is not taken. */
-  static @Nullable StatsdLine parse(String line) {
-    int colon = line.indexOf(':');
-    String[] fields = line.substring(colon + 1).strip().split("\\|", -1);
-    Type type = fields.length > 1 ? TYPES.get(fields[1]) : null;
-    if (colon <= 0 || type == null) {
+  /** The fields that DogStatsD adds to say where a line is from, which do not affect its value. */
+  private static final Pattern ORIGIN = Pattern.compile("((c|e|card):.*)?");
+
+  /** Returns null if it names no metric, as DogStatsD's events and service checks do not. */
+  static @Nullable StatsdLine parse(String text) {
+    String line = text.strip();
+    int nameEnd = 0;
+    while (nameEnd < line.length() && ",:|".indexOf(line.charAt(nameEnd)) < 0) {
+      nameEnd++;
+    }
+    if (nameEnd == 0 || line.startsWith("_e{") || line.startsWith("_sc|")) {
       return null;
     }
-    String[] head = line.substring(0, colon).split(",", 2);
-    List<String> tags = new ArrayList<>(List.of(head).subList(1, head.length));
+    String name = line.substring(0, nameEnd);
+    StatsdLine parsed = parseAfter(name, line.substring(nameEnd));
+    return parsed == null ? new StatsdLine(name, "", Type.UNREADABLE, List.of(), 1) : parsed;
+  }
+
+  /** Returns null unless every part of the line is understood, and can be in only one way. */
+  private static @Nullable StatsdLine parseAfter(String name, String rest) {
+    String[] fields = rest.split("\\|", -1);
+    List<String> head = List.of(fields[0].split(":", -1));
+    Type type = fields.length > 1 ? TYPES.get(fields[1]) : null;
+    boolean hasInfluxTags = rest.startsWith(",");
+    // After Influx's tags, a second colon may be in a tag's value as well as between two values.
+    if (type == null || head.size() < 2 || (hasInfluxTags && head.size() > 2)) {
+      return null;
+    }
+    List<String> tags = new ArrayList<>();
+    if (hasInfluxTags) {
+      tags.add(head.get(0).substring(1));
+    }
     double sampleRate = 1;
     for (int i = 2; i < fields.length; i++) {
       if (fields[i].startsWith("#")) {
@@ -58,10 +82,12 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
       } else if (fields[i].startsWith("@")) {
         double rate = number(fields[i].substring(1));
         sampleRate = rate > 0 && rate <= 1 ? rate : Double.NaN;
+      } else if (!ORIGIN.matcher(fields[i]).matches()) {
+        return null;
       }
     }
-    List<String> values = List.of(fields[0].split(":", -1));
-    return new StatsdLine(head[0], String.join(",", tags), type, values, sampleRate);
+    return new StatsdLine(
+        name, String.join(",", tags), type, head.subList(1, head.size()), sampleRate);
   }
 
   /** Returns its labels, or null if two tags make one label. A tag without a value is left out. */
@@ -82,20 +108,6 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     return Set.copyOf(Arrays.asList(tags.split(",", -1)));
   }
 
-  /** Returns a gauge's new value. A change to one that is unknown, or null, leaves it unknown. */
-  @Nullable ExactSum appliedTo(@Nullable ExactSum gauge) {
-    ExactSum result = gauge;
-    for (String value : values) {
-      if (!value.startsWith("+") && !value.startsWith("-")) {
-        result = new ExactSum();
-      }
-      if (result != null) {
-        result.add(number(value));
-      }
-    }
-    return result;
-  }
-
   /** What it adds to a counter, allowing for sampling. NaN if it is nonsense. */
   double rise() {
     return ExactSum.of(numbers()) / sampleRate;
@@ -105,7 +117,11 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     return values.stream().map(StatsdLine::number).toList();
   }
 
-  private static double number(String text) {
+  /** Returns NaN for anything but a finite number. Java's parser alone would take {@code 1d}. */
+  static double number(String text) {
+    if (text.isEmpty() || Character.isLetter(text.charAt(text.length() - 1))) {
+      return Double.NaN;
+    }
     try {
       return Double.parseDouble(text);
     } catch (NumberFormatException e) {

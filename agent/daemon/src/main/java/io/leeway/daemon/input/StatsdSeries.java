@@ -13,6 +13,7 @@ import io.leeway.daemon.input.StatsdLine.Type;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +65,9 @@ final class StatsdSeries {
   synchronized void onLoss() {
     rounds.restart();
     table.entries().stream()
-        .filter(entry -> entry.id.type() == Type.GAUGE)
-        .forEach(gauge -> gauge.value = null);
+        .map(entry -> entry.gauge)
+        .filter(Objects::nonNull)
+        .forEach(StatsdGauge::forget);
   }
 
   /** Adds the series to a scrape, and returns a sentence about each metric that was refused. */
@@ -86,6 +88,7 @@ final class StatsdSeries {
   private static boolean makesSense(StatsdLine line) {
     return switch (line.type()) {
       case GAUGE -> true;
+      case UNREADABLE -> false;
       case COUNTER -> line.rise() >= 0 && Double.isFinite(line.rise());
       case TIMER, DISTRIBUTION -> Double.isFinite(line.rise());
     };
@@ -96,8 +99,8 @@ final class StatsdSeries {
     final Id id;
     final @Nullable Histogram histogram;
 
-    /** A counter's total or a gauge's value, which is null while it is unknown. */
-    @Nullable ExactSum value;
+    final @Nullable StatsdGauge gauge;
+    final @Nullable ExactSum total;
 
     /** When its last line arrived. */
     TimeInterval heard = new TimeInterval(0, 0);
@@ -107,17 +110,21 @@ final class StatsdSeries {
       this.id = id;
       boolean distributed = id.type() == Type.TIMER || id.type() == Type.DISTRIBUTION;
       this.histogram = distributed ? new Histogram(metric, id.labels()) : null;
-      this.value = id.type() == Type.COUNTER ? new ExactSum() : null;
+      this.gauge = id.type() == Type.GAUGE ? new StatsdGauge() : null;
+      this.total = id.type() == Type.COUNTER ? new ExactSum() : null;
     }
 
     void take(StatsdLine line, TimeInterval arrival) {
-      if (id.type() == Type.GAUGE) {
-        value = line.appliedTo(isSilent(arrival.latestUs()) ? null : value);
+      if (gauge != null) {
+        if (isSilent(arrival.latestUs())) {
+          gauge.forget();
+        }
+        gauge.take(line);
       } else if (histogram != null) {
         double unit = id.type() == Type.TIMER ? SECONDS_PER_MILLISECOND : 1;
         line.numbers().forEach(number -> histogram.observe(unit * number, 1 / line.sampleRate()));
       } else {
-        requireNonNull(value).add(line.rise());
+        requireNonNull(total).add(line.rise());
       }
       heard = arrival;
     }
@@ -126,12 +133,14 @@ final class StatsdSeries {
     void collect(Scrape.Builder scrape, long nowUs) {
       if (histogram != null) {
         histogram.collect(scrape);
-      } else if (id.type() == Type.GAUGE && isSilent(nowUs)) {
+      } else if (gauge != null && isSilent(nowUs)) {
         scrape.unknown(metric, Unknown.INPUT_FAILED);
-      } else if (value == null || Double.isNaN(value.value())) {
-        scrape.unknown(metric, Unknown.MALFORMED);
+      } else if (gauge != null && !Double.isNaN(gauge.value())) {
+        scrape.addReading(metric, id.labels(), gauge.value());
+      } else if (total != null && !Double.isNaN(total.value())) {
+        scrape.add(metric, id.labels(), total.value());
       } else {
-        scrape.add(metric, id.labels(), value.value());
+        scrape.unknown(metric, Unknown.MALFORMED);
       }
     }
 

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class StatsdTotals {
   private record Heard(@Nullable ExactSum value, long atUs) {}
 
+  private record HeardGauge(StatsdGauge gauge, long atUs) {}
+
   private final Set<String> chosen;
   private final long maxSilenceUs;
-  private final Map<String, Heard> gauges = new HashMap<>();
+  private final Map<String, HeardGauge> gauges = new HashMap<>();
   private final Map<String, Heard> counters = new HashMap<>();
 
   StatsdTotals(Collection<String> chosen, long maxSilenceUs) {
@@ -27,9 +29,12 @@ final class StatsdTotals {
       return;
     }
     if (line.type() == StatsdLine.Type.GAUGE) {
-      gauges.put(name, new Heard(line.appliedTo(unlessSilent(gauges, name, nowUs)), nowUs));
+      set(line, nowUs);
     } else if (line.type() == StatsdLine.Type.COUNTER) {
       count(name, line.rise(), nowUs);
+    } else if (line.type() == StatsdLine.Type.UNREADABLE) {
+      gauges.remove(name);
+      count(name, Double.NaN, nowUs);
     }
   }
 
@@ -40,12 +45,24 @@ final class StatsdTotals {
 
   /** NaN if it has been silent too long. */
   synchronized double gauge(String name, long nowUs) {
-    return valueOf(unlessSilent(gauges, name, nowUs));
+    HeardGauge heard = gauges.get(name);
+    return heard == null || isOld(heard.atUs(), nowUs) ? Double.NaN : heard.gauge().value();
   }
 
   /** The running total, or NaN if it has been silent too long. */
   synchronized double counter(String name, long nowUs) {
-    return valueOf(unlessSilent(counters, name, nowUs));
+    Heard heard = counters.get(name);
+    return heard == null || heard.value() == null || isOld(heard.atUs(), nowUs)
+        ? Double.NaN
+        : heard.value().value();
+  }
+
+  private void set(StatsdLine line, long nowUs) {
+    HeardGauge before = gauges.get(line.name());
+    StatsdGauge gauge =
+        before == null || isOld(before.atUs(), nowUs) ? new StatsdGauge() : before.gauge();
+    gauge.take(line);
+    gauges.put(line.name(), new HeardGauge(gauge, nowUs));
   }
 
   /** A rise that makes no sense leaves the total unknown, until it starts again from zero. */
@@ -53,23 +70,14 @@ final class StatsdTotals {
     Heard before = counters.get(name);
     if (!Double.isFinite(rise)) {
       counters.put(name, new Heard(null, nowUs));
-    } else if (before == null || before.value() != null || isOld(before, nowUs)) {
+    } else if (before == null || before.value() != null || isOld(before.atUs(), nowUs)) {
       ExactSum total = before == null || before.value() == null ? new ExactSum() : before.value();
       total.add(rise);
       counters.put(name, new Heard(total, nowUs));
     }
   }
 
-  private boolean isOld(Heard heard, long nowUs) {
-    return nowUs - heard.atUs() > maxSilenceUs;
-  }
-
-  private @Nullable ExactSum unlessSilent(Map<String, Heard> kind, String name, long nowUs) {
-    Heard heard = kind.get(name);
-    return heard == null || isOld(heard, nowUs) ? null : heard.value();
-  }
-
-  private static double valueOf(@Nullable ExactSum sum) {
-    return sum == null ? Double.NaN : sum.value();
+  private boolean isOld(long heardAtUs, long nowUs) {
+    return nowUs - heardAtUs > maxSilenceUs;
   }
 }

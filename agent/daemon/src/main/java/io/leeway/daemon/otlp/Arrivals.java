@@ -20,6 +20,7 @@ final class Arrivals {
   private static final int REMEMBERED = 32;
 
   private final Kind kind;
+  private final long maxSilenceUs;
 
   /** The times of the latest data points, in rising order. They start as zeros. */
   private final long[] timesNs;
@@ -30,18 +31,31 @@ final class Arrivals {
   private long requestTimeNs;
   private long heardAtUs;
 
-  Arrivals(Kind kind) {
+  /**
+   * The connection that the latest data point came by, or 0, and whether the one before did too.
+   */
+  private long connection;
+
+  private boolean keepsConnection;
+  private long distrustsConnectionsUntilUs;
+  private boolean mayBeOfAnotherSender;
+
+  Arrivals(Kind kind, long maxSilenceUs) {
     this.kind = kind;
+    this.maxSilenceUs = maxSilenceUs;
     this.timesNs = new long[kind == Kind.CUMULATIVE ? 1 : REMEMBERED];
   }
 
   /** Takes a data point, which came in a request whose latest time for this metric is given. */
-  Outcome take(DataPoint data, long timeOfRequestNs, long nowUs) {
+  Outcome take(DataPoint data, long timeOfRequestNs, Arrival arrival) {
     if (timeOfRequestNs > requestTimeNs) {
       requestTimeNs = timeOfRequestNs;
-      heardAtUs = nowUs;
+      heardAtUs = arrival.atUs();
     }
     Outcome outcome = judge(data);
+    if (outcome == Outcome.NEW && kind != Kind.DELTA) {
+      outcome = judgeByConnection(data, arrival);
+    }
     if (outcome != Outcome.OLD) {
       if (data.timeNs() > latestNs()) {
         startNs = data.startNs();
@@ -73,6 +87,35 @@ final class Arrivals {
     return hasEnded;
   }
 
+  /** Whether only the data points that follow will show whose the latest one was. */
+  boolean mayBeOfAnotherSender() {
+    return mayBeOfAnotherSender;
+  }
+
+  /** Returns the start time of the latest data point. */
+  long startNs() {
+    return startNs;
+  }
+
+  /**
+   * Tells senders apart when no start time does. One sender never goes back to an older connection.
+   * A new connection may be a second sender's, unless the resource names a process that has long
+   * used a new one for each request.
+   */
+  private Outcome judgeByConnection(DataPoint data, Arrival arrival) {
+    long before = connection;
+    connection = arrival.connection();
+    if (before == 0 || keepsConnection) {
+      distrustsConnectionsUntilUs = arrival.atUs() + maxSilenceUs;
+    }
+    keepsConnection = connection == before;
+    boolean isInQuestion = before != 0 && !keepsConnection && !data.hasStart();
+    mayBeOfAnotherSender = isInQuestion && arrival.atUs() <= distrustsConnectionsUntilUs;
+    return isInQuestion && (connection < before || !arrival.namesItsProcess())
+        ? Outcome.CONFLICT
+        : Outcome.NEW;
+  }
+
   private Outcome judge(DataPoint data) {
     boolean isLatest = data.timeNs() > latestNs();
     if (data.timeNs() == latestNs()) {
@@ -89,10 +132,12 @@ final class Arrivals {
     return data.timeNs() > timesNs[0] ? Outcome.NEW : Outcome.CONFLICT;
   }
 
-  /** One sender's start time moves only forwards, when it restarts, and its time moves with it. */
+  /** One sender's start time moves only when it restarts, and then to after its last data point. */
   private boolean isOfAnotherSender(DataPoint data, boolean isLatest) {
     boolean startsDiffer = data.hasValue() && data.startNs() != 0 && data.startNs() != startNs;
-    return startsDiffer && isLatest != (data.startNs() > startNs);
+    boolean overlaps =
+        isLatest && startNs != 0 && latestNs() - data.startNs() > MetricStream.SKEW_NS;
+    return startsDiffer && (overlaps || isLatest != (data.startNs() > startNs));
   }
 
   private long latestNs() {

@@ -43,6 +43,11 @@ record DataPoint(
     return all.toList();
   }
 
+  /** OTLP gives a start that is not known as zero, or as the data point's own time. */
+  boolean hasStart() {
+    return 0 < startNs && startNs < timeNs;
+  }
+
   boolean hasValue() {
     return (flags & DataPointFlags.DATA_POINT_FLAGS_NO_RECORDED_VALUE_MASK_VALUE) == 0;
   }

@@ -35,7 +35,8 @@ import java.util.function.Supplier;
  * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
  * They are awaited only for a while after one has come late. Nothing says which series to await in
  * the first collection, so that one is never taken to be whole. Any counter may have been left out
- * of it, so none is surely new until the sender has gone on for {@code max_silence}.
+ * of it, so none is surely new until the sender has gone on for {@code max_silence}, and then only
+ * a histogram whose start time says so.
  */
 final class MetricStream {
   enum Kind {
@@ -86,7 +87,7 @@ final class MetricStream {
   private record Closed(Scrape scrape, boolean isWhole, long timeNs) {}
 
   /** Requests whose times differ by no more than this are of one collection. */
-  private static final long SKEW_NS = 10_000_000;
+  static final long SKEW_NS = 10_000_000;
 
   /** A collection's requests have stopped when none has come for this long. */
   private static final long QUIET_US = 500_000;
@@ -98,6 +99,8 @@ final class MetricStream {
   private static final int MAX_CLOSED = 16;
 
   private final Id id;
+  private final String job;
+  private final Cadence cadence = new Cadence();
   private final Feed feed;
   private final Supplier<List<Point>> points;
   private final Staleness staleness;
@@ -137,8 +140,15 @@ final class MetricStream {
   private long awaitsDeltasUntilUs = Long.MIN_VALUE;
   private boolean mustRestartWindows;
 
-  MetricStream(Id id, Feed feed, Supplier<List<Point>> points, Staleness staleness) {
+  /** Since when the sender has seemed to have news that no collection has brought, if it has. */
+  private long outdatedSinceUs = Long.MAX_VALUE;
+
+  /** Whether another process of the same job has appeared since the latest collection began. */
+  private boolean mayBeReplaced;
+
+  MetricStream(Id id, String job, Feed feed, Supplier<List<Point>> points, Staleness staleness) {
     this.id = id;
+    this.job = job;
     this.feed = feed;
     this.points = points;
     this.staleness = staleness;
@@ -148,22 +158,44 @@ final class MetricStream {
   static FeedConfig feedConfig(Id id, Labels origin, Duration maxAge) {
     NewCounters newCounters =
         id.kind() == Kind.GAUGE ? NewCounters.START_AT_FIRST_VALUE : NewCounters.START_AT_ZERO;
-    return new FeedConfig(maxAge, Histogram.metricsOf(id.name())::contains, origin, newCounters);
+    return FeedConfig.of(maxAge)
+        .withOnly(Histogram.metricsOf(id.name())::contains)
+        .withLabels(origin)
+        .withNewCounters(newCounters);
   }
 
   /** Notes a request that has this metric, before its data points are taken. */
-  void onRequest(long requestTimeNs, long nowUs) {
+  void onRequest(long requestTimeNs, long latestInRequestNs, long nowUs) {
     isInFirstRequest = beginsACollection(requestTimeNs);
     heardAtUs = nowUs;
     firstHeardAtUs = Math.min(firstHeardAtUs, nowUs);
-    advanceTo(requestTimeNs, nowUs);
+    if (!isInFirstRequest && !cadence.hasCollectedAt(requestTimeNs) && kind() != Kind.DELTA) {
+      // The sender's clock may have gone back, which makes this its newest value.
+      outdatedSinceUs = Math.min(outdatedSinceUs, nowUs);
+    }
+    advanceTo(requestTimeNs, latestInRequestNs, nowUs);
   }
 
-  /** Notes a request of the same sender that has only other metrics. */
-  void onOtherRequest(long requestTimeNs, long nowUs) {
-    if (kind() == Kind.DELTA || !beginsACollection(requestTimeNs)) {
-      advanceTo(requestTimeNs, nowUs);
+  /** Notes a request of the same sender that has only other metrics, before those take it. */
+  void onOtherRequest(long requestTimeNs, List<MetricStream> present, long nowUs) {
+    if (!beginsACollection(requestTimeNs)) {
+      advanceTo(requestTimeNs, requestTimeNs, nowUs);
+    } else if (cadence.isDueIn(
+        requestTimeNs, present.stream().map(other -> other.cadence).toList())) {
+      if (kind() == Kind.DELTA) {
+        advanceTo(requestTimeNs, requestTimeNs, nowUs);
+      } else {
+        outdatedSinceUs = Math.min(outdatedSinceUs, nowUs);
+      }
     }
+  }
+
+  /**
+   * Notes that another process of the job has begun to send the metric, perhaps in this one's
+   * place.
+   */
+  void onRivalHeard() {
+    mayBeReplaced = true;
   }
 
   /** Notes a data point that was not a repeat. */
@@ -177,6 +209,9 @@ final class MetricStream {
     }
     if (isLate && kind() != Kind.CUMULATIVE) {
       restartWindows();
+    }
+    if (kind() == Kind.DELTA) {
+      cadence.onDelta(data);
     }
     open(nowUs);
   }
@@ -215,8 +250,9 @@ final class MetricStream {
       }
     }
     closed.clear();
-    isOverdue = isOpen && nowUs - openedAtUs > PATIENCE_US && !isInFirstCollection();
-    if (isOverdue) {
+    long waitingSinceUs = isOpen ? Math.min(openedAtUs, outdatedSinceUs) : outdatedSinceUs;
+    isOverdue = waitingSinceUs < nowUs - PATIENCE_US && !isInFirstCollection();
+    if (isOverdue || mayBeReplaced || silenceUs(nowUs) > staleness.maxSilenceUs()) {
       feed.fail();
     }
   }
@@ -244,6 +280,10 @@ final class MetricStream {
     return id.name();
   }
 
+  String job() {
+    return job;
+  }
+
   Kind kind() {
     return id.kind();
   }
@@ -257,12 +297,15 @@ final class MetricStream {
     return isInLatestCollection(point) ? 0 : beganAtUs - point.arrivals.heardAtUs();
   }
 
-  private void advanceTo(long requestTimeNs, long nowUs) {
+  private void advanceTo(long requestTimeNs, long latestInRequestNs, long nowUs) {
     if (beginsACollection(requestTimeNs)) {
       closeOnBeingReplaced(nowUs);
       open(nowUs);
       timeNs = requestTimeNs;
       beganAtUs = nowUs;
+      outdatedSinceUs = Long.MAX_VALUE;
+      mayBeReplaced = false;
+      cadence.onCollection(requestTimeNs, latestInRequestNs);
     }
     if (isOfLatestCollection(requestTimeNs)) {
       lastRequestAtUs = nowUs;
@@ -283,7 +326,11 @@ final class MetricStream {
     List<Point> own = ownPoints();
     showsEveryCounter &= own.stream().allMatch(this::isInLatestCollection);
     if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= staleness.maxSilenceUs()) {
-      addClosed(new Closed(scrapeOf(own), true, timeNs));
+      addClosed(
+          new Closed(
+              scrapeOf(own),
+              own.stream().noneMatch(point -> point.arrivals.mayBeOfAnotherSender()),
+              timeNs));
       isOpen = false;
       isEstablished = beganAtUs - firstHeardAtUs > staleness.maxSilenceUs();
     }
@@ -317,8 +364,8 @@ final class MetricStream {
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     if (kind() == Kind.DELTA_OF_A_LEVEL) {
       scrape.unknown(name(), Unknown.INPUT_FAILED);
-    } else if (kind() == Kind.CUMULATIVE && mayRevealOldCounters(own)) {
-      scrape.mayRevealOldCounters();
+    } else if (mayRevealOldCounters(own)) {
+      Histogram.metricsOf(name()).forEach(scrape::mayRevealOldCounters);
     }
     for (Point point : own) {
       if (kind() == Kind.DELTA || (isInLatestCollection(point) && !point.arrivals.hasEnded())) {
@@ -330,7 +377,21 @@ final class MetricStream {
 
   /** A data point comes whole, so a new bucket of a known histogram needs no waiting. */
   private boolean mayRevealOldCounters(List<Point> own) {
-    return !showsEveryCounter || (!isEstablished && own.stream().anyMatch(Point::isNew));
+    return switch (kind()) {
+      case CUMULATIVE ->
+          !showsEveryCounter
+              || own.stream().anyMatch(point -> point.isNew() && !hasJustStarted(point));
+      case DELTA -> own.stream().anyMatch(point -> point.isNew() && point.isSum());
+      case GAUGE, DELTA_OF_A_LEVEL -> false;
+    };
+  }
+
+  /**
+   * No start time shows that a sum is new: SDKs date a callback's total from when they first saw
+   * it.
+   */
+  private boolean hasJustStarted(Point point) {
+    return isEstablished && !point.isSum() && point.arrivals.startNs() - closedTimeNs > SKEW_NS;
   }
 
   private boolean isAwaited(Point point) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes pushes as they come, and publishes what they said at the next sample. */
 public final class OtlpInput implements Input {
+  private final List<?> settings;
   private final InetSocketAddress listen;
   private final OtlpStreams streams;
   private final PauseDetector pauses;
@@ -24,6 +25,7 @@ public final class OtlpInput implements Input {
 
   public OtlpInput(InetSocketAddress listen, Staleness staleness, Sampling sampling) {
     this.listen = listen;
+    this.settings = List.of(listen, staleness, sampling);
     this.streams = new OtlpStreams(staleness, sampling.maxAge());
     this.pauses = new PauseDetector(Clock.SYSTEM, streams::onPause);
   }
@@ -31,6 +33,11 @@ public final class OtlpInput implements Input {
   @Override
   public String name() {
     return "otlp";
+  }
+
+  @Override
+  public Object settings() {
+    return settings;
   }
 
   @Override
@@ -56,6 +63,11 @@ public final class OtlpInput implements Input {
   }
 
   @Override
+  public void removeFeeds() {
+    streams.removeFeeds();
+  }
+
+  @Override
   public void read(InputSample sample) throws IOException {
     List<String> problems = streams.problems(sample.atUs());
     if (!problems.isEmpty()) {
@@ -70,10 +82,11 @@ public final class OtlpInput implements Input {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     timer.shutdown();
     if (server != null) {
       server.close();
+      server = null;
     }
   }
 }

@@ -80,6 +80,12 @@ final class OtlpNames {
     return Labels.of("job", job, "instance", attributes.get("service_instance_id"));
   }
 
+  /** Whether a resource's attributes say which of a service's processes it is. */
+  static boolean namesItsProcess(Labels attributes) {
+    return !attributes.get("service_instance_id").isEmpty()
+        || !attributes.get("process_pid").isEmpty();
+  }
+
   /** The values of attributes whose names come out equal are joined with semicolons. */
   static Labels of(List<KeyValue> attributes) {
     Map<String, String> labels = new HashMap<>();

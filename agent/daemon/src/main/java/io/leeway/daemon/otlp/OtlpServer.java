@@ -33,6 +33,7 @@ final class OtlpServer implements AutoCloseable {
   private static final int THREADS = 4;
 
   private final OtlpStreams streams;
+  private final Connections connections = new Connections();
   private final HttpServer server;
   private final ExecutorService threads = Executors.newFixedThreadPool(THREADS);
 
@@ -81,7 +82,7 @@ final class OtlpServer implements AutoCloseable {
         reply(exchange, HTTP_ENTITY_TOO_LARGE, TEXT, "send at most 2 MiB in one request");
         return;
       }
-      take(body, type);
+      take(body, type, exchange.getRemoteAddress());
     } catch (IOException e) {
       reply(exchange, HTTP_BAD_REQUEST, TEXT, "this is not OTLP: " + e.getMessage());
       return;
@@ -91,9 +92,11 @@ final class OtlpServer implements AutoCloseable {
   }
 
   /** One at a time, to bound memory. A request has the same fields as {@link MetricsData}. */
-  private synchronized void take(byte[] body, String type) throws IOException {
+  private synchronized void take(byte[] body, String type, InetSocketAddress sender)
+      throws IOException {
     MetricsData data = type.equals(JSON) ? OtlpJson.parse(body) : MetricsData.parseFrom(body);
-    streams.take(data, Clock.SYSTEM.monotonicUs());
+    long nowUs = Clock.SYSTEM.monotonicUs();
+    streams.take(data, connections.numberOf(sender, nowUs), nowUs);
   }
 
   private static InputStream bodyOf(HttpExchange exchange) throws IOException {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -66,8 +67,14 @@ final class OtlpStreams {
     feeds = new Feeds(store, store.addFeed(rest));
   }
 
-  synchronized void take(MetricsData data, long nowUs) {
-    data.getResourceMetricsList().forEach(resource -> take(resource, nowUs));
+  synchronized void removeFeeds() {
+    streams.values().forEach(MetricStream::close);
+    requireNonNull(feeds).rest().close();
+  }
+
+  /** Takes a request. Connections are numbered from 1, in the order in which they were opened. */
+  synchronized void take(MetricsData data, long connection, long nowUs) {
+    data.getResourceMetricsList().forEach(resource -> take(resource, connection, nowUs));
   }
 
   synchronized void onRequestTooLarge(long nowUs) {
@@ -111,6 +118,9 @@ final class OtlpStreams {
   /** What an operator should be told. */
   synchronized List<String> problems(long nowUs) {
     List<String> problems = new ArrayList<>(refusals);
+    if (refusals.stream().anyMatch(refusal -> refusal.endsWith(Unknown.AMBIGUOUS.explanation()))) {
+      problems.add("senders may share a resource: give each process its own service.instance.id");
+    }
     if (wasTooLarge(nowUs)) {
       problems.add("a request was over 2 MiB: have its sender make smaller batches");
     }
@@ -127,7 +137,7 @@ final class OtlpStreams {
     return streams.values().stream().filter(chosen).map(MetricStream::name).min(String::compareTo);
   }
 
-  private void take(ResourceMetrics resource, long nowUs) {
+  private void take(ResourceMetrics resource, long connection, long nowUs) {
     Labels sender = OtlpNames.of(resource.getResource().getAttributesList());
     Labels origin = OtlpNames.of(resource.getResource());
     Map<MetricStream.Id, List<DataPoint>> data = new LinkedHashMap<>();
@@ -139,12 +149,15 @@ final class OtlpStreams {
       }
     }
     long latestNs = latestTimeNs(data.values().stream().flatMap(List::stream).toList());
-    data.forEach((id, ofStream) -> take(id, origin, ofStream, nowUs));
+    Arrival arrival = new Arrival(nowUs, connection, OtlpNames.namesItsProcess(sender));
+    List<MetricStream> present =
+        data.keySet().stream().map(streams::get).filter(Objects::nonNull).toList();
     for (MetricStream stream : streams.values()) {
       if (stream.id().sender().equals(sender) && !data.containsKey(stream.id())) {
-        stream.onOtherRequest(latestNs, nowUs);
+        stream.onOtherRequest(latestNs, present, nowUs);
       }
     }
+    data.forEach((id, ofStream) -> take(id, origin, ofStream, latestNs, arrival));
   }
 
   private static MetricStream.Id idOf(Labels sender, ScopeMetrics scope, Metric metric) {
@@ -158,16 +171,17 @@ final class OtlpStreams {
     return data.stream().mapToLong(DataPoint::timeNs).max().orElse(0);
   }
 
-  private void take(MetricStream.Id id, Labels origin, List<DataPoint> data, long nowUs) {
+  private void take(
+      MetricStream.Id id, Labels origin, List<DataPoint> data, long latestNs, Arrival arrival) {
     if (origin.areTooLong() || (streams.size() >= MAX_STREAMS && !streams.containsKey(id))) {
       points.refuse(id.name(), Unknown.TOO_MANY_SERIES);
       return;
     }
     MetricStream stream = streams.computeIfAbsent(id, first -> newStream(id, origin));
     long requestTimeNs = latestTimeNs(data);
-    stream.onRequest(requestTimeNs, nowUs);
+    stream.onRequest(requestTimeNs, latestNs, arrival.atUs());
     for (DataPoint one : data) {
-      Unknown problem = take(stream, one, requestTimeNs, nowUs);
+      Unknown problem = take(stream, one, requestTimeNs, arrival);
       if (problem != null) {
         points.refuse(id.name(), problem);
       }
@@ -175,14 +189,18 @@ final class OtlpStreams {
   }
 
   private MetricStream newStream(MetricStream.Id id, Labels origin) {
+    String job = origin.get("job");
+    streams.values().stream()
+        .filter(other -> other.name().equals(id.name()) && other.job().equals(job))
+        .forEach(MetricStream::onRivalHeard);
     FeedConfig config = MetricStream.feedConfig(id, origin, staleness.maxSilence().plus(maxAge));
     Feed feed = requireNonNull(feeds).store().addFeed(config);
-    return new MetricStream(id, feed, () -> points.entriesOf(id.name()), staleness);
+    return new MetricStream(id, job, feed, () -> points.entriesOf(id.name()), staleness);
   }
 
   /** Takes one data point. Returns why its metric must be given up, or null if it need not be. */
   private @Nullable Unknown take(
-      MetricStream stream, DataPoint data, long requestTimeNs, long nowUs) {
+      MetricStream stream, DataPoint data, long requestTimeNs, Arrival arrival) {
     Labels labels = OtlpNames.of(data.attributes());
     if (labels.areTooLong()) {
       return Unknown.TOO_MANY_SERIES;
@@ -190,17 +208,22 @@ final class OtlpStreams {
       return Unknown.MALFORMED;
     }
     PointId id = new PointId(stream, labels);
-    Point point = points.find(stream.name(), id, data.weight(), () -> new Point(stream, labels));
+    Point point =
+        points.find(
+            stream.name(),
+            id,
+            data.weight(),
+            () -> new Point(stream, labels, staleness.maxSilenceUs()));
     if (point == null) {
       return null;
     }
     boolean isSecondInRequest = point.arrivals.requestTimeNs() == requestTimeNs;
     boolean followsRestart = point.arrivals.showsRestart(data);
-    Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, nowUs);
+    Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, arrival);
     if (outcome == Arrivals.Outcome.OLD) {
       return null;
     }
-    stream.onNewData(data, requestTimeNs, nowUs);
+    stream.onNewData(data, requestTimeNs, arrival.atUs());
     if (outcome == Arrivals.Outcome.NEW && data.hasValue()) {
       point.take(data);
     }

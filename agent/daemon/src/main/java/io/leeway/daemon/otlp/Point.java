@@ -54,9 +54,9 @@ final class Point {
   private boolean seemsToGoOn;
   private boolean isNew = true;
 
-  Point(MetricStream stream, Labels labels) {
+  Point(MetricStream stream, Labels labels, long maxSilenceUs) {
     this.stream = stream;
-    this.arrivals = new Arrivals(stream.kind());
+    this.arrivals = new Arrivals(stream.kind(), maxSilenceUs);
     this.labels = labels;
   }
 
@@ -124,7 +124,7 @@ final class Point {
     ExponentialCounts added = ExponentialCounts.of(data);
     long zeros = data.getZeroCount();
     ExponentialHistogramDataPoint last = lastCumulative;
-    if (last != null && last.getStartTimeUnixNano() == data.getStartTimeUnixNano()) {
+    if (last != null && !startsAfter(last, data)) {
       ExponentialCounts since = added.minus(ExponentialCounts.of(last));
       if (!since.hasFallen() && zeros >= last.getZeroCount()) {
         added = since;
@@ -143,9 +143,23 @@ final class Point {
     return isNew;
   }
 
+  /**
+   * Whether it is of a sum, which may be a callback's reading of a total that is kept elsewhere.
+   */
+  boolean isSum() {
+    return values.containsKey(Part.NUMBER);
+  }
+
   void collect(Scrape.Builder scrape) {
     isNew = false;
     values.forEach((part, value) -> collect(part, value, scrape));
+  }
+
+  /** A start that equals the data point's own time is not known, and shows no restart. */
+  private static boolean startsAfter(
+      ExponentialHistogramDataPoint last, ExponentialHistogramDataPoint data) {
+    long startNs = data.getStartTimeUnixNano();
+    return last.getTimeUnixNano() <= startNs && startNs < data.getTimeUnixNano();
   }
 
   private void collect(Part part, Value value, Scrape.Builder scrape) {

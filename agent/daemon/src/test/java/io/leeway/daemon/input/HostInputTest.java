@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostInputTest {
   @TempDir Path proc;
@@ -19,6 +21,8 @@ class HostInputTest {
 
   @Test
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
+    Files.createDirectories(sys.resolve("class/net/eth0/device"));
+    Files.createDirectories(sys.resolve("class/net/eth0/upper_bond0"));
     InputSample sample = secondSample(List.of());
 
     assertThat(sample.get("egress_mbps")).isCloseTo(80, within(1e-9));
@@ -64,6 +68,29 @@ class HostInputTest {
         .isEqualTo(Map.of("egress_mbps", 35_000.0, "ingress_mbps", 35_000.0));
     assertThat(limitsOf("eth0", "virtual0")).isEmpty();
     assertThat(limitsOf("eth0", "absent0")).isEmpty();
+  }
+
+  /** The kernel's table of routes shows only the first of a route's next hops. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSecondUplinkMakesTrafficUnknownUntilTheInterfacesAreNamed(boolean arePhysical)
+      throws IOException {
+    writeSpeed("bond0", 10_000);
+    writeSpeed("eth0", 10_000);
+    if (arePhysical) {
+      Files.createDirectories(sys.resolve("class/net/bond0/device"));
+      Files.createDirectories(sys.resolve("class/net/eth0/device"));
+    }
+    assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
+    assertThat(limitsOf()).isEmpty();
+    assertThat(secondSample(List.of("bond0", "eth0")).get("egress_mbps"))
+        .isCloseTo(160, within(1e-9));
+  }
+
+  @Test
+  void aContainersInterfaceBesideAPhysicalUplinkIsNoUplink() throws IOException {
+    Files.createDirectories(sys.resolve("class/net/bond0/device"));
+    assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
   }
 
   private Map<String, Double> limitsOf(String... interfaces) {

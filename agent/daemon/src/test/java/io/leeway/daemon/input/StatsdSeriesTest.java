@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Feed;
@@ -8,9 +7,15 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.time.TimeInterval;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StatsdSeriesTest {
   private final StatsdSeries series = new StatsdSeries(Staleness.DEFAULT);
@@ -79,19 +84,69 @@ class StatsdSeriesTest {
     assertThat(readAfter(10, "hits")).isEqualTo("MALFORMED");
   }
 
+  @Test
+  void aTotalThatIsSentAsAGaugeMayBeOldWhenItAppears() {
+    ServerExpression rate =
+        WindowCall.of(WindowCall.Function.RATE, SeriesSelector.of("bytes"), Duration.ofSeconds(1));
+    readAfter(0, rate);
+    readAfter(10, rate);
+    send("bytes:1000000|g");
+    assertThat(readAfter(1, rate)).isEqualTo("0.0..1000000.0");
+    send("bytes:1000200|g");
+    assertThat(readAfter(1, rate)).isEqualTo("200.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "hits:1|c:1|c",
+        "hits:42|s",
+        "hits",
+        "hits:1",
+        "hits,peer=10.0.0.1:8080:1|c",
+        "hits:1|c|#k:v:2|c",
+        "hits:1|c|T1700000000",
+        "hits:1d|c"
+      })
+  void aLineThatCannotBeReadSpoilsItsOwnMetricForAWhile(String line) {
+    readAfter(0, "hits");
+    send("hits:5|c", line, "other:1|c|c:container-id", "_e{1,1}:a|b", "_sc|other|0");
+    assertThat(readAfter(10, "hits")).isEqualTo("MALFORMED");
+    assertThat(readAfter(0, "other")).isEqualTo("1.0");
+
+    send("hits:2|c");
+    assertThat(readAfter(10, "hits")).isEqualTo("2.0");
+  }
+
+  @Test
+  void aNegativeGaugeIsUnknownUnlessItIsClearWhetherItIsAChange() {
+    readAfter(0, "degrees");
+    readAfter(10, "degrees");
+    send("degrees:0|g", "degrees:-3|g");
+    assertThat(readAfter(1, "degrees")).isEqualTo("-3.0");
+    send("degrees:-3|g");
+    assertThat(readAfter(1, "degrees")).isEqualTo("MALFORMED");
+    send("degrees:5|g", "degrees:+1|g", "degrees:-2|g");
+    assertThat(readAfter(1, "degrees")).isEqualTo("4.0");
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
-      series.onLine(
-          requireNonNull(StatsdLine.parse(line)), new TimeInterval(probe.nowUs, probe.nowUs));
+      Optional.ofNullable(StatsdLine.parse(line))
+          .ifPresent(parsed -> series.onLine(parsed, new TimeInterval(probe.nowUs, probe.nowUs)));
     }
   }
 
   private String readAfter(int seconds, String metric) {
+    return readAfter(seconds, SeriesSelector.of(metric));
+  }
+
+  private String readAfter(int seconds, ServerExpression expression) {
     probe.nowUs += seconds * 1_000_000L;
-    probe.want(metric);
+    probe.want(expression);
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);
     series.collect(scrape, probe.nowUs);
     feed.publish(scrape.build(), probe.nowUs);
-    return probe.read(metric);
+    return probe.read(expression);
   }
 }

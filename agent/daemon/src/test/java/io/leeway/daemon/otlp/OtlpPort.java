@@ -17,7 +17,7 @@ public final class OtlpPort {
 
   public void receive(String json, long nowUs) {
     try {
-      streams.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), nowUs);
+      streams.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), 1, nowUs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,49 +1,22 @@
 package io.leeway.daemon.otlp;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.agent.series.SeriesProbe;
-import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class OtlpTest {
-  private static final int DELTA = 1;
-  private static final int CUMULATIVE = 2;
-  private static final Pattern TIME = Pattern.compile("'timeUnixNano':'(\\d+)'");
-  private static final String JSON = "application/json";
-
-  private final SeriesProbe probe = new SeriesProbe();
-  private final OtlpStreams streams = new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2));
-
-  @BeforeEach
-  void startBeforeThePresent() {
-    probe.nowUs = Clock.SYSTEM.monotonicUs() - 9_000_000;
-    streams.addFeeds(probe.store);
-    streams.publish(probe.nowUs);
-  }
-
+class OtlpTest extends OtlpFixture {
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '`',
@@ -120,7 +93,7 @@ class OtlpTest {
     probe.want(depth);
     begin(10, "a", gauge(100, "x", 100), gauge(100, "y", 100));
     probe.nowUs += 4_000_000;
-    streams.take(parse("a", gauge(105, "x", 50)), probe.nowUs);
+    take(parse("a", gauge(105, "x", 50)), probe.nowUs);
     for (long untilUs = probe.nowUs + apartUs; probe.nowUs < untilUs; probe.nowUs += 100_000) {
       streams.publish(probe.nowUs);
       assertThat(probe.read(depth)).isIn("200.0", "INPUT_FAILED");
@@ -168,7 +141,7 @@ class OtlpTest {
     begin(10, "a", counter(DELTA, 100, 50), gauge(100, "x", 1));
     pushAfter(5, "a", counter(DELTA, 105, 50), gauge(105, "x", 1));
     probe.nowUs += 4_000_000;
-    streams.take(parse("a", gauge(110, "x", 1)), probe.nowUs);
+    take(parse("a", gauge(110, "x", 1)), probe.nowUs);
     publishAfterPause(3);
     assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
     pushAfter(1, "a", counter(DELTA, 110, 50));
@@ -341,7 +314,7 @@ class OtlpTest {
   void overHttpItTakesBothEncodingsAndRefusesWhatIsWrongOrTooLarge() throws IOException {
     probe.want("depth", "hits_total");
     try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
-      streams.take(parse("a", counter(CUMULATIVE, 99, 4), gauge(99, "x", 0)), probe.nowUs);
+      take(parse("a", counter(CUMULATIVE, 99, 4), gauge(99, "x", 0)), probe.nowUs);
       byte[] protobuf = parse("a", counter(CUMULATIVE, 100, 5)).toByteArray();
       assertThat(post(server, "application/x-protobuf", protobuf)).isEqualTo(200);
       assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
@@ -356,105 +329,5 @@ class OtlpTest {
       publishAfter(1);
       assertThat(probe.read("depth")).isEqualTo("TOO_MANY_SERIES");
     }
-  }
-
-  /** Pushes two collections, a second apart, since a sender's first is never taken to be whole. */
-  private void begin(int afterS, String sender, String... metrics) throws IOException {
-    String[] earlier =
-        Arrays.stream(metrics)
-            .map(metric -> TIME.matcher(metric).replaceAll(OtlpTest::aSecondEarlier))
-            .toArray(String[]::new);
-    streams.take(parse(sender, earlier), probe.nowUs + afterS * 1_000_000L - 1_500_000);
-    pushAfter(afterS, sender, metrics);
-  }
-
-  private static String aSecondEarlier(MatchResult time) {
-    return "'timeUnixNano':'" + (Long.parseLong(time.group(1)) - 1_000_000_000) + "'";
-  }
-
-  private void pushAfter(int seconds, String sender, String... metrics) throws IOException {
-    streams.take(parse(sender, metrics), probe.nowUs + seconds * 1_000_000L - 500_000);
-    publishAfter(seconds);
-  }
-
-  private void publishAfterPause(int seconds) {
-    PauseDetector pauses = new PauseDetector(probe, streams::onPause);
-    probe.nowUs += seconds * 1_000_000L;
-    pauses.tick();
-    streams.publish(probe.nowUs);
-  }
-
-  private void publishAfter(int seconds) {
-    probe.nowUs += seconds * 1_000_000L;
-    streams.publish(probe.nowUs);
-  }
-
-  private static ServerExpression rateOf(String metric, int seconds, String... by) {
-    ServerExpression rate =
-        WindowCall.of(
-            WindowCall.Function.RATE, SeriesSelector.of(metric), Duration.ofSeconds(seconds));
-    return Aggregation.of(Aggregation.Function.SUM, rate, by);
-  }
-
-  private static String counter(int temporality, int timeS, int value) {
-    return """
-        {'name':'hits','sum':{'aggregationTemporality':%d,'isMonotonic':true,'dataPoints':[
-          {'timeUnixNano':'%d000000000','asInt':'%d','exemplars':[{'traceId':'5b8e'}]}]}}
-        """
-        .formatted(temporality, timeS, value);
-  }
-
-  private static String startedAt(int startS, String metric) {
-    return with("'startTimeUnixNano':'%d000000000'".formatted(startS), metric);
-  }
-
-  private static String with(String field, String metric) {
-    return metric.replace("'timeUnixNano'", field + ",'timeUnixNano'");
-  }
-
-  private static String gauge(int timeS, String queue, int value) {
-    return """
-        {'name':'depth','later':[{}],'gauge':{'dataPoints':[{'timeUnixNano':'%d000000000',
-          'attributes':[{'key':'queue','value':{'stringValue':'%s'}}],'asDouble':%d}]}}
-        """
-        .formatted(timeS, queue, value);
-  }
-
-  private static String exponential(int timeS, int scale, int offset, String counts) {
-    return """
-        {'name':'wait','exponentialHistogram':{'aggregationTemporality':2,'dataPoints':[
-          {'timeUnixNano':'%d000000000','scale':%d,'positive':{'offset':%d,'bucketCounts':[%s]}}]}}
-        """
-        .formatted(timeS, scale, offset, counts);
-  }
-
-  private static MetricsData parse(String sender, String... metrics) throws IOException {
-    return OtlpJson.parse(json(sender, metrics));
-  }
-
-  private static byte[] json(String sender, String... metrics) {
-    return """
-        {'resourceMetrics':[{'resource':{'attributes':[
-          {'key':'service.name','value':{'stringValue':'shop'}},
-          {'key':'service.instance.id','value':{'stringValue':'%s'}}]},
-         'scopeMetrics':[{'metrics':[%s]}]}]}
-        """
-        .formatted(sender, String.join(",", metrics))
-        .replace('\'', '"')
-        .getBytes(UTF_8);
-  }
-
-  private static int post(OtlpServer server, String type, byte[] body) throws IOException {
-    ByteArrayOutputStream zipped = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(zipped)) {
-      out.write(body);
-    }
-    URI url = URI.create("http://127.0.0.1:" + server.address().getPort() + "/v1/metrics");
-    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
-    connection.setRequestProperty("Content-Type", type);
-    connection.setRequestProperty("Content-Encoding", "gzip");
-    connection.setDoOutput(true);
-    zipped.writeTo(connection.getOutputStream());
-    return connection.getResponseCode();
   }
 }

@@ -2,7 +2,6 @@ package io.leeway.agent.instrument;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
-import io.leeway.protocol.expression.Unknown;
 
 /** A value that stands until the next. Its series exists from the first {@link #set}. */
 public final class LabelledGauge implements Instrument {
@@ -29,14 +28,8 @@ public final class LabelledGauge implements Instrument {
 
   @Override
   public void collect(Scrape.Builder scrape) {
-    if (!present) {
-      return;
-    }
-    double current = value;
-    if (Double.isNaN(current)) {
-      scrape.unknown(metric, Unknown.INPUT_FAILED);
-    } else {
-      scrape.add(metric, labels, current);
+    if (present) {
+      scrape.addReading(metric, labels, value);
     }
   }
 }

@@ -69,8 +69,10 @@ final class Evaluator {
   }
 
   synchronized void publish(Feed feed, Scrape scrape, ScrapeContext context) {
-    feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
-    evaluate(leaf -> leaf.take(feed, scrape, context));
+    if (!feed.isClosed()) {
+      feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
+      evaluate(leaf -> leaf.take(feed, scrape, context));
+    }
   }
 
   synchronized void fail(Feed feed) {

@@ -2,7 +2,6 @@ package io.leeway.agent.series;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import java.util.HashSet;
 import java.util.Set;
@@ -45,12 +44,12 @@ public final class Feed implements AutoCloseable {
    *     clock, if that is the same for each scrape.
    */
   public void publish(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, contextOf(scrape, sampledAtUs, true));
+    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, config.newCounters(), true));
   }
 
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, contextOf(scrape, sampledAtUs, false));
+    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, config.newCounters(), false));
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */
@@ -129,12 +128,6 @@ public final class Feed implements AutoCloseable {
 
   long freshUntilUs() {
     return readAtUs + maxAgeUs;
-  }
-
-  private ScrapeContext contextOf(Scrape scrape, long sampledAtUs, boolean isWhole) {
-    NewCounters newCounters =
-        scrape.mayRevealOldCounters() ? NewCounters.MAY_BE_OLD : config.newCounters();
-    return new ScrapeContext(sampledAtUs, newCounters, isWhole);
   }
 
   private boolean hasHadTooManyMetrics() {

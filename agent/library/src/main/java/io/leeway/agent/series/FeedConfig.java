@@ -9,9 +9,15 @@ import java.util.function.Predicate;
  * @param maxAge how long a scrape stands if no other follows
  * @param mayHave the metrics that it could ever have. Until it has been read, all are unknown.
  * @param labels added to each of its series, as {@code job} is
+ * @param gainsMetricsUnread whether it may have metrics that it has never shown while it fails or
+ *     hangs
  */
 public record FeedConfig(
-    Duration maxAge, Predicate<String> mayHave, Labels labels, NewCounters newCounters) {
+    Duration maxAge,
+    Predicate<String> mayHave,
+    Labels labels,
+    NewCounters newCounters,
+    boolean gainsMetricsUnread) {
 
   /** What the first value of a counter means, if the scrape before did not have it. */
   public enum NewCounters {
@@ -25,18 +31,22 @@ public record FeedConfig(
 
   /** An input that may have any metric, and whose counters are made as they first count. */
   public static FeedConfig of(Duration maxAge) {
-    return new FeedConfig(maxAge, metric -> true, Labels.NONE, NewCounters.START_AT_ZERO);
+    return new FeedConfig(maxAge, metric -> true, Labels.NONE, NewCounters.START_AT_ZERO, false);
   }
 
   public FeedConfig withOnly(Predicate<String> metrics) {
-    return new FeedConfig(maxAge, metrics, labels, newCounters);
+    return new FeedConfig(maxAge, metrics, labels, newCounters, gainsMetricsUnread);
   }
 
   public FeedConfig withLabels(Labels added) {
-    return new FeedConfig(maxAge, mayHave, added, newCounters);
+    return new FeedConfig(maxAge, mayHave, added, newCounters, gainsMetricsUnread);
   }
 
   public FeedConfig withNewCounters(NewCounters meaning) {
-    return new FeedConfig(maxAge, mayHave, labels, meaning);
+    return new FeedConfig(maxAge, mayHave, labels, meaning, gainsMetricsUnread);
+  }
+
+  public FeedConfig gainingMetricsUnread() {
+    return new FeedConfig(maxAge, mayHave, labels, newCounters, true);
   }
 }

@@ -6,8 +6,10 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * its arrays of values may be used again.
  *
  * @param others what holds for any metric that is not listed
- * @param mayRevealOldCounters whether a counter that the scrape before lacked may not be new
+ * @param mayBeOld the metrics in which a series that the scrape before lacked may not be new
  */
-public record Scrape(Map<String, Family> metrics, Family others, boolean mayRevealOldCounters) {
+public record Scrape(Map<String, Family> metrics, Family others, Set<String> mayBeOld) {
   public static final Scrape EMPTY = new Scrape(Map.of());
 
   /**
@@ -59,7 +61,7 @@ public record Scrape(Map<String, Family> metrics, Family others, boolean mayReve
 
   /** Of an input that has these metrics and no others. */
   public Scrape(Map<String, Family> metrics) {
-    this(metrics, Family.NONE, false);
+    this(metrics, Family.NONE, Set.of());
   }
 
   public Family family(String metric) {
@@ -72,7 +74,7 @@ public record Scrape(Map<String, Family> metrics, Family others, boolean mayReve
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
     private Family others = Family.NONE;
-    private boolean mayRevealOldCounters;
+    private final Set<String> mayBeOld = new HashSet<>();
     private int seriesCount;
 
     /** Of a metric that is not wanted, only the name is kept. */
@@ -128,16 +130,28 @@ public record Scrape(Map<String, Family> metrics, Family others, boolean mayReve
       return this;
     }
 
-    /** Says that a counter which the scrape before lacked may have been counting all along. */
-    public Builder mayRevealOldCounters() {
-      mayRevealOldCounters = true;
+    /** Says that a series which the scrape before lacked may have been counting all along. */
+    public Builder mayRevealOldCounters(String metric) {
+      if (accepts(metric)) {
+        mayBeOld.add(metric);
+      }
       return this;
+    }
+
+    /**
+     * Adds a value that the input was told, and did not count itself. It may be a total that has
+     * long been rising. NaN makes the metric unknown, since {@code max} would pass over it.
+     */
+    public Builder addReading(String metric, Labels labels, double value) {
+      return Double.isNaN(value)
+          ? unknown(metric, Unknown.INPUT_FAILED)
+          : mayRevealOldCounters(metric).add(metric, labels, value);
     }
 
     public Scrape build() {
       Map<String, Family> metrics = new HashMap<>(unknown);
       gathered.forEach((name, it) -> metrics.put(name, Family.of(it.series, it.values)));
-      return new Scrape(metrics, others, mayRevealOldCounters);
+      return new Scrape(metrics, others, mayBeOld);
     }
 
     private void leaveOut(String metric, Family family) {

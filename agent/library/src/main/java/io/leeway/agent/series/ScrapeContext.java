@@ -9,4 +9,8 @@ import io.leeway.agent.series.FeedConfig.NewCounters;
  * @param newCounters what it means that a counter was not in the scrape before
  * @param isWhole false if the scrape is known to lack some series
  */
-record ScrapeContext(long atUs, NewCounters newCounters, boolean isWhole) {}
+record ScrapeContext(long atUs, NewCounters newCounters, boolean isWhole) {
+  ScrapeContext withCountersThatMayBeOld() {
+    return new ScrapeContext(atUs, NewCounters.MAY_BE_OLD, isWhole);
+  }
+}

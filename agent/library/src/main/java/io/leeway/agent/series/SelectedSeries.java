@@ -85,7 +85,9 @@ final class SelectedSeries {
     if (series != before) {
       return Change.SERIES;
     }
-    return same && !isRelevant() ? Change.NONE : Change.VALUES;
+    return same && !isRelevant() && !feed.config().gainsMetricsUnread()
+        ? Change.NONE
+        : Change.VALUES;
   }
 
   /** Whether the input may have the metric. If it does not, it has no bearing on the selection. */

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,7 +31,11 @@ final class SelectorNode extends Node {
       if (selected.feed() == feed) {
         // An input that was in doubt may turn out to have no bearing, which is a change too.
         changed |= problem != null;
-        note(selected.take(scrape.family(selection.metric()), context));
+        boolean mayBeOld = scrape.mayBeOld().contains(selection.metric());
+        note(
+            selected.take(
+                scrape.family(selection.metric()),
+                mayBeOld ? context.withCountersThatMayBeOld() : context));
       }
     }
   }
@@ -73,6 +78,10 @@ final class SelectorNode extends Node {
       if (selected.isRelevant() && !(gaugeIsHidden && selected.feed().isOfGauges())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
         values.copy(at, selected.values(), 0, selected.series().length);
+      } else if (selected.feed().config().gainsMetricsUnread()) {
+        // That it lacks the metric is known only while it is being read.
+        Feed feed = selected.feed();
+        dependOn(feed.hasFailed() ? Unknown.INPUT_FAILED : null, feed.freshUntilUs());
       }
       at += selected.series().length;
     }

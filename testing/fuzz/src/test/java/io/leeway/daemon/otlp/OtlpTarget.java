@@ -41,7 +41,7 @@ public final class OtlpTarget implements Target {
     store.setExpressions(List.of(SeriesSelector.of("x"), SeriesSelector.of("x_bucket")));
     OtlpStreams streams = new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2));
     streams.addFeeds(store);
-    streams.take(data, 0);
+    streams.take(data, 1, 0);
     streams.publish(0);
     streams.publish(2 * Staleness.DEFAULT.forgetAfterUs());
   }

@@ -1,0 +1,75 @@
+package io.leeway.daemon.input;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Which network interfaces are devices, and which are built on others, as bonds, bridges and VLANs
+ * are.
+ */
+final class InterfaceStack {
+  private static final String UPPER = "upper_";
+
+  private final Path folder;
+
+  InterfaceStack(Path sys) {
+    this.folder = sys.resolve("class/net");
+  }
+
+  /**
+   * Returns those of the active interfaces by which traffic could leave the host without crossing a
+   * counted one. Where the counted ones rest on devices, only another device leads out. Where they
+   * do not, as in a container, any interface may.
+   */
+  List<String> otherWaysOut(Collection<String> counted, Collection<String> active)
+      throws IOException {
+    Set<String> onDevices =
+        andAllAbove(
+            active.stream()
+                .filter(name -> Files.exists(folder.resolve(name + "/device")))
+                .toList());
+    Set<String> others = new HashSet<>(onDevices.containsAll(counted) ? onDevices : active);
+    others.retainAll(active);
+    others.removeAll(andAllAbove(counted));
+    others.remove("lo");
+    for (String name : List.copyOf(others)) {
+      if (!Collections.disjoint(andAllAbove(List.of(name)), counted) || isDown(name)) {
+        others.remove(name);
+      }
+    }
+    return others.stream().sorted().toList();
+  }
+
+  private Set<String> andAllAbove(Collection<String> names) throws IOException {
+    Set<String> found = new HashSet<>();
+    for (Deque<String> waiting = new ArrayDeque<>(names); !waiting.isEmpty(); ) {
+      String name = waiting.remove();
+      if (found.add(name) && Files.isDirectory(folder.resolve(name))) {
+        try (DirectoryStream<Path> links =
+            Files.newDirectoryStream(folder.resolve(name), UPPER + "*")) {
+          links.forEach(
+              link -> waiting.add(link.getFileName().toString().substring(UPPER.length())));
+        }
+      }
+    }
+    return found;
+  }
+
+  private boolean isDown(String name) throws IOException {
+    try {
+      return Files.readString(folder.resolve(name + "/operstate")).strip().equals("down");
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,16 @@
+# Bug 301: a total that appeared late counted as one step's rise
+
+**How it showed.** An OTLP callback found a disk that had read 1e9 bytes, and a true rate of 200 was bounded at 100 million for a window. A total sent as a
+StatsD gauge, and a Micrometer function whose first sample was discarded, did the same.
+
+**Cause.** Whole feeds were taken to start their counters at zero. The exceptions were kept for a whole scrape, and were lost with it.
+
+**Fix.** Doubt is now kept for each metric, and needs no memory: every value that an input is told, and does not count itself, may be an old total
+(`Scrape.Builder.addReading`). That covers StatsD gauges, labelled gauges, Micrometer's functions and `agent.sample`. No OTLP sum is surely new, whether
+cumulative or delta, because SDKs date a callback's total from the process's start, from the collection before, or from the callback itself. A cumulative
+histogram is new only if it started after the collection before.
+
+**Test.** `OtlpSendersTest.aTotalThatACallbackFindsLateIsNotOneStepsRise`, `StatsdSeriesTest.aTotalThatIsSentAsAGaugeMayBeOldWhenItAppears` and
+`MeterSeriesTest`.
+
+**Cost.** An OTLP counter that really is new widens its rate by its first value, for one window. `Scrape` and `FeedConfig` have other components.

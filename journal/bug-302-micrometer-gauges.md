@@ -1,0 +1,13 @@
+# Bug 302: a Micrometer gauge that threw or hung was left out
+
+**How it showed.** A backlog of 5,000 could no longer be read. `max(backlog)` was bounded at 3, and its alert cleared. A gauge that hung from its first call
+left its server out of a bounded sum.
+
+**Cause.** Micrometer turns an exception into NaN, which `max` passes over. A feed that had gone stale was taken to lack every metric that it had not yet shown.
+
+**Fix.** NaN from a meter makes its metric unknown. The feeds of the library, of Micrometer and of pushed inputs vouch that they lack a metric only while they
+are being read (`FeedConfig.gainsMetricsUnread`).
+
+**Test.** `MeterSeriesTest.aGaugeWhoseFunctionThrowsMakesItsMetricUnknown` and `LeewayMeterRegistryTest.aGaugeThatHangsFromItsFirstCallIsUnknownAndNotAbsent`.
+
+**Cost.** While such a feed fails or hangs, every query of series is unknown on that server, and not only those of its own metrics.

@@ -1,0 +1,15 @@
+# Bug 305: two OTLP senders with one resource gave one sender's gauge
+
+**How it showed.** Two workers held 500 and 10. Their sum was bounded at each in turn, and an alert on it flapped.
+
+**Cause.** Senders were told apart only by their start times, and a gauge need have none.
+
+**Fix.** Where a data point has no start time, `Arrivals` goes by its connection. A return to an older connection shows two senders. A new connection makes the
+metric unknown too, unless the resource has `service.instance.id` or `process.pid`, and even then it is not trusted at once after a connection that was kept.
+Start times that move, as they do beside deltas, show two senders by overlapping. Two senders that give the same process id, and either the same start time or
+none and a new connection for every request, send exactly what one sender could. Nothing can tell them apart.
+
+**Test.** `OtlpSendersTest.forkedWorkersThatKeepTheirConnectionsAreToldApartByThem`, and the three tests after it.
+
+**Cost.** Series without start times are unknown if their sender names no process and does not keep its connection, or if it uses a pool of connections in turn.
+The log says what to set.

@@ -1,0 +1,14 @@
+# Bug 312: a reload emptied every window
+
+**How it showed.** After a comment was added to the config, the server was missing for a whole window, and an alert with a tolerance was clear meanwhile.
+
+**Cause.** A reload replaced the whole daemon.
+
+**Fix.** `Daemon.reload` keeps each input whose settings are equal, with its feeds. It keeps the agent too, unless the relays, keys, limits, gauges or clock
+change. A new agent then takes over the old one's series, expressions and gauges (`Agent.restartWith`). Windows start again only where their series change: for
+a changed input, over declared gauges if the set of those changes, and everywhere if the server's labels or the sampling do. Such a server is missing meanwhile,
+as after a restart.
+
+**Test.** `DaemonTest.aReloadKeepsTheWindowsOfTheInputsThatItDoesNotChange`.
+
+**Cost.** None.
