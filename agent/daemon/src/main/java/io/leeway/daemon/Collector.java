@@ -10,6 +10,7 @@ import io.leeway.protocol.time.TokenBucket;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,31 +27,33 @@ final class Collector {
   private static final double WARNINGS_PER_SECOND = 1 / 60.0;
 
   private final Input input;
-  private final Agent agent;
+  private final Supplier<Agent> agent;
   private final Sampling sampling;
   private final Thread thread;
   private final TokenBucket warnings =
       new TokenBucket(WARNINGS_IN_A_BURST, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
   private String loggedProblem = "";
+  private boolean stopped;
   private volatile boolean working;
   private volatile long sampledAtUs;
 
-  private Collector(Input input, Agent agent, Sampling sampling) {
+  private Collector(Input input, Supplier<Agent> agent, Sampling sampling) {
     this.input = input;
     this.agent = agent;
     this.sampling = sampling;
     this.thread = new Thread(this::run, "collect " + input.name());
   }
 
-  static Collector start(Input input, Agent agent, Sampling sampling) {
+  /** The supplier gives the daemon's present agent, which a reload may replace. */
+  static Collector start(Input input, Supplier<Agent> agent, Sampling sampling) {
     Collector collector = new Collector(input, agent, sampling);
     collector.thread.setDaemon(true);
     collector.thread.start();
     return collector;
   }
 
-  String inputName() {
-    return input.name();
+  Input input() {
+    return input;
   }
 
   /** Whether its last sample was whole, and still stands. Any thread may ask. */
@@ -59,33 +62,41 @@ final class Collector {
     return working && ageUs <= TimeUnit.MICROSECONDS.convert(sampling.maxAge());
   }
 
-  /** Does not wait, since the input may be hung. */
+  /** Frees the input's port without waiting for a read, which may be hung. No sample follows. */
   void stop() {
+    synchronized (this) {
+      stopped = true;
+    }
+    input.close();
     thread.interrupt();
   }
 
-  /** Gives up after as long as a value stands, since the input may be hung. */
-  void awaitStop() {
-    try {
-      thread.join(sampling.maxAge().toMillis());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
   private void run() {
-    SamplingScheduler scheduler = agent.samplingScheduler(sampling.interval());
     try (input) {
       while (true) {
         InputSample sample = takeSample();
-        scheduler.awaitClearOfBeat();
-        input.metrics().forEach(metric -> agent.gauge(metric).set(sample.get(metric)));
-        input.publish(sample);
-        scheduler.awaitSample();
+        scheduler().awaitClearOfBeat();
+        if (!publish(sample)) {
+          return;
+        }
+        scheduler().awaitSample();
       }
     } catch (InterruptedException e) {
       LOG.debug("{} is stopped", input.name());
     }
+  }
+
+  private SamplingScheduler scheduler() {
+    return agent.get().samplingScheduler(sampling.interval());
+  }
+
+  /** Returns false if it has been stopped, when the gauges may be another input's. */
+  private synchronized boolean publish(InputSample sample) {
+    if (!stopped) {
+      input.metrics().forEach(metric -> agent.get().gauge(metric).set(sample.get(metric)));
+      input.publish(sample);
+    }
+    return !stopped;
   }
 
   private InputSample takeSample() {

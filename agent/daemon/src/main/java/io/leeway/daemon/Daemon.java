@@ -1,6 +1,7 @@
 package io.leeway.daemon;
 
 import io.leeway.agent.Agent;
+import io.leeway.agent.SourceConfig;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,9 +21,15 @@ public final class Daemon implements AutoCloseable {
   /** Retiring takes three beats or so, and a service manager waits 90 s before it kills. */
   private static final Duration RETIREMENT_PATIENCE = Duration.ofSeconds(30);
 
-  private final DaemonConfig config;
-  private final Agent agent;
-  private final List<Collector> collectors = new ArrayList<>();
+  private final List<Collector> collectors = new CopyOnWriteArrayList<>();
+
+  /**
+   * Inputs that a reload has stopped. Their metrics are unknown, not absent, until one succeeds.
+   */
+  private final List<Input> stopped = new ArrayList<>();
+
+  private volatile DaemonConfig config;
+  private volatile Agent agent;
 
   private Daemon(DaemonConfig config, Agent agent) {
     this.config = config;
@@ -32,12 +40,10 @@ public final class Daemon implements AutoCloseable {
   public static Daemon start(DaemonConfig config) throws IOException {
     // Inputs first, so that a daemon which cannot start does not enrol and then fall silent.
     try {
-      for (Input input : config.inputs()) {
-        input.open();
-      }
-      Agent agent =
-          Agent.start(config.source(), store -> config.inputs().forEach(it -> it.addFeeds(store)));
-      return new Daemon(config, agent).collect();
+      open(config.inputs());
+      Daemon daemon = new Daemon(config, startAgent(config));
+      daemon.collect(config.inputs());
+      return daemon;
     } catch (IOException | RuntimeException e) {
       config.inputs().forEach(Input::close);
       throw e;
@@ -51,7 +57,8 @@ public final class Daemon implements AutoCloseable {
   /** Whether each input is working, by its name. */
   public Map<String, Boolean> workingInputs() {
     Map<String, Boolean> working = new TreeMap<>();
-    collectors.forEach(one -> working.merge(one.inputName(), one.isWorking(), Boolean::logicalAnd));
+    collectors.forEach(
+        one -> working.merge(one.input().name(), one.isWorking(), Boolean::logicalAnd));
     return working;
   }
 
@@ -65,16 +72,67 @@ public final class Daemon implements AutoCloseable {
     agent.close();
   }
 
-  /** Stops without retiring, and waits for the inputs to free their ports for the next daemon. */
-  public void closeForReload() {
-    collectors.forEach(Collector::stop);
-    agent.close();
-    collectors.forEach(Collector::awaitStop);
+  /**
+   * Takes up another config with the same id. An input whose settings are unchanged goes on, with
+   * its windows, unless the server's labels change, which are part of every series. If it throws,
+   * the inputs that it has stopped stay stopped until the next call.
+   */
+  public void reload(DaemonConfig next) throws IOException {
+    boolean keepsSeries = next.source().labels().equals(config.source().labels());
+    List<Input> added = new ArrayList<>(next.inputs());
+    for (Collector collector : collectors) {
+      if (!keepsSeries || !removeEqual(added, collector.input())) {
+        collector.stop();
+        collectors.remove(collector);
+        stopped.add(collector.input());
+      }
+    }
+    try {
+      open(added);
+      agent = keepsSeries ? handOver(next.source(), added) : replaceAgent(next);
+    } catch (IOException | RuntimeException e) {
+      added.forEach(Input::close);
+      throw e;
+    }
+    config = next;
+    stopped.forEach(Input::removeFeeds);
+    stopped.clear();
+    collect(added);
   }
 
-  private Daemon collect() {
-    for (Input input : config.inputs()) {
-      collectors.add(Collector.start(input, agent, config.sampling()));
+  private static boolean removeEqual(List<Input> inputs, Input running) {
+    return inputs.stream()
+        .filter(input -> input.settings().equals(running.settings()))
+        .findFirst()
+        .map(inputs::remove)
+        .orElse(false);
+  }
+
+  private static void open(List<Input> inputs) throws IOException {
+    for (Input input : inputs) {
+      input.open();
+    }
+  }
+
+  private static Agent startAgent(DaemonConfig config) throws IOException {
+    return Agent.start(config.source(), store -> config.inputs().forEach(it -> it.addFeeds(store)));
+  }
+
+  private Agent handOver(SourceConfig source, List<Input> added) throws IOException {
+    Agent next = source.equals(config.source()) ? agent : agent.restartWith(source);
+    added.forEach(input -> input.addFeeds(next.series()));
+    return next;
+  }
+
+  private Agent replaceAgent(DaemonConfig next) throws IOException {
+    Agent replacement = startAgent(next);
+    agent.close();
+    return replacement;
+  }
+
+  private void collect(List<Input> inputs) {
+    for (Input input : inputs) {
+      collectors.add(Collector.start(input, () -> agent, config.sampling()));
     }
     LOG.info(
         "{} reports {} to {}",
@@ -83,7 +141,6 @@ public final class Daemon implements AutoCloseable {
         config.source().relays().stream()
             .map(relay -> relay.getHostString() + ":" + relay.getPort())
             .toList());
-    return this;
   }
 
   private void retire() {

@@ -14,6 +14,8 @@ import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -27,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A whole daemon, on real threads and sockets, as its relay sees it. */
 class DaemonTest {
@@ -124,11 +128,65 @@ class DaemonTest {
     stopped.get(10, SECONDS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# a comment\n", "limits.b = 5\n"})
+  void aReloadKeepsTheWindowsOfTheInputsThatItDoesNotChange(String change) throws IOException {
+    ServerExpression peak =
+        WindowCall.of(
+            WindowCall.Function.MAX_OVER_TIME, SeriesSelector.of("y"), Duration.ofSeconds(3));
+    String kept = scrape(first, "a") + "job = 'kept'\n";
+    first.serve("x 1\ny 7\n");
+    second.serve("x 2\n");
+    try (Daemon daemon = start(kept + scrape(second, "b"))) {
+      relay.awaitReading(peak, "[job, kept]=7.0");
+
+      daemon.reload(config(change + kept + scrape(second, "b") + "job = 'new'"));
+      for (String reading = ""; !reading.equals("[job, kept]=7.0"); ) {
+        reading = relay.nextReading(peak);
+        assertThat(reading).isNotIn("WINDOW_FILLING", "not ordered", "");
+      }
+      relay.awaitReading(SeriesSelector.of("x"), "[job, kept]=1.0 [job, new]=2.0");
+    }
+  }
+
+  @Test
+  void aReloadFreesAPortThoughItsInputHangsAndTakesItBackIfTheNewConfigFails() throws IOException {
+    InetSocketAddress address = freeAddress();
+    StickingInput input = new StickingInput();
+    input.onClose = new DatagramSocket(address)::close;
+    input.stuck = true;
+    DaemonConfig good = config(statsd(address));
+    DaemonConfig stuck =
+        new DaemonConfig(
+            good.source(),
+            good.sampling(),
+            List.of(input),
+            false,
+            Optional.empty(),
+            Optional.empty());
+    try (Daemon daemon = Daemon.start(stuck);
+        DatagramSocket sender = new DatagramSocket()) {
+      daemon.reload(good);
+      assertThatIOException().isThrownBy(() -> daemon.reload(config(statsd(relay.address()))));
+      daemon.reload(config(statsd(address)));
+
+      byte[] bytes = "depth:7|g".getBytes(UTF_8);
+      sender.send(new DatagramPacket(bytes, bytes.length, address));
+      relay.await(report -> value(report, 0) == 7);
+    } finally {
+      input.released.complete(true);
+    }
+  }
+
   private Daemon start(String rest) throws IOException {
+    return Daemon.start(config(rest));
+  }
+
+  private DaemonConfig config(String rest) throws IOException {
     String text =
         "id = 's'\nrelays = ['127.0.0.1:%d']\ninterval = '500ms'\n%s"
             .formatted(relay.address().getPort(), rest);
-    return Daemon.start(ConfigFile.read(Files.writeString(folder.resolve("agent.toml"), text)));
+    return ConfigFile.read(Files.writeString(folder.resolve("agent.toml"), text));
   }
 
   private static String scrape(FakeEndpoint endpoint, String metric) {
@@ -154,6 +212,7 @@ class DaemonTest {
   private static final class StickingInput implements Input {
     final CompletableFuture<Boolean> released = new CompletableFuture<>();
     volatile boolean stuck;
+    Runnable onClose = () -> {};
 
     @Override
     public String name() {
@@ -171,6 +230,11 @@ class DaemonTest {
         released.join();
       }
       sample.put("a", 1);
+    }
+
+    @Override
+    public void close() {
+      onClose.run();
     }
   }
 }

@@ -58,6 +58,8 @@ public final class AgentCommand implements Callable<Integer> {
               + " disturb a running agent.")
   boolean check;
 
+  private @Nullable Daemon daemon;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     DaemonConfig config = ConfigFile.read(file);
@@ -68,8 +70,9 @@ public final class AgentCommand implements Callable<Integer> {
       return askRelays(config).code();
     }
     RunningRelay ownRelay = relay.isPresent() ? startRelay(relay.get(), config) : null;
+    // A daemon is not stopped for a reload, since it keeps all that the new config does not change.
     ConfigReloader<Daemon> reloader =
-        new ConfigReloader<>(file, text -> starter(text, config), Daemon::closeForReload);
+        new ConfigReloader<>(file, text -> starter(text, config), running -> {});
     Runtime.getRuntime().addShutdownHook(new Thread(() -> reloader.finish().close(), "stop"));
     if (config.metricsListen().isPresent()) {
       MetricsServer metrics =
@@ -114,8 +117,17 @@ public final class AgentCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           file + ": a change to id, metrics_listen or [relay] needs a restart");
     }
-    // Read afresh, because a config's inputs serve only one daemon.
-    return () -> Daemon.start(ConfigFile.read(file, text));
+    // Read afresh, because a config's inputs can be opened only once.
+    return () -> takeUp(ConfigFile.read(file, text));
+  }
+
+  private Daemon takeUp(DaemonConfig config) throws IOException {
+    if (daemon == null) {
+      daemon = Daemon.start(config);
+    } else {
+      daemon.reload(config);
+    }
+    return daemon;
   }
 
   private Exit askRelays(DaemonConfig config) throws IOException {
