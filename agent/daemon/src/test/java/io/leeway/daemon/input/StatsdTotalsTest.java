@@ -41,13 +41,13 @@ class StatsdTotalsTest {
 
   @Test
   void linesThatAreNotOfACounterDoNotSpoilIt() {
-    send("hits:1|c", "hits", ":", "hits:|", "hits:9|ms", "other:1|c");
+    send("hits:1|c", ":", "hits:9|ms", "other:1|c");
     assertThat(totals.counter("hits", 0)).isEqualTo(1);
     assertThat(totals.counter("other", 0)).isNaN();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hits:1|c|@0", "hits:NaN|c"})
+  @ValueSource(strings = {"hits:1|c|@0", "hits:NaN|c", "hits", "hits:|", "hits:1|c:1|c"})
   void aRiseThatCannotBeCountedLeavesItsCounterUnknown(String nonsense) {
     send("hits:1|c", nonsense, "hits:1|c");
     assertThat(totals.counter("hits", 0)).isNaN();

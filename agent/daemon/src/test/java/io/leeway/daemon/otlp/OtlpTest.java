@@ -62,15 +62,17 @@ class OtlpTest extends OtlpFixture {
     probe.want(depth);
     begin(0, "a", gauge(100, "x", 1));
     assertThat(probe.read(depth)).isEqualTo("NOT_EVALUATED");
-    begin(10, "b", gauge(110, "x", 2));
+    begin(9, "b", gauge(109, "x", 2));
+    pushAfter(1, "a", gauge(110, "x", 1));
     assertThat(probe.read(depth)).isEqualTo("3.0");
-    pushAfter(3, "b", gauge(113, "x", 2));
+    pushAfter(5, "b", gauge(115, "x", 2));
+    pushAfter(5, "b", gauge(120, "x", 2));
     assertThat(probe.read(depth)).isEqualTo("INPUT_FAILED");
     assertThat(streams.problems(probe.nowUs))
         .singleElement()
         .asString()
         .startsWith("depth has not");
-    pushAfter(290, "b", gauge(403, "x", 2));
+    pushAfter(290, "b", gauge(410, "x", 2));
     assertThat(probe.read(depth)).isEqualTo("2.0");
   }
 
@@ -223,9 +225,9 @@ class OtlpTest extends OtlpFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false, 0", "2, false, 0", "4, false, 100000", "4, true, 0"})
-  void aCounterIsSurelyNewOnlyIfItsSenderHasLongGoneOnWithoutIt(
-      int collectionsBefore, boolean wasRequestRefused, double leastRate) throws IOException {
+  @CsvSource({"1, false", "2, false", "4, false", "4, true"})
+  void aSumThatAppearsMayBeOld(int collectionsBefore, boolean wasRequestRefused)
+      throws IOException {
     ServerExpression rate = rateOf("hits_total", 10);
     probe.want(rate);
     publishAfter(10);
@@ -246,7 +248,7 @@ class OtlpTest extends OtlpFixture {
     }
     assertThat(probe.store.read(rate, probe.nowUs + 1, probe.nowUs + 1).values())
         .singleElement()
-        .returns(leastRate, value -> value.lo())
+        .returns(0.0, value -> value.lo())
         .returns(100_000.0, value -> value.hi());
   }
 
