@@ -50,7 +50,9 @@ final class SeriesContainment {
     }
     long earliestUs = history.run.startUs() - AlertTruth.BEAT_US;
     for (long stampUs : List.copyOf(claims.keySet())) {
-      for (long beatUs = stampUs; beatUs >= earliestUs; beatUs -= AlertTruth.BEAT_US) {
+      for (long beatUs = AlertTruth.beatAtOrBefore(stampUs);
+          beatUs >= earliestUs;
+          beatUs -= AlertTruth.BEAT_US) {
         claims.putIfAbsent(beatUs, Map.of());
       }
     }

@@ -39,7 +39,10 @@ import java.util.stream.IntStream;
  * the site "b". Steps are a second apart, and each handover takes 10 ms.
  */
 record HandMadeSeriesRun(SeriesQuestion question, Bound bound, List<Fault> faults) {
-  private static final long START_US = 1_000_000_000;
+
+  /** A beat then falls 15.5 s after the start. */
+  private static final long START_US = 999_700_000;
+
   private static final Outline OUTLINE = new Outline("story", 1_000, 20, 0, List.of(), 1L);
   private static final Fleet FLEET =
       new Fleet(
