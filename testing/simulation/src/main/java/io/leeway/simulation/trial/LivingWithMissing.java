@@ -31,10 +31,11 @@ final class LivingWithMissing {
   private static final double ROOMY = 0.7;
 
   private final TrialContext context;
-  private final ClockDoubts doubts = new ClockDoubts();
+  private final ClockDoubts doubts;
 
   LivingWithMissing(TrialContext context) {
     this.context = context;
+    this.doubts = new ClockDoubts(context.world());
   }
 
   /** Kills some servers of a cluster that has recovered, and looks at the answers. */

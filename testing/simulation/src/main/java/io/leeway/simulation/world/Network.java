@@ -68,6 +68,10 @@ public final class Network {
     return () -> linkDatagramsBlocked = false;
   }
 
+  public long longestRoundTripUs(Host one, Host other) {
+    return path(one, other).longestDelayUs() + path(other, one).longestDelayUs();
+  }
+
   public void corrupt(Host liar, Lie lie) {
     lies.put(liar, lie);
   }
