@@ -197,3 +197,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. |
 | [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
 | [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
+| [bug-608-untrue-examples-and-figures](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.* |
+| [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. *Open for other seeds.* |
+| [bug-611-false-offences](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.* |

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the links in the repository's Markdown files, and the journal's index. */
 class DocumentsTest {
@@ -21,6 +22,8 @@ class DocumentsTest {
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):\\s]+)\\)");
 
   private static final Pattern HEADING = Pattern.compile("^#+ (.*)$", Pattern.MULTILINE);
+
+  private static final Pattern EXAMPLE_QUERY = Pattern.compile("query add \\w+ '([^']+)'");
 
   @Test
   void everyRelativeLinkResolves() throws IOException {
@@ -47,6 +50,20 @@ class DocumentsTest {
         .as("entries, each of which needs a line in journal/README.md")
         .isNotEmpty()
         .isSubsetOf(find(RELATIVE_LINK, index));
+  }
+
+  /** The cluster that the README has its reader start always has a dead server. */
+  @Test
+  void theReadmesExampleToleratesADeadServer() throws IOException {
+    assertThat(find(EXAMPLE_QUERY, ROOT.resolve("README.md")))
+        .isNotEmpty()
+        .allMatch(query -> query.contains("tolerate"));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 608: the README's figures were measured before the cells replaced pools")
+  void theReadmesFiguresAreNotOfAReplacedDesign() {
+    assertThat(ROOT.resolve("README.md")).content().doesNotContain("d44aaec1");
   }
 
   private static List<Path> documents() throws IOException {

@@ -13,15 +13,18 @@ import io.leeway.relay.host.RelayHost;
 import io.leeway.security.Expiries;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status of a real cluster, as its processes stop and start. */
 class RedundancyTest {
@@ -91,6 +94,39 @@ class RedundancyTest {
           issued::equals);
       assertThat(issued.get("relay")).containsOnlyKeys("authority", "certificate", "zone_key");
     }
+  }
+
+  @Test
+  @ResourceLock(SecureCluster.LOCK)
+  @ExpectedToFail("Bug 602: a standby is judged only by its link to the coordinator")
+  void aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      Path stale = copyOf(cluster.keys.relay(SecureCluster.ZONE));
+      cluster.authority.revokeZone(SecureCluster.ZONE);
+      cluster.start(cluster.config("s1", cluster.relay.address()), 1);
+      await(cluster.admin::status, seen -> seen.sources() == 1);
+
+      cluster.relay("b", stale);
+
+      ClusterStatus status =
+          await(
+              cluster.admin::status,
+              seen ->
+                  seen.processes().stream()
+                      .anyMatch(
+                          one -> one.name().equals("ams/b") && !one.state().equals("starting")));
+      assertThat(safe(status)).doesNotContain("ams/a");
+    }
+  }
+
+  private Path copyOf(Path folder) throws IOException {
+    Path copy = Files.createDirectory(dir.resolve("copy"));
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+    return copy;
   }
 
   private static Map<String, Long> expiriesIn(Path folder) throws IOException {

@@ -92,9 +92,13 @@ final class SecureCluster implements AutoCloseable {
   }
 
   RelayHost relay(String id) throws IOException {
+    return relay(id, keys.relay(ZONE));
+  }
+
+  RelayHost relay(String id, Path folder) throws IOException {
     RelayConfig config =
         new RelayConfig(ZONE, id, List.of(coordinator.address()), ClockError.UNKNOWN);
-    Credentials credentials = Credentials.open(keys.relay(ZONE), Role.RELAY);
+    Credentials credentials = Credentials.open(folder, Role.RELAY);
     return own(RelayHost.start(config, ANY_PORT, credentials, relayLoops, TrafficMeter.inMemory()));
   }
 

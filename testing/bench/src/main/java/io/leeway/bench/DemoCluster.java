@@ -163,7 +163,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
         labels site, region, rack, pool and hardware. In another terminal, try:
         %s
           ./leeway watch
-          ./leeway query add mine 'sum(connections{region="us-east"}) within 2%%'
+          ./leeway query add mine 'sum(connections{region="us-east"}) within 2%% tolerate 1 missing'
           ./leeway status
           curl %s/v1/queries/total-egress/answer
 
