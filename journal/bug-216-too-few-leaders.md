@@ -4,7 +4,8 @@
 
 **Cause.** A key under a ceiling only possibly exists, so it cannot lead. The answer was labelled by its widths alone, and the absolute bound was wider than the ceilings, so nothing was probed.
 
-**Fix.** A ranking with fewer than k leaders meets no bound while any other group may have been reported (`Measurement`). It is then probed like any ranking that is too wide.
+**Fix.** A ranking with fewer than k leaders has an open interval while any other group may have been reported (`FormulaResult.rank`). It is then probed like any ranking that is too wide.
+A first attempt withheld only the label, and did not count the members of a gauge. Seed 16 with `--large` then found an answer that met its bound and was not usable.
 
 **Test.** `ChangingKeysTest.aRankingWhoseLeadersVanishListsTheNextAtOnce`. Its neighbour shows that a ranking of fewer than k groups is still bounded.
 

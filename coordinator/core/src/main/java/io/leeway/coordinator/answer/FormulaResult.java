@@ -212,8 +212,21 @@ final class FormulaResult {
               worstRank(ranking, contenders, leader));
       ranked.add(ranksOneGauge ? group.withoutLabels() : group);
     }
+    if (mayLackLeaders(ranking, leaders.size())) {
+      // The last place is not among those listed, and an open interval has it probed for.
+      Result open = measure(Range.ALL, coverage.isComplete() ? null : Range.ALL, ranked);
+      return coverage.isComplete() ? open.withReason(Reason.TOO_WIDE) : open;
+    }
     Range reported = coverage.isComplete() ? null : ranking.cutOff(overReported, leaders);
     return measure(ranking.cutOff(overAll, leaders), reported, ranked);
+  }
+
+  /** Returns whether a ranking lists fewer than k, although more may have been reported. */
+  private boolean mayLackLeaders(Ranking ranking, int listed) {
+    if (expression.isOfGauges()) {
+      return listed < Math.min(ranking.k(), coverage.members() - coverage.missing().count());
+    }
+    return listed < ranking.k() && ranking.mayHaveOthers(overReported);
   }
 
   /** Where each member has one value, a missing member can pass a leader only once. */
@@ -227,18 +240,11 @@ final class FormulaResult {
 
   private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
     Result result =
-        new Measurement(coverage, range, reported, peak(), ranking, mayLackLeaders(ranking.size()))
-            .label(query.bound());
+        new Measurement(coverage, range, reported, peak(), ranking).label(query.bound());
     boolean isOpenedByFilters =
         result.reason() == Reason.VALUE_TOO_LARGE
             && !operands.stream().allMatch(operand -> operand.result().summary().isSharp());
     return isOpenedByFilters ? result.withReason(Reason.TOO_WIDE) : result;
-  }
-
-  private boolean mayLackLeaders(int listed) {
-    return expression.formula() instanceof Ranking ranking
-        && listed < ranking.k()
-        && ranking.mayHaveOthers(overReported);
   }
 
   /** Returns the furthest that a lone max or min is known to have gone since the last beat. */

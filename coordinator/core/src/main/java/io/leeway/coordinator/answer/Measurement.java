@@ -11,15 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param range over all the members, with each missing one anywhere in its assumed range
  * @param reported over the members that reported, if some are missing
- * @param mayLackLeaders whether a ranking lists too few, although more may have been reported
  */
 record Measurement(
     Coverage coverage,
     Range range,
     @Nullable Range reported,
     @Nullable Double peak,
-    List<Ranked> ranking,
-    boolean mayLackLeaders) {
+    List<Ranked> ranking) {
   /**
    * Labels the value by its evidence alone. What was ordered, planned or hoped plays no part here,
    * which is why no fault in allocation can make an answer wrong.
@@ -51,9 +49,9 @@ record Measurement(
     return reported != null && meets(reported, Ranked::overReported, bound) ? Basis.REPORTED : null;
   }
 
-  /** A ranking meets its bound only if it has all its leaders, and each of them does too. */
+  /** A ranking meets its bound only if each of its members does too. */
   private boolean meets(Range value, Function<Ranked, Range> rangeOfLeader, Bound bound) {
-    boolean meets = fits(value, bound) && !mayLackLeaders;
+    boolean meets = fits(value, bound);
     for (Ranked ranked : ranking) {
       meets &= fits(rangeOfLeader.apply(ranked), bound);
     }
