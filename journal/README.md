@@ -200,3 +200,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-608-untrue-examples-and-figures](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.* |
 | [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. *Open for other seeds.* |
 | [bug-611-false-offences](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.* |
+| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. |

@@ -216,23 +216,30 @@ public final class Relay implements StateMachine, Link.Listener {
     sourceTable.locate(source, from);
     source.onHeard(report.sentAtUs(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
-    boolean collected =
-        collectors.onReport(
-            source,
-            new SourceReport(
-                report,
-                incarnation.member(),
-                incarnation.fingerprint(),
-                incarnation.gauges(),
-                readings),
-            now);
-    if (!collected || report.wantsTime() || report.orderId() != source.orderId(assigned)) {
+    SourceReport said =
+        new SourceReport(
+            report,
+            incarnation.member(),
+            incarnation.fingerprint(),
+            incarnation.gauges(),
+            readings);
+    boolean collected = collectors.onReport(source, said, now);
+    boolean credible = said.isCredible(now.time());
+    boolean lags = source.keepsLagging(report.dating(), now.time());
+    if (!collected
+        || !credible
+        || lags
+        || report.wantsTime()
+        || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
+    }
+    if (!credible) {
+      collectors.askToDateAgain(source, report.instantUs());
     }
     if (expressions != null && source.position() >= 0) {
       expressions.onReport(source.position(), report, nowUs);
     }
-    if (moves != null && collected && source.isTrusted(report.incarnation(), nowUs)) {
+    if (moves != null && collected && credible && source.isTrusted(report.incarnation(), nowUs)) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }
     rosterBatcher.onAgentHeard(source, assigned, nowUs);
@@ -256,7 +263,11 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void onMove(Move move, Assignment assigned, TimeFix now) {
+  private void onMove(Move sent, Assignment assigned, TimeFix now) {
+    Move move = sent.arrivedAt(now.time());
+    if (move == null) {
+      return;
+    }
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(move.source());
     if (source == null) {

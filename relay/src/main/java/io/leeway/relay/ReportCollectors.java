@@ -91,11 +91,21 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
     if (!source.renew(report, now, timetable)) {
       collector.onLapsedReport(source);
-    } else if (!collector.hasReportFrom(source)) {
+    } else if (!collector.hasReportFrom(source) && sourceReport.isCredible(now.time())) {
 
       collector.onReport(source, sourceReport, now.monotonicUs());
     }
     return true;
+  }
+
+  /** Asks again for a report that was set aside for its time, unless another has counted. */
+  void askToDateAgain(SourceState source, long instantUs) {
+    ReportCollector collector = byInstant.get(instantUs);
+    if (collector != null
+        && !collector.hasReportFrom(source)
+        && source.limits().mayAskAgain(clock.monotonicUs())) {
+      ask(source, instantUs);
+    }
   }
 
   void onPoll(Poll poll, TimeFix now) {

@@ -7,8 +7,11 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.evidence.Lease;
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** What a relay knows of one source id: where its agent is, its lease, and its orders. */
 final class SourceState {
   private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private static final int LATE_REPORTS_IN_A_ROW = 3;
 
   /** One run of an agent. */
   record Incarnation(
@@ -53,6 +58,7 @@ final class SourceState {
 
   private long awaitedUntilUs = NEVER;
 
+  private int lateReports;
   private boolean canEcho;
   private boolean leaving;
   private boolean joining;
@@ -167,6 +173,13 @@ final class SourceState {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), timetable);
     return lease.renew(report.instantUs(), now, timetable);
+  }
+
+  /** Counts a report, and returns whether so many in a row were late that its clock may lag. */
+  boolean keepsLagging(@Nullable Dating dating, TimeInterval arrival) {
+    boolean late = dating != null && dating.isLateBy(ClockTimes.SLIGHT_LAG_US, arrival);
+    lateReports = late ? (lateReports + 1) % LATE_REPORTS_IN_A_ROW : 0;
+    return late && lateReports == 0;
   }
 
   SourceLimits limits() {

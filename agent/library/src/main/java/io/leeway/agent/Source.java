@@ -227,6 +227,8 @@ public final class Source implements StateMachine {
 
   private void obey(Order order) {
     time.onEcho(order.echo());
+    // A request that follows may be for the same report, dated anew.
+    reportedForUs = NEVER;
     TimeFix now = time.read();
     if (now != null) {
       // Spread out, so that sources which started together do not all ask together.
@@ -320,16 +322,19 @@ public final class Source implements StateMachine {
   private boolean wantsTime(TimeFix now) {
     return leaving
         || !enrolled
+        || time.wasLatestEchoSlow()
         || now.monotonicUs() >= timeCheckAtUs
         || now.time().widthUs() > usualUncertaintyUs + ClockTimes.TOLERABLE_DRIFT_US;
   }
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
-    long fromUs = now.monotonicBefore(instantUs);
+    TimeFix then = time.forInstant(instantUs, now);
+    long fromUs = then.monotonicBefore(instantUs);
     // If the host has slept since the instant, that was at a later reading than it now seems.
-    long untilUs = Math.max(now.monotonicAfter(instantUs), time.awakeSinceUs());
+    long untilUs =
+        Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.awakeSinceUs());
     long previousBeatUs =
-        Math.max(now.monotonicAfter(instantUs - timetable.beatUs()), time.awakeSinceUs());
+        Math.max(then.monotonicAfter(instantUs - timetable.beatUs()), time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(filters.size());
     for (Filter filter : filters) {
@@ -347,7 +352,8 @@ public final class Source implements StateMachine {
             wantsTime,
             leaving,
             readings,
-            expressions.read(fromUs, untilUs));
+            expressions.read(fromUs, untilUs),
+            time.date(instantUs, now));
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 
@@ -369,9 +375,11 @@ public final class Source implements StateMachine {
     return nextUs;
   }
 
-  /** A value from before the host slept is dropped, since it cannot be dated. */
+  /**
+   * A value is dropped if it cannot be dated: the host has slept since, or its clock is doubted.
+   */
   private void sendMove(int gauge, Held held, boolean isAlarm, TimeFix now) {
-    if (held.fromUs() >= time.awakeSinceUs()) {
+    if (held.fromUs() >= time.awakeSinceUs() && !time.isDoubted()) {
       TimeInterval when =
           new TimeInterval(now.at(held.fromUs()).earliestUs(), now.at(held.untilUs()).latestUs());
       port.send(relay, new Move(id(), incarnation, gauge, held.value(), when, isAlarm));

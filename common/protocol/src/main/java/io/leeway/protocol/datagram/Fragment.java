@@ -1,26 +1,35 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A piece of a {@link Report} that does not fit one datagram. The report counts once all its pieces
  * have come, and is otherwise asked for again like one that was lost.
  *
  * @param serial differs for each report that this incarnation sends in pieces
+ * @param dating that of the report, whose bytes are in the oldest version and so have none
  */
 public record Fragment(
-    String source, long incarnation, long serial, int index, int count, Bytes bytes)
+    String source,
+    long incarnation,
+    long serial,
+    int index,
+    int count,
+    Bytes bytes,
+    @Nullable Dating dating)
     implements Datagram {
   /** Enough for the largest report. */
   public static final int MAX_COUNT = 20;
 
   /** Leaves room for the longest id and the other fields. */
-  private static final int BYTES = MAX_BYTES - Names.MAX_LENGTH - 30;
+  private static final int BYTES = MAX_BYTES - Names.MAX_LENGTH - 30 - Dating.MAX_BYTES;
 
   public Fragment {
     if (count > MAX_COUNT || index >= count) {
@@ -28,11 +37,16 @@ public record Fragment(
     }
   }
 
+  /** Without a dating. */
+  public Fragment(String source, long incarnation, long serial, int index, int count, Bytes bytes) {
+    this(source, incarnation, serial, index, count, bytes, null);
+  }
+
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
     // Gauges alone always fit.
     byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report);
-    if (whole.length <= MAX_BYTES) {
+    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
       return List.of(report);
     }
     int count = (whole.length + BYTES - 1) / BYTES;
@@ -40,7 +54,9 @@ public record Fragment(
     for (int index = 0; index < count; index++) {
       int end = Math.min(whole.length, (index + 1) * BYTES);
       Bytes piece = Bytes.of(Arrays.copyOfRange(whole, index * BYTES, end));
-      pieces.add(new Fragment(report.source(), report.incarnation(), serial, index, count, piece));
+      pieces.add(
+          new Fragment(
+              report.source(), report.incarnation(), serial, index, count, piece, report.dating()));
     }
     return pieces;
   }
@@ -49,10 +65,17 @@ public record Fragment(
   public void write(WireWriter out) {
     bytes.write(
         out.text(source).fixed64(incarnation).unsigned(serial).unsigned(index).unsigned(count));
+    Dating.write(dating, out);
   }
 
   static Fragment read(WireReader in) {
     return new Fragment(
-        in.text(), in.fixed64(), in.unsigned(), in.index(), in.index(), Bytes.read(in));
+        in.text(),
+        in.fixed64(),
+        in.unsigned(),
+        in.index(),
+        in.index(),
+        Bytes.read(in),
+        Dating.read(in));
   }
 }

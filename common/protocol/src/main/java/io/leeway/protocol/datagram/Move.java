@@ -3,6 +3,7 @@ package io.leeway.protocol.datagram;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Between beats, a gauge left its filter: it held this value at some instant of {@code when}. A
@@ -13,6 +14,19 @@ import io.leeway.protocol.wire.WireWriter;
 public record Move(
     String source, long incarnation, int gauge, double value, TimeInterval when, boolean isAlarm)
     implements Datagram {
+
+  /**
+   * Returns the move with a span that reaches to its arrival, since its agent's clock may lag. It
+   * is null if the move is dated after its arrival.
+   */
+  public @Nullable Move arrivedAt(TimeInterval arrival) {
+    if (when.earliestUs() > arrival.latestUs()) {
+      return null;
+    }
+    long latestUs = Math.max(when.latestUs(), arrival.latestUs());
+    return new Move(
+        source, incarnation, gauge, value, new TimeInterval(when.earliestUs(), latestUs), isAlarm);
+  }
 
   @Override
   public void write(WireWriter out) {

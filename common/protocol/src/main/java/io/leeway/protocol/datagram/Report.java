@@ -1,6 +1,7 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.keyed.EncodedReadings;
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaving asks to be retired
  * @param readings one for each gauge
  * @param expressions the readings of the server expressions; null if the agent has none
+ * @param dating null if the agent is of a release that gives none
  */
 public record Report(
     String source,
@@ -24,8 +26,33 @@ public record Report(
     boolean wantsTime,
     boolean leaving,
     List<Reading> readings,
-    @Nullable EncodedReadings expressions)
+    @Nullable EncodedReadings expressions,
+    @Nullable Dating dating)
     implements Datagram {
+  /** Without a dating. */
+  public Report(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      long instantUs,
+      long orderId,
+      boolean wantsTime,
+      boolean leaving,
+      List<Reading> readings,
+      @Nullable EncodedReadings expressions) {
+    this(
+        source,
+        incarnation,
+        sentAtUs,
+        instantUs,
+        orderId,
+        wantsTime,
+        leaving,
+        readings,
+        expressions,
+        null);
+  }
+
   /** Of gauges alone. */
   public Report(
       String source,
@@ -39,11 +66,26 @@ public record Report(
     this(source, incarnation, sentAtUs, instantUs, orderId, wantsTime, leaving, readings, null);
   }
 
+  public Report withDating(@Nullable Dating other) {
+    return new Report(
+        source,
+        incarnation,
+        sentAtUs,
+        instantUs,
+        orderId,
+        wantsTime,
+        leaving,
+        readings,
+        expressions,
+        other);
+  }
+
   @Override
   public void write(WireWriter out) {
     out.text(source).fixed64(incarnation).signed(sentAtUs).signed(instantUs).unsigned(orderId);
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
     out.optional(expressions, EncodedReadings::write);
+    Dating.write(dating, out);
   }
 
   static Report read(WireReader in) {
@@ -56,6 +98,7 @@ public record Report(
         in.flag(),
         in.flag(),
         in.list(Reading::read),
-        in.optional(EncodedReadings::read));
+        in.optional(EncodedReadings::read),
+        Dating.read(in));
   }
 }

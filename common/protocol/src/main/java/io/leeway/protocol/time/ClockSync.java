@@ -1,5 +1,9 @@
 package io.leeway.protocol.time;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,14 +13,31 @@ import org.jspecify.annotations.Nullable;
  * <p>The monotonic clock stands still while a host sleeps, which shows as a step of the wall clock.
  * But drift and real steps can hide that, and the longer the clocks go unread, the more drift there
  * may be. So a long gap between readings counts as a step too.
+ *
+ * <p>Both clocks may also stand still, or be slewed, together. Only a round trip shows that, by
+ * contradicting the earlier ones. It does not show when the clocks went wrong, so an instant before
+ * such a correction may have been at the reading that either side of it gives.
  */
 public final class ClockSync {
   /** Echoes of times beyond this are ignored, so that no sum or difference of times overflows. */
   private static final long FARTHEST_US = 1L << 58;
 
+  /** More than a source makes while one instant can be asked for. */
+  private static final int CORRECTIONS_KEPT = 32;
+
+  /** A round trip gave {@code fresh}, which ruled out what was known until then. */
+  private record Correction(TimeFix refuted, TimeFix fresh) {}
+
+  private final Deque<Correction> corrections = new ArrayDeque<>(0);
   private final Clock clock;
   private final WallClock wall;
   private @Nullable TimeFix measured;
+
+  /** What the latest round trip alone gave. */
+  private @Nullable TimeFix latestEcho;
+
+  private long latestAskedAtUs;
+  private boolean doubted;
   private boolean wallRefuted;
   private int stepsSeen;
   private long readAtUs;
@@ -68,7 +89,63 @@ public final class ClockSync {
     }
     TimeInterval fresh = echo.arrivingAt(nowUs).time();
     TimeInterval known = measured == null ? fresh : measured.at(nowUs);
-    measured = new TimeFix(nowUs, known.overlaps(fresh) ? known.intersect(fresh) : fresh);
+    latestEcho = new TimeFix(nowUs, fresh);
+    latestAskedAtUs = echo.askedAtUs();
+    if (known.overlaps(fresh)) {
+      measured = new TimeFix(nowUs, known.intersect(fresh));
+      doubted =
+          doubted
+              && echo.askedAtUs() - corrections.getLast().fresh().monotonicUs()
+                  < ClockTimes.SHORTEST_DOUBT_US;
+    } else {
+      measured = latestEcho;
+      doubted = true;
+      corrections.add(new Correction(new TimeFix(nowUs, known), latestEcho));
+      if (corrections.size() > CORRECTIONS_KEPT) {
+        corrections.remove();
+      }
+    }
+  }
+
+  /** Whether a round trip has contradicted the clock, and none has since found it steady. */
+  public boolean isDoubted() {
+    return doubted;
+  }
+
+  /** Whether the latest round trip took much longer on its way out than an earlier one. */
+  public boolean wasLatestEchoSlow() {
+    return measured != null
+        && latestEcho != null
+        && latestEcho.time().latestUs() - measured.time().latestUs() > ClockTimes.SLIGHT_LAG_US;
+  }
+
+  /** Widens a fix for use on an instant, to allow for each correction that may have followed it. */
+  public TimeFix forInstant(long instantUs, TimeFix now) {
+    TimeInterval time = now.time();
+    for (Correction correction : corrections) {
+      if (correction.fresh().time().latestUs() >= instantUs) {
+        time = time.hull(correction.refuted().at(now.monotonicUs()));
+      }
+    }
+    return new TimeFix(now.monotonicUs(), time);
+  }
+
+  /**
+   * Dates a report of an instant that is sent at this moment. The latest time is that of the latest
+   * round trip, which includes the delay of a message to the relay, so a slow path is not taken for
+   * a lag.
+   *
+   * @param now as {@link #read} last returned it
+   */
+  public Dating date(long instantUs, TimeFix now) {
+    long sentAtUs = clock.monotonicUs();
+    TimeInterval sent =
+        new TimeInterval(
+            now.at(sentAtUs).earliestUs(), requireNonNull(latestEcho).at(sentAtUs).latestUs());
+    if (latestAskedAtUs >= now.monotonicAfter(instantUs)) {
+      return new Dating(sent, Dating.Basis.CONFIRMED);
+    }
+    return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);
   }
 
   private static boolean isPlausible(TimeInterval time) {

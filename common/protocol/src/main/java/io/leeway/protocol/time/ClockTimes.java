@@ -36,6 +36,12 @@ public final class ClockTimes {
   /** One that has not read them for longer than this was paused, and asks the time again. */
   public static final long LONGEST_UNREAD_US = READING_INTERVAL_US + Timetable.FLAG_WITHIN_US;
 
+  /** A clock that had to be corrected is doubted until a round trip this much later agrees. */
+  public static final long SHORTEST_DOUBT_US = 1_000_000;
+
+  /** An agent whose reports keep arriving this much later than expected is told the time. */
+  public static final long SLIGHT_LAG_US = 2_000;
+
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 

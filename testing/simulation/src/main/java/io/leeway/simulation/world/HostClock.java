@@ -7,7 +7,7 @@ public final class HostClock implements Clock {
   private static final long MILLION = 1_000_000;
 
   private final Timeline timeline;
-  private final long bornUs;
+  private long bornUs;
   private long monotonicAtBirthUs;
   private long monotonicDriftPpm;
   private long wallOffsetUs;
@@ -43,6 +43,34 @@ public final class HostClock implements Clock {
   public Runnable halt() {
     long haltedAtUs = monotonicUs();
     return () -> restartMonotonicAt(haltedAtUs);
+  }
+
+  /**
+   * A virtual machine is paused. Returns what resumes it, with both clocks where they were left.
+   */
+  public Runnable freeze() {
+    Runnable wake = halt();
+    long frozenAtUs = wallUs();
+    return () -> {
+      wake.run();
+      stepWall(frozenAtUs - wallUs());
+    };
+  }
+
+  /**
+   * Both clocks run faster or slower, as while a time daemon corrects them. Returns what ends it.
+   */
+  public Runnable slew(long ppm) {
+    changeRates(ppm);
+    return () -> changeRates(-ppm);
+  }
+
+  private void changeRates(long byPpm) {
+    monotonicAtBirthUs = monotonicUs();
+    wallOffsetUs = wallUs() - timeline.nowUs();
+    bornUs = timeline.nowUs();
+    monotonicDriftPpm += byPpm;
+    wallDriftPpm += byPpm;
   }
 
   void restartMonotonicAt(long readingUs) {

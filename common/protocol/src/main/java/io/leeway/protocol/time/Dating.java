@@ -1,0 +1,66 @@
+package io.leeway.protocol.time;
+
+import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When an agent takes itself to have sent a report. Both of its clocks may have stood still or been
+ * slewed, which it cannot see. Its relay can, by comparing this with the report's arrival.
+ *
+ * @param sent the true time at sending, if the agent's clocks have kept their rate
+ */
+public record Dating(TimeInterval sent, Basis basis) {
+  /** The most that it adds to a datagram. */
+  public static final int MAX_BYTES = 22;
+
+  /**
+   * What the agent's idea of the report's instant rests on. The order is part of the wire format.
+   */
+  public enum Basis {
+    /** It rests on round trips from before the instant. */
+    EARLIER_ROUND_TRIPS,
+    /** The same, and one of the latest has shown its clock to be wrong. */
+    DOUBTED,
+    /** It also rests on a round trip that began after the instant. */
+    CONFIRMED
+  }
+
+  /**
+   * Returns whether the report may count. One that seems to have been slow may instead come from a
+   * clock that lags, and only another round trip can tell which.
+   */
+  public boolean isCredible(TimeInterval arrival) {
+    return switch (basis) {
+      case CONFIRMED -> true;
+      case DOUBTED -> false;
+      case EARLIER_ROUND_TRIPS ->
+          sent.earliestUs() <= arrival.latestUs()
+              && !isLateBy(ReportTimes.SITE_ROUND_TRIP_US, arrival);
+    };
+  }
+
+  /** Returns whether the report arrived more than so long after the latest time of its sending. */
+  public boolean isLateBy(long delayUs, TimeInterval arrival) {
+    return sent.latestUs() < arrival.earliestUs() - delayUs;
+  }
+
+  /** Writes nothing for a reader from before version 6. */
+  public static void write(@Nullable Dating dating, WireWriter out) {
+    if (out.version() >= Versions.V6) {
+      out.optional(dating, (given, o) -> o.bracket(given.sent).octet(given.basis.ordinal()));
+    }
+  }
+
+  public static @Nullable Dating read(WireReader in) {
+    return in.version() >= Versions.V6 ? in.optional(Dating::readGiven) : null;
+  }
+
+  private static Dating readGiven(WireReader in) {
+    TimeInterval sent = in.bracket();
+    int basis = in.octet();
+    WireReader.require(basis < Basis.values().length, "an unknown basis of a report's time");
+    return new Dating(sent, Basis.values()[basis]);
+  }
+}

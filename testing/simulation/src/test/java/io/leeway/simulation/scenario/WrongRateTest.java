@@ -1,0 +1,87 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Both clocks of a host stand still or run at the wrong rate, so it sees no step. One server's
+ * value keeps changing, and the cluster's invariants hold each answer to it.
+ */
+class WrongRateTest {
+  private static final long SAMPLE_EVERY_US = 30_000;
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private boolean isPaused;
+
+  @ParameterizedTest
+  @CsvSource({"40, false", "150, false", "150, true", "1500, false", "20000, false"})
+  void aPausedVirtualMachineGivesNoWrongAnswer(long pauseMs, boolean declaresItsClock) {
+    SourceHost source = startChangingSource(declaresItsClock);
+    isPaused = true;
+    Runnable resume = source.pause();
+    Runnable thaw = source.clock().freeze();
+    scene.run(pauseMs * 1_000);
+    thaw.run();
+    isPaused = false;
+    resume.run();
+
+    scene.run(3 * BEAT_US);
+    assertIsBounded(scene.run(5 * BEAT_US));
+  }
+
+  /** The default limit of chronyd is 83,333 ppm. */
+  @ParameterizedTest
+  @ValueSource(longs = {-83_333, -20_000, -1_000, 1_000, 20_000, 83_333})
+  void aSlewedClockGivesNoWrongAnswer(long ppm) {
+    Runnable endSlew = startChangingSource(false).clock().slew(ppm);
+    scene.run(20 * BEAT_US);
+    endSlew.run();
+
+    scene.run(2 * BEAT_US);
+    assertIsBounded(scene.run(5 * BEAT_US));
+  }
+
+  @Test
+  void aReportThatWasOnlyDelayedCounts() {
+    SourceHost source = startChangingSource(false);
+    scene.world.network().impair((from, to) -> from == source, Conditions.delayed(60_000, 0));
+    assertIsBounded(scene.run(5 * BEAT_US));
+  }
+
+  /** Its samples are as far from each beat as they can be. */
+  private SourceHost startChangingSource(boolean declaresItsClock) {
+    SourceHost source =
+        declaresItsClock ? scene.startWithDeclaredClock("new", "a") : scene.startRun("new", "a", 1);
+    scene.put("own", "sum(load{id=\"new\"}) within 30");
+    scene.runPastBeat(SAMPLE_EVERY_US / 2);
+    scene
+        .world
+        .timeline()
+        .every(
+            SAMPLE_EVERY_US,
+            () -> {
+              if (!isPaused) {
+                scene.set(
+                    "new", 200 + 10 * ((scene.nowUs() + BEAT_US / 2) % BEAT_US / SAMPLE_EVERY_US));
+              }
+            });
+    scene.run(4 * BEAT_US + BEAT_US / 2);
+    return source;
+  }
+
+  private static void assertIsBounded(List<Told> told) {
+    assertThat(answersTo("own", told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+}
