@@ -9,11 +9,13 @@ incarnation. Across zones no relay hears both agents, and the coordinator refuse
 **Fix.** `TwinDetector` remembers 16 earlier incarnations, and takes more than that within two leases as proof of twins. It also notices one
 incarnation that reports from two addresses in turn. For a claim from another zone, `RosterUpdater` enrols a [stand-in](../docs/membership.md#one-id-in-two-zones)
 in the claimant's own zone. It is an ordinary member, so it is durable, is within the zone's pins and limits, and cannot affect the enrolled server.
+The relay retires it once the claimant has been silent for two leases (`UnclaimedStandIns`). At first it stayed until an operator retired it,
+and the simulation showed that one passing claim then widened a zone for good.
 
 **Test.** `SharedIdTest`.
 
-**Cost.** A stand-in must be retired by hand if its server is renamed. Ids that end in `~duplicate` are reserved. Stand-ins are made only once the
+**Cost.**  Ids that end in `~duplicate` are reserved. Stand-ins are made only once the
 catalog is at version 6.
 
-**What remains.** Twins are found only once they have alternated, so a new relay can count one of them for a beat. With keys, a clone repeats its
+**What remains.** A twin that is cut off cannot be told from one that was stopped, and is forgotten. Twins are found only once they have alternated, so a new relay can count one of them for a beat. With keys, a clone repeats its
 original's packet numbers, and is refused as a replay until its own numbers get ahead. That happens when its next request for the time goes unanswered.

@@ -9,6 +9,7 @@ import io.leeway.link.GaugeRequest;
 import io.leeway.link.Link;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
@@ -57,6 +58,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ZoneBudget budget;
   private final KeyPool keys = new KeyPool();
   private final RosterBatcher rosterBatcher;
+  private final UnclaimedStandIns standIns;
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
@@ -81,6 +83,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.rosterBatcher = new RosterBatcher(sourceTable, uplink);
+    this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
 
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
@@ -134,6 +137,11 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
+    }
+    List<String> unclaimed =
+        assignment == null ? List.of() : standIns.poll(sourceTable, assignment, nowUs);
+    if (assignedOnThisLink && !unclaimed.isEmpty()) {
+      uplink.send(new RosterRequests(List.of(), unclaimed));
     }
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));

@@ -88,6 +88,27 @@ class SharedIdTest {
     assertThat(answersTo("b", told)).extracting(Answer::members).containsOnly(3);
   }
 
+  @Test
+  void aStandInOutlastsAFailoverAndGoesOnceItsServerHasStopped() {
+    SourceHost claimant = scene.startRun("a1", "b", 1);
+    scene.run(3 * BEAT_US);
+    scene
+        .world
+        .relaysOf("b")
+        .forEach(
+            relay -> {
+              relay.kill();
+              assertThat(answersTo("b", scene.run(5 * BEAT_US)))
+                  .noneMatch(answer -> answer.status() == Status.BOUNDED);
+              relay.start();
+              scene.run(2 * BEAT_US);
+            });
+
+    claimant.kill();
+    scene.run(6 * BEAT_US);
+    assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
   private static void assertIsDuplicate(String id, List<Told> told) {
     assertThat(answersTo("all", told))
         .isNotEmpty()

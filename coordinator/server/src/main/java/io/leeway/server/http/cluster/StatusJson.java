@@ -138,7 +138,7 @@ record StatusJson(
         .map(
             id ->
                 id
-                    + " is missing, since its server has the id of one in another zone: rename the server and retire this, or retire the other if the server has moved");
+                    + " is missing, since its server has the id of one in another zone: rename the server, or retire the other if the server has moved");
   }
 
   private static ZoneJson describe(ZoneState state) {

@@ -1,0 +1,52 @@
+package io.leeway.relay;
+
+import io.leeway.link.Assignment;
+import io.leeway.model.roster.StandIns;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Finds the {@link StandIns} whose servers have stopped applying. Like a twin in one zone, such a
+ * server is forgotten after two leases. They are counted one by one, so a pause of the relay is not
+ * taken for them.
+ */
+final class UnclaimedStandIns {
+  private final String zone;
+  private Set<String> unclaimed = Set.of();
+  private long lookedAtUs;
+
+  UnclaimedStandIns(String zone, long nowUs) {
+    this.zone = zone;
+    this.lookedAtUs = nowUs;
+  }
+
+  /** Returns those that are to be retired, once a lease. */
+  List<String> poll(SourceTable sources, Assignment assignment, long nowUs) {
+    if (!assignment.active()) {
+      unclaimed = Set.of();
+      lookedAtUs = nowUs;
+    }
+    if (nowUs - lookedAtUs < assignment.timetable().leaseUs()) {
+      return List.of();
+    }
+    Set<String> before = unclaimed;
+    unclaimed = find(sources);
+    lookedAtUs = nowUs;
+    return unclaimed.stream().filter(before::contains).toList();
+  }
+
+  private Set<String> find(SourceTable sources) {
+    Set<String> standIns = new TreeSet<>();
+    sources.roster().stream()
+        .map(SourceState::id)
+        .filter(StandIns::isStandIn)
+        .forEach(standIns::add);
+    for (SourceState source : sources.all()) {
+      if (source.position() < 0 && source.heardAtUs() >= lookedAtUs) {
+        standIns.remove(StandIns.idOf(source.id(), zone));
+      }
+    }
+    return standIns;
+  }
+}
