@@ -201,3 +201,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. *Open for other seeds.* |
 | [bug-611-false-offences](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.* |
 | [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. |
+| [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
+| [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
+| [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
+| [113](bug-113-backup-cannot-be-restored.md) | A backup could not be restored as it was. |
+| [117](bug-117-prune-from-an-empty-file.md) | `apply --prune` on an empty file deleted every query. |
+| [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
+| [219](bug-219-dropped-groups-linger.md) | The Prometheus query API showed groups that an answer had dropped. |
+| [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
+| [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |

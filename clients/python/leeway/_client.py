@@ -94,7 +94,9 @@ class Client:
         """
         options = [f"{name}=true" for name, on in (("fresh", fresh), ("stale", stale)) if on]
         path = _path_of(id) + "/answer" + ("?" + "&".join(options) if options else "")
-        body, server_time = self._request("GET", path)
+        # A first read must follow whatever was read elsewhere, and later ones are ordered here.
+        headers = {"Last-Event-ID": "0"} if self._latest.holds(id) else {}
+        body, server_time = self._request("GET", path, headers=headers)
         self._latest.admit(Held.of(Answer.from_json(body), server_time))
         return self._latest.current(id).answer
 
@@ -140,12 +142,15 @@ class Client:
             raise ValueError("give a list of one or more ids, or None to watch every query")
         return Watch(self._coordinators, self._latest, wanted or [])
 
-    def _request(self, method: str, path: str, body: Json | None = None) -> tuple[Json, ServerTime]:
+    def _request(
+        self, method: str, path: str, body: Json | None = None, headers: Json | None = None
+    ) -> tuple[Json, ServerTime]:
         if self._used:  # A script that makes one request has no use for measurements.
             self._coordinators.probe_if_due()
         self._used = True
         # One key for all attempts, since a coordinator that we gave up on may yet make the write.
-        key = None if method == "GET" else str(uuid.uuid4())
+        if method != "GET":
+            headers = {"Idempotency-Key": str(uuid.uuid4())}
         deadline_s = local_s() + self._timeout_s
         failures: dict[str, str] = {}
         attempt_s = _ATTEMPT_S
@@ -156,7 +161,7 @@ class Client:
                 if limit_s <= 0:
                     break
                 try:
-                    return self._attempt(address, method, path, body, limit_s, key)
+                    return self._attempt(address, method, path, body, limit_s, headers)
                 except FAILURES as failure:
                     failures[address] = str(failure)
                     self._coordinators.failed(address)
@@ -172,13 +177,13 @@ class Client:
         path: str,
         body: Json | None,
         limit_s: float,
-        key: str | None,
+        headers: Json | None,
     ) -> tuple[Json, ServerTime]:
         """A write is stale if its subject was written after the last reply to this client. The
         refusal brings the client up to date, so it is sent again at once."""
         until_s = local_s() + limit_s
         while True:
-            exchange = self._coordinators.exchange(address, method, path, body, limit_s, key)
+            exchange = self._coordinators.exchange(address, method, path, body, limit_s, headers)
             try:
                 with exchange as (response, sent_s):
                     server_us = int(response.getheader("Leeway-Now-Us", "absent"))

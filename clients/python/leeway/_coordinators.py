@@ -7,7 +7,7 @@ import math
 import ssl
 import threading
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
@@ -107,7 +107,10 @@ class Coordinators:
             for address, path in self._paths.items():
                 if path.is_probe_due():
                     path.probing, path.probed_s = True, local_s()
-                    threading.Thread(target=self._probe, args=(address,), daemon=True).start()
+                    try:
+                        threading.Thread(target=self._probe, args=(address,), daemon=True).start()
+                    except RuntimeError:  # No thread can start now, so the probe is left out.
+                        path.probing = False
 
     def _probe(self, address: str) -> None:
         path, began_s = self._paths[address], local_s()
@@ -142,15 +145,14 @@ class Coordinators:
         path: str,
         body: Json | None,
         silence_s: float,
-        idempotency_key: str | None = None,
+        extra_headers: Mapping[str, str] | None = None,
     ) -> Iterator[tuple[HTTPResponse, float]]:
         """Yields a successful response, and when the request was sent, after any handshake.
         Any one wait on its socket fails after `silence_s`."""
-        headers = {"Content-Type": "application/json"}
+        headers = {"Content-Type": "application/json", **(extra_headers or {})}
         if self._token:
             headers["Authorization"] = f"Bearer {self._token.strip()}"
-        if idempotency_key:
-            headers["Idempotency-Key"] = idempotency_key
+        if "Idempotency-Key" in headers:
             headers["Leeway-After-Sequence"] = self._sequence
         with closing(self._connection(address, silence_s)) as connection:
             connection.connect()

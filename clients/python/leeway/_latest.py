@@ -70,6 +70,10 @@ class LatestAnswers:
             held = self._by_query.get(arrived.answer.query, arrived)
             self._by_query[arrived.answer.query] = max(held, arrived, key=_age)
 
+    def holds(self, query: str) -> bool:
+        with self._lock:
+            return query in self._by_query
+
     def current(self, query: str) -> Held:
         with self._lock:
             return self._by_query[query].now()

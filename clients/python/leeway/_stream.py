@@ -8,11 +8,12 @@ import random
 import threading
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from http.client import HTTPResponse
 
 from ._coordinators import FAILURES, Coordinators
 from ._latest import ServerTime, local_s
-from ._model import Json, LeewayError, Unavailable
+from ._model import Denied, Json, LeewayError, Unavailable
 
 _LOG = logging.getLogger("leeway")
 
@@ -27,6 +28,8 @@ _MAX_LINE_BYTES = 64 << 20  # Above the largest answer: 1,000 groups that each r
 class StreamReader(threading.Thread):
     """Hands each event but the heartbeats to `on_event`, until `stopping` is set.
 
+    If it cannot go on, as when its token is refused, it gives the reason to `on_end`.
+
     To leave an unhealthy coordinator, or to move to a better one, it starts a second reader there,
     and ends once it has read up to that one's first heartbeat. So a move leaves no gap. If that one
     fails first, or the reason for the move has gone by then, this one carries on.
@@ -37,6 +40,7 @@ class StreamReader(threading.Thread):
         coordinators: Coordinators,
         ids: list[str],
         on_event: Callable[[str, Json, ServerTime], None],
+        on_end: Callable[[Exception], None],
         stopping: threading.Event,
         predecessor: StreamReader | None = None,
     ) -> None:
@@ -44,6 +48,7 @@ class StreamReader(threading.Thread):
         self._coordinators = coordinators
         self._ids = ids
         self._on_event = on_event
+        self._on_end = on_end
         self._stopping = stopping
         self._predecessor = predecessor
         self._successor: StreamReader | None = None
@@ -51,8 +56,16 @@ class StreamReader(threading.Thread):
         self._failures_in_a_row = 0
         self._wants_to_move = False
         self._next_attempt_s = 0.0  # To leave an unhealthy coordinator, once all have been tried.
+        self._denial: Denied | None = None  # The first since a heartbeat.
+        self._tries_left = 0
 
     def run(self) -> None:
+        try:
+            self._read()
+        except Exception as failure:
+            self._on_end(failure)
+
+    def _read(self) -> None:
         address = self._coordinators.in_order()[0]
         while not self._stopping.is_set() and self._replaced_at_us is None:
             self._coordinators.probe_if_due()
@@ -62,12 +75,21 @@ class StreamReader(threading.Thread):
                 self._coordinators.failed(address)
                 if self._predecessor:
                     return
+                self._raise_if_denied_by_all(failure)
                 level = logging.DEBUG if self._all_have_failed() else logging.WARNING
                 _LOG.log(level, "%s: %s", address, failure)
                 self._failures_in_a_row += 1
                 if self._all_have_failed():
                     self._stopping.wait(_PAUSE_S * random.uniform(0.5, 1.5))
                 address = self._coordinators.in_order()[0]
+
+    def _raise_if_denied_by_all(self, failure: Exception) -> None:
+        """A refusal is final once every coordinator has been tried since."""
+        if self._denial is None and isinstance(failure, Denied):
+            self._denial, self._tries_left = failure, len(self._coordinators.in_order())
+        self._tries_left -= 1
+        if self._denial and self._tries_left <= 0:
+            raise self._denial
 
     def _all_have_failed(self) -> bool:
         return self._failures_in_a_row >= len(self._coordinators.in_order())
@@ -87,6 +109,7 @@ class StreamReader(threading.Thread):
                 if self._stopping.is_set():
                     return
                 if name == "heartbeat":
+                    self._denial = None
                     now_us = data["now_us"]
                     if self._replaced_at_us is not None and now_us >= self._replaced_at_us:
                         return
@@ -151,9 +174,10 @@ class StreamReader(threading.Thread):
     def _start_successor(self) -> None:
         self._wants_to_move = True
         self._successor = StreamReader(
-            self._coordinators, self._ids, self._on_event, self._stopping, self
+            self._coordinators, self._ids, self._on_event, self._on_end, self._stopping, self
         )
-        self._successor.start()
+        with suppress(RuntimeError):  # If no thread can start now, this one carries on.
+            self._successor.start()
 
     def _silence_s(self, address: str) -> float:
         """Three heartbeats and a little. On a long path it allows for a heartbeat that is lost, is

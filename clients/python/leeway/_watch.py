@@ -22,6 +22,8 @@ class Watch:
     An answer stands until the next one for the same query, which is an unavailable one if nothing
     newer comes before it expires. A slow consumer skips to the newest answers and estimates, and
     beyond 10,000 waiting notices it loses the oldest. Use it in a `with` block, or call `close`.
+
+    It raises `Denied` once its token is refused, and then none of its answers stands any longer.
     """
 
     def __init__(self, coordinators: Coordinators, latest: LatestAnswers, ids: list[str]) -> None:
@@ -34,7 +36,8 @@ class Watch:
         self._due: dict[str, bool] = {}  # Queries to look at, in turn, and whether each exists.
         self._shown: dict[str, Held] = {}
         self._next_expiry_s = math.inf
-        StreamReader(coordinators, ids, self._take_in, self._closed).start()
+        self._failure: Exception | None = None
+        StreamReader(coordinators, ids, self._take_in, self._end, self._closed).start()
 
     def __enter__(self) -> Watch:
         return self
@@ -60,6 +63,8 @@ class Watch:
                         return estimate
                 else:
                     self._changed.wait(min(_LONGEST_WAIT_S, self._next_expiry_s - local_s()))
+        if self._failure:
+            raise self._failure
         raise StopIteration
 
     def close(self) -> None:
@@ -67,6 +72,12 @@ class Watch:
         with self._changed:
             self._closed.set()
             self._changed.notify_all()
+
+    def _end(self, failure: Exception) -> None:
+        with self._changed:
+            if not self._closed.is_set():
+                self._failure = failure
+            self.close()
 
     def _take_in(self, name: str, data: Json, server_time: ServerTime) -> None:
         with self._changed:

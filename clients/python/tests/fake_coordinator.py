@@ -73,7 +73,7 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_header("Leeway-Now-Us", str(now_us()))
             self.send_header("Leeway-Sequence", str(self.server.sequence))
             self.end_headers()
-            if self.path == "/v1/watch":
+            if self.path == "/v1/watch" and status == 200:
                 self._stream()
             else:
                 self.wfile.write(json.dumps(body).encode())

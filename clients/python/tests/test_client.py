@@ -193,6 +193,34 @@ class WatchTest(WithTwoCoordinators):
 
         self.expect(watch, "a bounded 300")
 
+    def test_ends_once_its_token_is_refused(self) -> None:
+        self.first.reply = 401, {"error": {"code": "unauthenticated", "message": "who?"}}
+        self.second.stop()
+
+        with self.assertRaises(Denied):
+            next(self.watch())
+
+    def test_outlasts_a_refusal_by_one_coordinator(self) -> None:
+        self.first.reply = 401, {"error": {"code": "unauthenticated", "message": "who?"}}
+        self.second.events.append(("answer", answer("a", 100)))
+
+        self.expect(self.watch(), "a bounded 100")
+
+    @mock.patch("leeway._coordinators._PROBE_INTERVAL_S", 0.01)
+    def test_outlasts_a_time_in_which_no_thread_can_start(self) -> None:
+        self.first.events.append(("answer", answer("a", 100)))
+        watch = self.watch()
+        self.expect(watch, "a bounded 100")
+
+        with mock.patch("leeway._coordinators.threading") as threads:
+            start = threads.Thread.return_value.start
+            start.side_effect = RuntimeError("can't start new thread")
+            while not start.called:
+                time.sleep(0.01)
+        self.first.events.append(("answer", answer("a", 200)))
+
+        self.expect(watch, "a bounded 200")
+
     def test_shows_what_unhealthy_coordinators_say_when_there_is_no_other(self) -> None:
         for coordinator in self.first, self.second:
             coordinator.healthy = False

@@ -60,6 +60,12 @@ public final class ApplyCommand implements Callable<Integer> {
   boolean pruneMetrics;
 
   @Option(
+      names = "--force",
+      description =
+          "Prune even if the file has no queries, or no metrics, so that all are deleted.")
+  boolean force;
+
+  @Option(
       names = "--watch",
       description = "Then print the answers of the file's queries, until Ctrl-C.")
   boolean watch;
@@ -144,6 +150,7 @@ public final class ApplyCommand implements Callable<Integer> {
               }
             });
     if (prune) {
+      refuseToDeleteAll("queries", manifest.queries().size(), registered.size());
       registered.forEach(
           (id, old) ->
               steps.put(new Change("query", id, old.query(), null), () -> client.deleteQuery(id)));
@@ -153,12 +160,24 @@ public final class ApplyCommand implements Callable<Integer> {
   /** These come last, after the queries that used them have been changed or deleted. */
   private void planMetricDeletions(Manifest manifest, LeewayClient client) {
     List<String> wanted = manifest.metrics().stream().map(Metric::name).toList();
-    for (Metric old : client.listMetrics()) {
+    List<Metric> declared = client.listMetrics();
+    refuseToDeleteAll("metrics", wanted.size(), declared.size());
+    for (Metric old : declared) {
       if (!wanted.contains(old.name())) {
         steps.put(
             new Change("metric", old.name(), spell(old), null),
             () -> client.deleteMetric(old.name()));
       }
+    }
+  }
+
+  /** A template that fails leaves an empty file. */
+  private void refuseToDeleteAll(String kind, int inFile, int inCluster) {
+    if (inFile == 0 && inCluster > 0 && !force && !dryRun) {
+      throw new CommandFailure(
+          Exit.BAD_INPUT,
+          "%s has no %s, so all %d would be deleted. Nothing was changed; if you mean it, add --force"
+              .formatted(file, kind, inCluster));
     }
   }
 

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import java.io.IOException;
@@ -23,7 +22,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import org.yaml.snakeyaml.LoaderOptions;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Reads what Prometheus's file and HTTP service discovery read, and joins it into one document. */
 final class DiscoveryFiles {
@@ -35,10 +37,16 @@ final class DiscoveryFiles {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private final HttpClient http =
-      HttpClient.newBuilder()
-          .connectTimeout(FETCH_TIMEOUT)
-          .followRedirects(HttpClient.Redirect.NORMAL)
-          .build();
+      HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
+  private final Duration fetchTimeout;
+
+  DiscoveryFiles() {
+    this(FETCH_TIMEOUT);
+  }
+
+  DiscoveryFiles(Duration fetchTimeout) {
+    this.fetchTimeout = fetchTimeout;
+  }
 
   /** Fails unless every one of the files and URLs holds a list, since a part is no inventory. */
   String read(List<String> places) throws InterruptedException {
@@ -62,26 +70,29 @@ final class DiscoveryFiles {
     if (place.startsWith("http://") || place.startsWith("https://")) {
       return JSON.readTree(fetch(URI.create(place)));
     }
-    ObjectMapper mapper = place.endsWith(".yml") || place.endsWith(".yaml") ? yaml() : JSON;
-    return mapper.readTree(Files.readAllBytes(Path.of(place)));
+    byte[] content = Files.readAllBytes(Path.of(place));
+    boolean isYaml = place.endsWith(".yml") || place.endsWith(".yaml");
+    return isYaml ? YamlTargets.read(content) : JSON.readTree(content);
   }
 
+  /** A request's own timeout would stop counting at the headers, and miss a stalled body. */
   private byte[] fetch(URI address) throws IOException, InterruptedException {
-    HttpResponse<byte[]> response =
-        http.send(
-            HttpRequest.newBuilder(address).timeout(FETCH_TIMEOUT).build(),
-            HttpResponse.BodyHandlers.ofByteArray());
-    if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-      throw new IOException("HTTP " + response.statusCode());
+    Future<HttpResponse<byte[]>> exchange =
+        http.sendAsync(
+            HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      HttpResponse<byte[]> response = exchange.get(fetchTimeout.toMillis(), TimeUnit.MILLISECONDS);
+      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+        throw new IOException("HTTP " + response.statusCode());
+      }
+      return response.body();
+    } catch (TimeoutException e) {
+      throw new IOException("no whole reply came in " + fetchTimeout.toSeconds() + " s", e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } finally {
+      exchange.cancel(true);
     }
-    return response.body();
-  }
-
-  /** The default limit of 3 MB is too small for a large fleet. */
-  private static ObjectMapper yaml() {
-    LoaderOptions options = new LoaderOptions();
-    options.setCodePointLimit(Integer.MAX_VALUE);
-    return new ObjectMapper(YAMLFactory.builder().loaderOptions(options).build());
   }
 
   private static String describe(IOException failure) {

@@ -40,15 +40,10 @@ public final class SettingsCommand implements Runnable {
   @Override
   public void run() {
     LeewayClient client = options.client();
-    Settings before = client.getSettings();
     Settings after =
-        new Settings(
-            lease == null ? before.leaseMs() : lease.toMillis(),
-            retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis(),
-            estimateBudget == null ? before.estimateBudget() : estimateBudget);
-    if (lease != null || retireAfter != null || estimateBudget != null) {
-      client.putSettings(after);
-    }
+        lease == null && retireAfter == null && estimateBudget == null
+            ? client.getSettings()
+            : client.updateSettings(this::change);
     Table table =
         new Table()
             .row("lease", seconds(after.leaseMs()))
@@ -61,6 +56,13 @@ public final class SettingsCommand implements Runnable {
                     ? "off"
                     : AnswerText.number(after.estimateBudget()) + " a minute for each source");
     options.print(after, table::toString);
+  }
+
+  private Settings change(Settings before) {
+    return new Settings(
+        lease == null ? before.leaseMs() : lease.toMillis(),
+        retireAfter == null ? before.retireAfterMs() : retireAfter.toMillis(),
+        estimateBudget == null ? before.estimateBudget() : estimateBudget);
   }
 
   private static String seconds(long ms) {

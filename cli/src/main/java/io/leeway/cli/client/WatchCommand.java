@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Mixin;
@@ -60,6 +61,7 @@ public final class WatchCommand implements Callable<Integer> {
   private final CountDownLatch answered = new CountDownLatch(1);
   private final Set<String> unanswered = ConcurrentHashMap.newKeySet();
   private volatile boolean everConnected;
+  private volatile @Nullable LeewayException denial;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -84,6 +86,10 @@ public final class WatchCommand implements Callable<Integer> {
       while (!done.await(WARNING_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         warnedOf = warn(client, warnedOf);
       }
+    }
+    LeewayException refusal = denial;
+    if (refusal != null) {
+      throw refusal;
     }
     return Exit.OK.code();
   }
@@ -195,6 +201,13 @@ public final class WatchCommand implements Callable<Integer> {
       if (!why.equals(troubles.put(coordinator, why))) {
         options.remark(coordinator + ": " + why);
       }
+    }
+
+    @Override
+    public void onDenied(LeewayException refusal) {
+      denial = refusal;
+      done.countDown();
+      answered.countDown();
     }
 
     private String line(String time, String query, String style, Object label, String detail) {

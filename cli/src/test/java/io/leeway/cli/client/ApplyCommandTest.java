@@ -6,6 +6,7 @@ import io.leeway.cli.client.StubCoordinator.Run;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -82,6 +83,23 @@ class ApplyCommandTest {
     assertThat(coordinator.leeway("apply", file, "-n", "--prune").out()).doesNotContain("metric");
     assertThat(coordinator.leeway("apply", file, "-n", "--prune", "--prune-metrics").out())
         .containsSubsequence("- query tighter", "- metric x", "Would make 4 changes.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--prune,queries/stray", "--prune-metrics,metrics/x"})
+  void anEmptyFilePrunesNothingUnlessForced(String option, String pruned, @TempDir Path dir)
+      throws IOException {
+    String file = manifest(dir, "");
+
+    Run refused = coordinator.leeway("apply", file, option);
+    assertThat(coordinator.received.keySet()).allMatch(request -> request.startsWith("GET"));
+    assertThat(refused.exit()).isEqualTo(2);
+    assertThat(refused.err()).contains("--force");
+
+    List.of("queries/same", "queries/stray", "queries/tighter", "metrics/x")
+        .forEach(path -> coordinator.reply("DELETE /v1/" + path, 200, "{}"));
+    assertThat(coordinator.leeway("apply", file, option, "--force").exit()).isZero();
+    assertThat(coordinator.received).containsKey("DELETE /v1/" + pruned);
   }
 
   @Test

@@ -149,6 +149,18 @@ class ClientCommandsTest {
   }
 
   @Test
+  @Timeout(15)
+  void aWatchWhoseTokenIsRefusedEnds() {
+    coordinator.reply(
+        "POST /v1/watch", 401, "{\"error\":{\"code\":\"unauthenticated\",\"message\":\"who?\"}}");
+
+    Run run = coordinator.leeway("watch", "eu");
+
+    assertThat(run.exit()).isEqualTo(7);
+    assertThat(run.err()).contains("who?");
+  }
+
+  @Test
   void aDrainFailsWhileTheCoordinatorStillOwnsZones() {
     coordinator.reply("PUT /v1/coordinators/c1/drain", 200, "{}");
     coordinator.reply("GET /v1/status", 200, "{\"coordinators\":[{\"id\":\"c1\",\"zones\":2}]}");

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Flow;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class EventStream {
 
     void onEvent(EventStream stream, Event event);
 
-    void onBroken(EventStream stream, String why);
+    void onBroken(EventStream stream, LeewayException why);
   }
 
   private final URI coordinator;
@@ -88,20 +89,24 @@ final class EventStream {
     String queries = Json.write(Map.of("queries", selection.ids()));
     // No resume point is sent. It is one timestamp for the whole stream, and would hold back the
     // current answer of a query that lags the others; LatestAnswers drops what is really old.
-    HttpRequest request =
-        transport
-            .newRequest()
-            .uri(coordinator.resolve("/v1/watch"))
-            .header("Content-Type", "application/json")
-            .header("Accept", "text/event-stream")
-            .POST(new Body(HttpRequest.BodyPublishers.ofString(queries)))
-            .build();
-    CompletableFuture<HttpResponse<String>> sent =
-        transport.http().sendAsync(request, this::readBody);
+    Supplier<HttpRequest> request =
+        () ->
+            transport
+                .newRequest()
+                .uri(coordinator.resolve("/v1/watch"))
+                .header("Content-Type", "application/json")
+                .header("Accept", "text/event-stream")
+                .POST(new Body(HttpRequest.BodyPublishers.ofString(queries)))
+                .build();
+    CompletableFuture<HttpResponse<LeewayException>> sent =
+        SpareThreads.send(transport.http(), request, this::readBody);
     exchange = sent;
     sent.whenCompleteAsync(
         (response, failure) ->
-            breakOff(failure == null ? response.body() : Transport.describe(failure)),
+            breakOff(
+                failure == null
+                    ? response.body()
+                    : LeewayException.unavailable(Transport.describe(failure))),
         executor);
   }
 
@@ -159,13 +164,14 @@ final class EventStream {
   }
 
   /** The body's value is the reason why the stream ended. */
-  private BodySubscriber<String> readBody(HttpResponse.ResponseInfo response) {
+  private BodySubscriber<LeewayException> readBody(HttpResponse.ResponseInfo response) {
     int status = response.statusCode();
     if (status != 200) {
       return BodySubscribers.mapping(
-          BodySubscribers.ofByteArray(), body -> Requests.refusal(status, body).getMessage());
+          BodySubscribers.ofByteArray(), body -> Requests.refusal(status, body));
     }
-    return BodySubscribers.fromSubscriber(new Reader(), reader -> "the stream ended");
+    return BodySubscribers.fromSubscriber(
+        new Reader(), reader -> LeewayException.unavailable("the stream ended"));
   }
 
   private void handleBytes(List<ByteBuffer> buffers) {
@@ -174,7 +180,7 @@ final class EventStream {
         parser.feed(buffer);
       }
     } catch (IOException e) {
-      breakOff("unreadable stream: " + e.getMessage());
+      breakOff(LeewayException.unavailable("unreadable stream: " + e.getMessage()));
     }
     // Taken afterwards, so that a slow listener is not mistaken for a silent coordinator.
     heardUs = clock.nowUs();
@@ -220,7 +226,7 @@ final class EventStream {
     heldBack.trimToSize();
   }
 
-  private void breakOff(String why) {
+  private void breakOff(LeewayException why) {
     if (!closed) {
       close();
       owner.onBroken(this, why);
@@ -278,7 +284,7 @@ final class EventStream {
 
     @Override
     public void onError(Throwable failure) {
-      executor.execute(() -> breakOff(Transport.describe(failure)));
+      executor.execute(() -> breakOff(LeewayException.unavailable(Transport.describe(failure))));
     }
 
     @Override

@@ -37,7 +37,10 @@ final class HedgedRequest implements AutoCloseable {
     long sentUs = clock.nowUs();
     // The request's own timeout would stop counting at the headers, and miss a stalled body.
     Attempt attempt =
-        new Attempt(coordinator, sentUs, http.sendAsync(request, BodyHandlers.ofByteArray()));
+        new Attempt(
+            coordinator,
+            sentUs,
+            SpareThreads.send(http, () -> request, BodyHandlers.ofByteArray()));
     started.add(attempt);
     latestEnded = false;
     attempt.exchange().whenComplete((response, failure) -> ended.add(attempt));

@@ -43,6 +43,10 @@ final class LatestAnswers {
     this.maxQueries = maxQueries;
   }
 
+  synchronized boolean holds(String query) {
+    return byQuery.containsKey(query);
+  }
+
   /** Takes in an answer, and returns the newest for its query: this one, or an earlier arrival. */
   synchronized Held admit(Held arrived) {
     Answer answer = arrived.answer();

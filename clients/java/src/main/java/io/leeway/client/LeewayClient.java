@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,12 +101,12 @@ public final class LeewayClient implements AutoCloseable {
 
   /** The query's latest answer. This costs the sources nothing. */
   public Answer answer(String id) {
-    return read(path("queries", id) + "/answer");
+    return read(id, "");
   }
 
   /** An answer for now and not for the last beat. This costs a message from each member. */
   public Answer freshAnswer(String id) {
-    return read(path("queries", id) + "/answer?fresh=true");
+    return read(id, "?fresh=true");
   }
 
   /**
@@ -113,7 +114,7 @@ public final class LeewayClient implements AutoCloseable {
    * This is for operators: such an answer is never bounded or usable.
    */
   public Answer staleAnswer(String id) {
-    return read(path("queries", id) + "/answer?stale=true");
+    return read(id, "?stale=true");
   }
 
   /** All who are missing from the query's latest answer, which itself names only 100. */
@@ -187,6 +188,14 @@ public final class LeewayClient implements AutoCloseable {
     requests.put("/v1/settings", settings, Object.class);
   }
 
+  /**
+   * Changes some settings and returns them all. It loses no change that someone else makes at the
+   * same time: the function is then called again, with the newer settings.
+   */
+  public Settings updateSettings(UnaryOperator<Settings> change) {
+    return requests.update("/v1/settings", Settings.class, change);
+  }
+
   /** The queries, metrics, sources and settings as of one moment, as JSON. */
   public String backup() {
     return requests.download("/v1/backup");
@@ -234,8 +243,13 @@ public final class LeewayClient implements AutoCloseable {
     watches.forEach(Watch::close);
   }
 
-  private Answer read(String path) {
-    Requests.Reply<Answer> reply = requests.get(path, Answer.class);
+  /** A first read must follow whatever was read elsewhere, and later ones are ordered here. */
+  private Answer read(String id, String parameters) {
+    String path = path("queries", id) + "/answer" + parameters;
+    Requests.Reply<Answer> reply =
+        latest.holds(id)
+            ? requests.getUnordered(path, Answer.class)
+            : requests.get(path, Answer.class);
     return latest.admit(Held.of(reply.body(), reply.time())).at(clock.nowUs()).answer();
   }
 
@@ -312,7 +326,8 @@ public final class LeewayClient implements AutoCloseable {
     }
 
     /**
-     * Where timers and listeners run. By default all the clients of a process share a small pool.
+     * Where timers and listeners run. By default a listener never waits for a thread. In a pool of
+     * your own, one that blocks may delay the withdrawals of other watches.
      */
     public Builder scheduler(ScheduledExecutorService scheduler) {
       this.scheduler = scheduler;
@@ -324,6 +339,7 @@ public final class LeewayClient implements AutoCloseable {
           new Transport(
               Objects.requireNonNullElseGet(http, Transport::sharedHttp),
               Objects.requireNonNullElseGet(scheduler, Transport::sharedScheduler),
+              scheduler == null ? SpareThreads.orElse(Transport.sharedScheduler()) : scheduler,
               token);
       return new LeewayClient(
           new Coordinators(coordinators, transport.http(), probeIntervalUs), transport, timeout);

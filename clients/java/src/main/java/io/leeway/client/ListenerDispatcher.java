@@ -37,6 +37,8 @@ final class ListenerDispatcher {
   }
 
   void show(Event event, ServerTime time) {
+    // A slow listener may take long over one batch of events.
+    poll();
     if (event instanceof Event.Answered answered) {
       showAnswer(Held.of(answered.answer(), time));
     } else if (event instanceof Event.Estimated estimated) {
@@ -61,6 +63,18 @@ final class ListenerDispatcher {
   /** After this, a query's current answer is delivered anew if the query is watched again. */
   void forget(Set<String> queries) {
     queries.forEach(shown::remove);
+  }
+
+  /** Withdraws every answer, since none would expire once the watch has ended. */
+  void end(LeewayException why) {
+    for (Held held : List.copyOf(shown.values())) {
+      if (held.answer().status() != Answer.Status.UNAVAILABLE) {
+        Answer withdrawn = held.answer().expiredAt(held.answer().timestampUs());
+        tellOf(withdrawn.query(), () -> listener.onAnswer(withdrawn));
+      }
+    }
+    shown.clear();
+    tell(() -> listener.onDenied(why));
   }
 
   void connected(URI coordinator) {
@@ -112,7 +126,7 @@ final class ListenerDispatcher {
   private static void tell(Runnable call) {
     try {
       call.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       LOG.log(Level.ERROR, "a watch's listener threw", e);
     }
   }

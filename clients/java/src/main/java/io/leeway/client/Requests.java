@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,28 @@ final class Requests {
 
   <T> Reply<T> get(String path, Class<T> type) {
     return send(transport.newRequest().GET(), path, type);
+  }
+
+  /** Reads an answer without waiting for one that other coordinators may already have given. */
+  <T> Reply<T> getUnordered(String path, Class<T> type) {
+    return send(transport.newRequest().header("Last-Event-ID", "0").GET(), path, type);
+  }
+
+  /** Reads a thing and writes it back changed, and begins again if it was written in between. */
+  <T> T update(String path, Class<T> type, UnaryOperator<T> change) {
+    long deadlineUs = clock.nowUs() + timeoutUs;
+    while (true) {
+      HttpRequest.Builder request = write().header(AFTER_SEQUENCE_HEADER, Long.toString(sequence));
+      T changed = change.apply(get(path, type).body());
+      try {
+        send(withJson(request, "PUT", Json.write(changed)), path, Object.class);
+        return changed;
+      } catch (LeewayException e) {
+        if (!e.code().equals(STALE_WRITE) || clock.nowUs() >= deadlineUs) {
+          throw e;
+        }
+      }
+    }
   }
 
   <T> T put(String path, Object body, Class<T> type) {
@@ -135,6 +158,9 @@ final class Requests {
               if (!isStale(response)) {
                 return conclude(ended, response, type);
               }
+              if (!followsLatest(request.build())) {
+                throw refusal(response.statusCode(), response.body());
+              }
               failures.put(ended.coordinator(), "others kept writing the same thing");
               if (ended.coordinator().equals(coordinator) && clock.nowUs() < untilUs) {
                 attempts.start(coordinator, addressed(request, coordinator, path));
@@ -162,9 +188,15 @@ final class Requests {
 
   private HttpRequest addressed(HttpRequest.Builder request, URI coordinator, String path) {
     HttpRequest built = request.uri(coordinator.resolve(path)).build();
-    return built.headers().firstValue(KEY_HEADER).isEmpty()
-        ? built
-        : request.setHeader(AFTER_SEQUENCE_HEADER, Long.toString(sequence)).build();
+    return followsLatest(built)
+        ? request.copy().header(AFTER_SEQUENCE_HEADER, Long.toString(sequence)).build()
+        : built;
+  }
+
+  /** Whether it is a write that does not depend on what it replaces. */
+  private static boolean followsLatest(HttpRequest request) {
+    return request.headers().firstValue(KEY_HEADER).isPresent()
+        && request.headers().firstValue(AFTER_SEQUENCE_HEADER).isEmpty();
   }
 
   private static boolean isStale(HttpResponse<byte[]> response) {

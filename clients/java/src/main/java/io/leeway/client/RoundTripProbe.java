@@ -105,7 +105,7 @@ final class RoundTripProbe {
   private CompletableFuture<HttpResponse<Void>> sample(HttpClient http) {
     long sentNs = System.nanoTime();
     CompletableFuture<HttpResponse<Void>> exchange =
-        http.sendAsync(request, BodyHandlers.discarding());
+        SpareThreads.send(http, () -> request, BodyHandlers.discarding());
     return exchange
         .thenApply(reply -> note(reply, (System.nanoTime() - sentNs) / 1_000))
         .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)

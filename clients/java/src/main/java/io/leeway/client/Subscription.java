@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class Subscription implements EventStream.Owner {
   private final Transport transport;
   private final Executor executor;
   private final ListenerDispatcher dispatcher;
+  private final Consumer<LeewayException> onDenied;
 
   private @Nullable EventStream candidate;
   private @Nullable EventStream current;
@@ -37,6 +39,10 @@ final class Subscription implements EventStream.Owner {
   /** Kept until it has brought all the notices that were sent before its successor subscribed. */
   private @Nullable EventStream previous;
 
+  /** The first refusal of the token since any stream was heard from. */
+  private @Nullable LeewayException denial;
+
+  private int failuresSinceDenial;
   private int failuresInARow;
   private long nextAttemptUs;
   private long stayUntilUs;
@@ -52,7 +58,9 @@ final class Subscription implements EventStream.Owner {
       LocalClock clock,
       Transport transport,
       Executor executor,
-      ListenerDispatcher dispatcher) {
+      ListenerDispatcher dispatcher,
+      Consumer<LeewayException> onDenied) {
+    this.onDenied = onDenied;
     this.coordinators = coordinators;
     this.clock = clock;
     this.transport = transport;
@@ -92,6 +100,7 @@ final class Subscription implements EventStream.Owner {
 
   @Override
   public void onHeartbeat(EventStream stream) {
+    denial = null;
     coordinators.probeIfDue();
     if (stream == previous && (current == null || stream.hasReached(current))) {
       closePrevious();
@@ -111,8 +120,12 @@ final class Subscription implements EventStream.Owner {
   }
 
   @Override
-  public void onBroken(EventStream stream, String why) {
-    drop(stream, why);
+  public void onBroken(EventStream stream, LeewayException why) {
+    if (denial == null && why.kind() == LeewayException.Kind.DENIED) {
+      denial = why;
+      failuresSinceDenial = 0;
+    }
+    drop(stream, String.valueOf(why.getMessage()));
   }
 
   /** Selections are compared by identity: a query removed and added again needs its answer anew. */
@@ -247,6 +260,9 @@ final class Subscription implements EventStream.Owner {
           clock.nowUs() + ThreadLocalRandom.current().nextLong(pauseUs / 2, pauseUs * 3 / 2);
     }
     dispatcher.trouble(stream.coordinator(), why);
+    if (denial != null && ++failuresSinceDenial >= coordinators.count() && current == null) {
+      onDenied.accept(denial);
+    }
   }
 
   private void closePrevious() {

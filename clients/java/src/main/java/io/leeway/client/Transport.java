@@ -4,6 +4,7 @@ import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
@@ -11,12 +12,17 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
 /**
- * The threads behind clients: one that reads every socket, and a few that run timers and listeners.
- * All the clients of a process share them unless told otherwise, so a client costs no thread.
+ * The threads behind clients: one that reads every socket, one for timers, and the {@link
+ * SpareThreads}. All the clients of a process share them unless told otherwise, so an idle client
+ * costs no thread.
+ *
+ * @param listeners runs the work of watches, and so their listeners
  */
-record Transport(HttpClient http, ScheduledExecutorService scheduler, Supplier<String> token) {
-  private static final int MAX_THREADS = 8;
-
+record Transport(
+    HttpClient http,
+    ScheduledExecutorService scheduler,
+    Executor listeners,
+    Supplier<String> token) {
   /** A request that bears the token, if there is one. */
   HttpRequest.Builder newRequest() {
     String secret = token.get().strip();
@@ -63,12 +69,6 @@ record Transport(HttpClient http, ScheduledExecutorService scheduler, Supplier<S
     static final HttpClient HTTP = newHttp().build();
 
     static final ScheduledExecutorService SCHEDULER =
-        Executors.newScheduledThreadPool(
-            Math.max(2, Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors())),
-            task -> {
-              Thread thread = new Thread(task, "leeway-client");
-              thread.setDaemon(true);
-              return thread;
-            });
+        Executors.newSingleThreadScheduledExecutor(SpareThreads::newDaemon);
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * A live feed of answers over one connection, which moves to another coordinator when it must. It
- * runs until it is closed. Any thread may call, a listener included.
+ * runs until it is closed, or its token is refused. Any thread may call, a listener included.
  */
 public final class Watch implements AutoCloseable {
   private final LocalClock clock;
@@ -40,10 +40,10 @@ public final class Watch implements AutoCloseable {
     this.clock = clock;
     this.onClose = onClose;
     this.scheduler = transport.scheduler();
-    this.executor = new SerialExecutor(scheduler);
+    this.executor = new SerialExecutor(transport.listeners());
     this.dispatcher = new ListenerDispatcher(listener, () -> wanted, latest, clock);
     this.subscription =
-        new Subscription(coordinators, clock, transport, this::runThenPoll, dispatcher);
+        new Subscription(coordinators, clock, transport, this::runThenPoll, dispatcher, this::end);
   }
 
   /** Starts watching a query, which need not exist yet. The others go on without a gap. */
@@ -69,6 +69,13 @@ public final class Watch implements AutoCloseable {
     wanted = Selection.NONE;
     changed();
     onClose.accept(this);
+  }
+
+  private void end(LeewayException why) {
+    if (!wanted.equals(Selection.NONE)) {
+      dispatcher.end(why);
+      close();
+    }
   }
 
   synchronized void changed() {

@@ -3,8 +3,9 @@ package io.leeway.client;
 import java.net.URI;
 
 /**
- * Receives what a {@link Watch} learns. Calls come one at a time, on threads that watches share: a
- * listener may call the client, but one that blocks for long delays other watches too.
+ * Receives what a {@link Watch} learns. Calls come one at a time. A listener may call the client.
+ * One that blocks delays no other watch, but it cannot itself be told that an answer has expired
+ * until it returns.
  */
 @FunctionalInterface
 public interface WatchListener {
@@ -25,6 +26,15 @@ public interface WatchListener {
   /** A healthy coordinator now serves the watch. */
   default void onConnected(URI coordinator) {}
 
-  /** A coordinator failed. For information only: the watch goes on trying until it is closed. */
+  /** A coordinator failed. For information only: the watch goes on trying. */
   default void onTrouble(URI coordinator, String why) {}
+
+  /**
+   * A coordinator refused the token and no other would serve the watch, which has ended with its
+   * answers withdrawn.
+   */
+  default void onDenied(LeewayException refusal) {
+    System.getLogger(Watch.class.getName())
+        .log(System.Logger.Level.ERROR, "a watch has ended, since its token was refused", refusal);
+  }
 }

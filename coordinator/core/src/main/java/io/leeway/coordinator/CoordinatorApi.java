@@ -36,6 +36,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
@@ -228,6 +229,17 @@ public final class CoordinatorApi {
   /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, nowUs());
+  }
+
+  /**
+   * The last instant for which a query is due, by the earliest and by the latest that the time may
+   * be. No coordinator has yet answered it for an instant beyond the second.
+   */
+  public TimeInterval lastInstantOf(String queryId) {
+    TimeInterval now = wallClock.read().time();
+    return new TimeInterval(
+        rounds.lastInstantOf(queryId, now.earliestUs()),
+        rounds.lastInstantOf(queryId, now.latestUs()));
   }
 
   /**

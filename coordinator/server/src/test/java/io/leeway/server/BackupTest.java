@@ -1,12 +1,14 @@
 package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.client.Answer;
+import io.leeway.client.Inventory;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
 import io.leeway.client.Restored;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +81,55 @@ class BackupTest {
       }
 
       assertThat(restored.get()).isEqualTo(new Restored(0, 3, 0));
+    }
+  }
+
+  @Test
+  void longQueriesAndRetiredSourcesComeBackAsTheyWere() throws Exception {
+    String backup;
+    try (Cluster old = new Cluster(dir.resolve("old"))) {
+      LeewayClient client = old.client(old.coordinator("c1"));
+      client.restore(Backups.ofIdleSources(1));
+      String listed = "[{\"targets\":[\"idle-0\"],\"labels\":{\"rack\":\"r1\"}}]";
+      client.fleet().loadInventory(new Inventory(listed, null), Inventory.LargeChange.REFUSE);
+      client.retireSource("idle-0");
+      client.putMetric(Cluster.LOAD);
+      String values =
+          IntStream.range(0, 440).mapToObj(n -> "語".repeat(32) + n).collect(joining("|"));
+      for (int number = 0; number < 10; number++) {
+        String query = "sum(load{site=~'" + values + "'}) within 1";
+        client.putQuery("q" + number, query, Map.of(), Map.of("summary", "語".repeat(3_900)));
+      }
+      backup = client.backup();
+    }
+
+    try (Cluster fresh = new Cluster(dir.resolve("new"))) {
+      LeewayClient client = fresh.client(fresh.coordinator("other"));
+      client.restore(backup);
+
+      assertThat(client.listQueries()).hasSize(10);
+      JsonNode restored = content(client.backup());
+      assertThat(restored.at("/inventory/0/labels").toString()).isEqualTo("{\"rack\":\"r1\"}");
+      assertThat(restored.at("/retired/0/labels/site").asText()).isEqualTo("idle");
+      assertThat(restored.equals(content(backup))).isTrue();
+    }
+  }
+
+  @Test
+  void theCoordinatorsOwnRankingsAreNoPartOfIt() throws Exception {
+    String ranking =
+        """
+        {"id": "servers-of:Hot", "query": "topk(10, load) within 5%", "revision": 1, "owner": "(alerting)"}""";
+    String without = Backups.ofIdleSources(1);
+    try (Cluster cluster = new Cluster(dir)) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.putMetric(Cluster.LOAD);
+      client.restore(without.replace("\"queries\": []", "\"queries\": [" + ranking + "]"));
+
+      assertThat(client.restore(without).sources()).isEqualTo(1);
+      assertThat(client.backup()).doesNotContain("servers-of:");
+      assertThatThrownBy(() -> client.putQuery("servers-of:Hot", "topk(3, load) within 1%"))
+          .hasMessageContaining("reserved");
     }
   }
 

@@ -128,6 +128,35 @@ class LateWritesTest {
   }
 
   @Test
+  void aLoadThatIsCutOffBeforeItsLabelsMustBeForced() {
+    Inventory whole = new Inventory("[{\"targets\":[\"a0\"],\"labels\":{\"site\":\"a\"}}]", null);
+    Inventory cut = new Inventory("[{\"targets\":[\"a0\"]}]", null);
+    client.fleet().loadInventory(whole, Inventory.LargeChange.FORCE);
+
+    assertThatThrownBy(() -> client.fleet().loadInventory(cut, Inventory.LargeChange.REFUSE))
+        .hasMessageContainingAll("labels", "a0", "force");
+
+    client.fleet().loadInventory(cut, Inventory.LargeChange.FORCE);
+  }
+
+  @Test
+  void twoChangesOfDifferentSettingsBothCount() {
+    long hourMs = 3_600_000;
+    client.putSettings(new Settings(2_000, 0, 1));
+    LeewayClient other = cluster.client(host);
+
+    client.updateSettings(
+        read -> {
+          if (read.estimateBudget() == 1) {
+            other.putSettings(new Settings(2_000, 0, 2));
+          }
+          return new Settings(read.leaseMs(), hourMs, read.estimateBudget());
+        });
+
+    assertThat(client.getSettings()).isEqualTo(new Settings(2_000, hourMs, 2));
+  }
+
+  @Test
   void aPlainRequestWhoseClientHasHungUpCannotUndoALaterOne() throws Exception {
     try (Socket abandoned = connect()) {
       abandoned

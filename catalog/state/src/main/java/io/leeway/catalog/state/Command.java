@@ -5,6 +5,7 @@ import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
+import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
@@ -56,6 +57,7 @@ public interface Command extends MessageCodec.Message {
           .with(15, Refuse.class, in -> new Refuse())
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()))
           .with(90, BeginWrite.class, in -> new BeginWrite(in.choice(BeginWrite.Scope.values())))
+          .with(91, RestoreRetired.class, in -> new RestoreRetired(in.list(Member::read)))
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))
           .with(61, ForgetRelay.class, in -> new ForgetRelay(in.text(), in.text()))
           .with(85, SettleRoster.class, in -> new SettleRoster(in.unsigned(), in.signed()))

@@ -148,6 +148,14 @@ public final class Fleet {
     return allFit ? outcome : Outcome.failed(Kind.INVALID, "the roster is full");
   }
 
+  Outcome restoreRetired(List<Member> saved, Effect effect) {
+    RosterEdit edit = new RosterEdit(rosters);
+    saved.stream()
+        .filter(member -> inventory.containsKey(member.id()) && !rosters.isEnrolled(member.id()))
+        .forEach(edit::putUnenrolled);
+    return commit(edit, effect);
+  }
+
   Outcome stopExpecting(List<String> sources, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : sources) {

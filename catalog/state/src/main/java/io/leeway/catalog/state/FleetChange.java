@@ -3,6 +3,7 @@ package io.leeway.catalog.state;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -93,6 +94,19 @@ public sealed interface FleetChange extends Command {
     @Override
     public void write(WireWriter out) {
       out.texts(sources);
+    }
+  }
+
+  /** Gives expected sources that are not enrolled what a backup has kept from their agents. */
+  record RestoreRetired(List<Member> sources) implements FleetChange {
+    @Override
+    public int minVersion() {
+      return Versions.V6;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.list(sources, Member::write);
     }
   }
 }

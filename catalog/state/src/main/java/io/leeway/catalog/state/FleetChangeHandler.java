@@ -5,6 +5,7 @@ import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
+import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
@@ -45,6 +46,8 @@ final class FleetChangeHandler {
       return fleet.retireSilent(retire.sources(), effect);
     } else if (command instanceof Expect expect) {
       return fleet.expect(expect.sources(), effect);
+    } else if (command instanceof RestoreRetired restore) {
+      return fleet.restoreRetired(restore.sources(), effect);
     } else if (command instanceof StopExpecting stop) {
       return fleet.stopExpecting(stop.sources(), effect);
     } else if (command instanceof ConfirmRetirements) {

@@ -14,6 +14,12 @@ import io.leeway.protocol.wire.WireWriter;
  */
 public record StandingQuery(
     String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
+  /** The owner of the rankings that coordinators register to find the servers behind an alert. */
+  public static final String RANKING_OWNER = "(alerting)";
+
+  /** Begins the id of each such ranking. Users may not put such an id. */
+  public static final String RANKING_PREFIX = "servers-of:";
+
   public StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
     this(id, query, revision, sinceUs, owner, Metadata.NONE);
   }
@@ -24,6 +30,11 @@ public record StandingQuery(
 
   StandingQuery withSince(long instantUs) {
     return new StandingQuery(id, query, revision, instantUs, owner, metadata);
+  }
+
+  /** Whether the coordinators registered it for an alert, and will delete it again. */
+  public boolean isAlertRanking() {
+    return owner.equals(RANKING_OWNER);
   }
 
   void write(WireWriter out) {

@@ -129,6 +129,7 @@ public final class WriteOrder {
     } else if (command instanceof FleetChange.ConfirmRetirements) {
       return List.of("retirements");
     } else if (command instanceof FleetChange.Expect
+        || command instanceof FleetChange.RestoreRetired
         || command instanceof FleetChange.StopExpecting
         || command.equals(new BeginWrite(BeginWrite.Scope.INVENTORY))) {
       return List.of("inventory");

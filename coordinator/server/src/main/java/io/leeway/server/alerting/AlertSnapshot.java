@@ -34,7 +34,7 @@ public record AlertSnapshot(
     for (StandingQuery query : api.catalog().queries().values()) {
       if (query.query().alert() != null) {
         alerts.put(query.id(), new Entry(query, api.latest(query)));
-      } else if (ServerRankings.isOwn(query)) {
+      } else if (query.isAlertRanking()) {
         api.keepAnswering(Set.of(query.id()));
         rankings.put(query.id(), new Entry(query, api.latest(query)));
       }

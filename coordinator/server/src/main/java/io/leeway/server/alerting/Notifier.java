@@ -99,7 +99,11 @@ public final class Notifier implements MeterBinder, AutoCloseable {
               CompletableFuture.supplyAsync(() -> AlertSnapshot.take(api), coordinatorThread).get();
           for (Command change : rankings.changes(snapshot)) {
             coordinatorThread.execute(
-                () -> api.submit(UUID.randomUUID().toString(), change, outcome -> {}));
+                () -> {
+                  if (!ServerRankings.harmsUser(change, api.catalog().queries())) {
+                    api.submit(UUID.randomUUID().toString(), change, outcome -> {});
+                  }
+                });
           }
           states.update(snapshot);
           sendIfDue(states, snapshot.now())

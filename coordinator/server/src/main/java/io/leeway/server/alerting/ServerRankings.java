@@ -30,9 +30,6 @@ import java.util.stream.Stream;
  * for the same one, and a quiet alert costs nothing.
  */
 final class ServerRankings {
-  private static final String OWNER = "(alerting)";
-  private static final String ID_PREFIX = "servers-of:";
-
   /** Limits the queries that are added when many alerts fire at once. */
   private static final int MAX_RANKINGS = 20;
 
@@ -45,8 +42,10 @@ final class ServerRankings {
   private final Map<String, Instant> neededAt = new HashMap<>();
   private final Map<String, Instant> putAt = new HashMap<>();
 
-  static boolean isOwn(StandingQuery query) {
-    return query.owner().equals(OWNER);
+  /** Whether a change would replace a user's query, from before the rankings' ids were reserved. */
+  static boolean harmsUser(Command change, Map<String, StandingQuery> queries) {
+    StandingQuery old = change instanceof Command.PutQuery put ? queries.get(put.id()) : null;
+    return old != null && !old.isAlertRanking();
   }
 
   static boolean hasRanking(StandingQuery alert, AlertSnapshot snapshot) {
@@ -127,7 +126,8 @@ final class ServerRankings {
     }
     Optional<Query> ranking = ServerRanking.of(alert.query());
     ranking.ifPresent(unused -> putAt.put(id, snapshot.now()));
-    return ranking.map(query -> new Command.PutQuery(id, query, OWNER, Metadata.NONE));
+    return ranking.map(
+        query -> new Command.PutQuery(id, query, StandingQuery.RANKING_OWNER, Metadata.NONE));
   }
 
   private static Optional<Result> resultFor(Answer.Group group, Answer ranking) {
@@ -145,7 +145,8 @@ final class ServerRankings {
   }
 
   private static String idOf(StandingQuery alert) {
-    byte[] id = (ID_PREFIX + alert.id()).getBytes(UTF_8);
-    return ID_PREFIX + (id.length <= Names.MAX_LENGTH ? alert.id() : UUID.nameUUIDFromBytes(id));
+    byte[] id = (StandingQuery.RANKING_PREFIX + alert.id()).getBytes(UTF_8);
+    return StandingQuery.RANKING_PREFIX
+        + (id.length <= Names.MAX_LENGTH ? alert.id() : UUID.nameUUIDFromBytes(id));
   }
 }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * The most recent answers, in a fixed number of bytes. Any thread may call.
@@ -18,6 +17,11 @@ import java.util.function.Predicate;
  * less far back they all reach.
  */
 public final class History implements AnswerListener {
+  /** Is shown a point, which says nothing from {@code endUs} on, and returns whether to go on. */
+  interface Visitor {
+    boolean visit(Point point, long endUs);
+  }
+
   private final int capacity;
   private final RecentRankings rankings = new RecentRankings();
   private final List<Page> pages = new ArrayList<>();
@@ -39,7 +43,7 @@ public final class History implements AnswerListener {
   @Override
   public synchronized void onAnswers(List<Answer> answers) {
     for (Answer answer : answers) {
-      Series.samplesOf(answer).forEach(sample -> add(sample.track(), sample.point()));
+      add(answer);
       rankings.add(answer);
     }
   }
@@ -61,7 +65,7 @@ public final class History implements AnswerListener {
     List<Point> points = new ArrayList<>();
     walkBack(
         track,
-        point -> {
+        (point, endUs) -> {
           boolean wanted = point.timestampUs() >= fromUs && points.size() < limit;
           if (wanted && point.timestampUs() <= untilUs) {
             points.add(point);
@@ -86,13 +90,14 @@ public final class History implements AnswerListener {
   }
 
   /** Shows a track's points, newest first, for as long as the visitor returns true. */
-  synchronized void walkBack(Map<String, String> labels, Predicate<Point> visitor) {
+  synchronized void walkBack(Map<String, String> labels, Visitor visitor) {
     Track track = index.find(labels);
     if (track == null) {
       return;
     }
     long number = track.newest;
-    while (number >= oldest && visitor.test(page(number).get(slot(number)))) {
+    while (number >= oldest
+        && visitor.visit(page(number).get(slot(number)), page(number).endUs(slot(number)))) {
       int distance = page(number).distancesBack[slot(number)];
       if (distance == 0) {
         return;
@@ -101,7 +106,20 @@ public final class History implements AnswerListener {
     }
   }
 
-  private void add(Map<String, String> labels, Point point) {
+  /** A group or a leader ends with the first answer that lacks it, as it does in a scrape. */
+  private void add(Answer answer) {
+    Track whole = index.find(Series.trackOf(answer.query()));
+    for (Track track : whole == null ? List.<Track>of() : whole.listed) {
+      if (track.newest >= oldest) {
+        page(track.newest).end(slot(track.newest), answer.timestampUs());
+      }
+    }
+    List<Track> tracks = new ArrayList<>();
+    Series.samplesOf(answer).forEach(sample -> tracks.add(add(sample.track(), sample.point())));
+    tracks.get(0).listed = List.copyOf(tracks.subList(1, tracks.size()));
+  }
+
+  private Track add(Map<String, String> labels, Point point) {
     Track track = index.find(labels);
     // An answer for the same instant is a better one, and takes the earlier one's place.
     if (track == null || track.newestUs != point.timestampUs()) {
@@ -110,6 +128,7 @@ public final class History implements AnswerListener {
     track.newestUs = point.timestampUs();
     track.deleted = false;
     page(track.newest).set(slot(track.newest), point);
+    return track;
   }
 
   /** Gives the next place in the ring to a track. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A run of the history's points, in arrays so that millions of them are no work to collect. */
 final class Page {
   static final int POINTS = 4_096;
-  static final int BYTES_PER_POINT = 6 * Long.BYTES + 6 * Integer.BYTES + 5 * Byte.BYTES;
+  static final int BYTES_PER_POINT = 6 * Long.BYTES + 7 * Integer.BYTES + 5 * Byte.BYTES;
 
   private static final Status[] STATUSES = Status.values();
   private static final Reason[] REASONS = Reason.values();
@@ -26,6 +26,7 @@ final class Page {
 
   private final long[] timestampsUs = new long[POINTS];
   private final int[] shelfLivesUs = new int[POINTS];
+  private final int[] endsAfterUs = new int[POINTS];
   private final long[] revisions = new long[POINTS];
   private final double[] los = new double[POINTS];
   private final double[] his = new double[POINTS];
@@ -43,6 +44,7 @@ final class Page {
   void set(int slot, Point point) {
     timestampsUs[slot] = point.timestampUs();
     shelfLivesUs[slot] = (int) Math.min(point.expiresUs() - point.timestampUs(), Integer.MAX_VALUE);
+    endsAfterUs[slot] = NONE;
     revisions[slot] = point.revision();
     los[slot] = point.lo() == null ? Double.NaN : point.lo();
     his[slot] = point.hi() == null ? Double.NaN : point.hi();
@@ -56,6 +58,16 @@ final class Page {
     withinBound[slot] = point.withinBound();
     actOn[slot] = point.actOn() == null ? NONE : (byte) point.actOn().ordinal();
     alerts[slot] = point.alert() == null ? NONE : (byte) point.alert().ordinal();
+  }
+
+  /** Ends a point's track at the timestamp of an answer that no longer lists it. */
+  void end(int slot, long atUs) {
+    endsAfterUs[slot] = (int) Math.max(0, Math.min(atUs - timestampsUs[slot], Integer.MAX_VALUE));
+  }
+
+  /** When its track ended after a point, or the end of time. */
+  long endUs(int slot) {
+    return endsAfterUs[slot] == NONE ? Long.MAX_VALUE : timestampsUs[slot] + endsAfterUs[slot];
   }
 
   TrackIndex.Track removeTrack(int slot) {

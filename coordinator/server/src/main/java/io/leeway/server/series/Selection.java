@@ -16,7 +16,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.ObjDoubleConsumer;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -183,7 +182,7 @@ public final class Selection {
   }
 
   /** Goes back through the steps as it is shown older and older points. */
-  private static final class Sampler implements Predicate<Point> {
+  private static final class Sampler implements History.Visitor {
     final List<Value> values = new ArrayList<>();
 
     /** At points and at instants. */
@@ -205,11 +204,11 @@ public final class Selection {
      * A query that has gone quiet shows as unavailable for a while, and a deleted one just ends.
      */
     @Override
-    public boolean test(Point point) {
+    public boolean visit(Point point, long endUs) {
       looks++;
-      long endsUs = point.expiresUs() + (deleted ? 0 : LOOKBACK_US);
+      long untilUs = Math.min(endUs, point.expiresUs() + (deleted ? 0 : LOOKBACK_US));
       while (instantUs >= Math.max(steps.startUs(), point.timestampUs())) {
-        Double value = instantUs < endsUs ? series.valueAt(instantUs, point) : null;
+        Double value = instantUs < untilUs ? series.valueAt(instantUs, point) : null;
         if (value != null) {
           values.add(new Value(instantUs, value));
         }

@@ -26,6 +26,9 @@ final class TrackIndex {
     long newestUs;
     boolean deleted;
 
+    /** For the track of a whole query, those of the groups and leaders of its last answer. */
+    List<Track> listed = List.of();
+
     /** Null once it has left the index, since its points may stay in the ring for longer. */
     private @Nullable TrackKey key;
   }

@@ -103,6 +103,13 @@ paths:
           in: query
           description: Wait for an answer about now, instead of taking the last beat's.
           schema: {type: boolean, default: false}
+        - name: after_us
+          in: query
+          description: >-
+            Wait for an answer that is no older than this. Without it, the read waits for the last
+            instant that any coordinator may have answered.
+          schema: {type: integer, format: int64}
+        - $ref: "#/components/parameters/LastEventId"
         - $ref: "#/components/parameters/Stale"
       responses:
         "200":
@@ -1240,6 +1247,7 @@ components:
               name: {type: string}
               sources: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
         inventory: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
+        retired: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
         queries:
           type: array

@@ -16,6 +16,8 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What the scrape and the Prometheus API show of an answer besides its interval. */
@@ -58,6 +60,19 @@ class AlertsAndRankingsTest {
   }
 
   @Test
+  void aGroupEndsWithTheFirstAnswerThatLacksIt() {
+    history.onAnswers(List.of(grouped(10, "a", "b"), grouped(12, "b"), grouped(14, "a", "c")));
+    history.onAnswers(List.of(grouped(14, "a")));
+
+    assertThat(values("leeway_query_status{disk!=''}", 11, 14))
+        .containsExactly(
+            "{disk=a, query=q} 11=2.0 14=2.0", "{disk=b, query=q} 11=2.0 12=2.0 13=2.0");
+    assertThat(history.between(Series.trackOf("q", Map.of("disk", "b")), 0, Long.MAX_VALUE, 10))
+        .extracting(Point::timestampUs)
+        .containsExactly(10 * SECOND, 12 * SECOND);
+  }
+
+  @Test
   void aScrapeHasARankingOnlyWhileItHolds() {
     List<Answer> answers = List.of(ranking(10, "a", "b"));
     List<Answer> unconfirmed = List.of(answer(10, answers.get(0).result().unconfirmed()));
@@ -91,6 +106,15 @@ class AlertsAndRankingsTest {
             List.of(
                 new Ranked(first, Map.of(), range, null, 1, 2),
                 new Ranked(second, Map.of(), range, null, 2, 2))));
+  }
+
+  private static Answer grouped(long atS, String... disks) {
+    Result result = result(List.of());
+    List<Answer.Group> groups =
+        Stream.of(disks)
+            .map(disk -> new Answer.Group(new TreeMap<>(Map.of("disk", disk)), result))
+            .toList();
+    return new Answer("q", 1, atS * SECOND, (atS + 3) * SECOND, result, groups);
   }
 
   private static Answer answer(long atS, Result result) {

@@ -4,7 +4,9 @@ import static io.vertx.core.http.HttpMethod.GET;
 
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.Snapshot;
 import io.leeway.server.http.request.ApiClock;
@@ -19,6 +21,7 @@ import io.vertx.core.Future;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 
@@ -33,6 +36,8 @@ public final class AnswerEndpoints {
   private final ApiClock clock;
 
   record HistoryJson(String query, List<Point> answers) {}
+
+  private record Reading(TimeInterval lastInstant, Snapshot latest) {}
 
   private record Refresh(long instantUs, Snapshot latest) {}
 
@@ -102,16 +107,19 @@ public final class AnswerEndpoints {
 
   private Future<Reply> answer(ApiRequest request) {
     String id = request.id("query id");
-    boolean fresh = request.allowing("fresh", "stale").flag("fresh");
+    boolean fresh = request.allowing("fresh", "stale", "after_us").flag("fresh");
+    OptionalLong afterUs = afterUs(request);
     if (request.flag("stale")) {
       if (fresh) {
         throw ApiException.badRequest("give fresh or stale, and not both");
+      } else if (request.parameter("after_us") != null) {
+        throw ApiException.badRequest("a stale answer is in no order, so leave out after_us");
       }
       return lastKnown(id).map(answer -> reply(request, answer));
     }
     return gateway
         .requireQuery(id)
-        .compose(exists -> fresh ? fresh(id) : current(id))
+        .compose(exists -> fresh ? fresh(id, afterUs.orElse(0)) : inOrder(id, afterUs))
         .map(answer -> reply(request, answer));
   }
 
@@ -119,15 +127,56 @@ public final class AnswerEndpoints {
     return gateway.snapshot(Set.of(id)).map(snapshot -> usable(id, snapshot));
   }
 
-  private Future<Answer> fresh(String id) {
+  private static OptionalLong afterUs(ApiRequest request) {
+    long afterUs = request.whole("after_us", request.wholeHeader("Last-Event-ID", -1));
+    return afterUs < 0 ? OptionalLong.empty() : OptionalLong.of(afterUs);
+  }
+
+  /**
+   * A client that does not say what it has seen may have seen whatever any coordinator has given.
+   */
+  private Future<Answer> inOrder(String id, OptionalLong afterUs) {
+    Set<String> ids = Set.of(id);
+    Future<Reading> taken =
+        gateway.visit(
+            (api, reply) ->
+                api.whenAnswered(
+                    ids,
+                    () ->
+                        reply.accept(new Reading(api.lastInstantOf(id), Snapshot.take(api, ids)))));
+    return taken.compose(
+        reading -> {
+          Answer answer = usable(id, reading.latest());
+          if (!Snapshot.wasPublished(answer)
+              && afterUs.orElse(Long.MAX_VALUE) > answer.timestampUs()) {
+            answer = standIn(reading, answer);
+          }
+          long floorUs = afterUs.orElse(reading.lastInstant().latestUs());
+          return answer.timestampUs() >= floorUs
+              ? Future.succeededFuture(answer)
+              : freshReads.next(id, floorUs);
+        });
+  }
+
+  /** That there is no answer is as true of the last instant as of any earlier one. */
+  private static Answer standIn(Reading reading, Answer none) {
+    return Answer.unavailable(
+        reading.latest().queries().get(0),
+        Math.max(none.timestampUs(), reading.lastInstant().earliestUs()),
+        none.expiresUs(),
+        Reason.NO_CURRENT_ANSWER);
+  }
+
+  private Future<Answer> fresh(String id, long afterUs) {
     return gateway
         .ask(coordinatorApi -> refresh(coordinatorApi, id))
         .compose(
             refresh -> {
               Answer latest = usable(id, refresh.latest());
-              return Snapshot.wasPublished(latest) && latest.timestampUs() >= refresh.instantUs()
+              long floorUs = Math.max(afterUs, refresh.instantUs());
+              return Snapshot.wasPublished(latest) && latest.timestampUs() >= floorUs
                   ? Future.succeededFuture(latest)
-                  : freshReads.next(id, refresh.instantUs());
+                  : freshReads.next(id, floorUs);
             });
   }
 

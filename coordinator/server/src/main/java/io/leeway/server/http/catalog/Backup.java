@@ -23,6 +23,7 @@ import io.leeway.protocol.datagram.Limits;
 import io.leeway.server.http.catalog.CatalogEndpoints.SettingsJson;
 import io.leeway.server.http.request.Body;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -39,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 final class Backup {
   private static final int FORMAT = 1;
 
-  /** So that a command fits an entry of the log, however long the queries are. */
   private static final int QUERIES_PER_COMMAND = 10;
 
   record SavedZone(String name, List<SavedSource> sources) {
@@ -147,6 +147,12 @@ final class Backup {
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
   private List<SavedSource> inventory = List.of();
 
+  /** The sources of the inventory that were retired, with what their agents had added to it. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<SavedSource> retired = List.of();
+
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
@@ -195,21 +201,26 @@ final class Backup {
                   .filter(zone -> !zone.isOfUnenrolled())
                   .map(SavedZone::of)
                   .toList(),
-              queries.stream().map(SavedQuery::of).toList());
-      backup.inventory = saveInventory(expected, roster);
+              queries.stream()
+                  .filter(query -> !query.isAlertRanking())
+                  .map(SavedQuery::of)
+                  .toList());
+      backup.inventory = expected.stream().map(SavedSource::new).toList();
+      backup.retired = saveRetired(expected, roster);
       backup.maintenance = windows;
       return backup;
     };
   }
 
-  private static List<SavedSource> saveInventory(List<Member> expected, Roster roster) {
-    Map<String, SavedSource> unenrolled =
-        roster.zones().stream()
-            .filter(Zone::isOfUnenrolled)
-            .flatMap(zone -> zone.members().stream())
-            .collect(Collectors.toMap(Member::id, SavedSource::new));
-    return expected.stream()
-        .map(member -> unenrolled.getOrDefault(member.id(), new SavedSource(member)))
+  private static List<SavedSource> saveRetired(List<Member> expected, Roster roster) {
+    Map<String, Member> byId =
+        expected.stream().collect(Collectors.toMap(Member::id, member -> member));
+    return roster.zones().stream()
+        .filter(Zone::isOfUnenrolled)
+        .flatMap(zone -> zone.members().stream())
+        .filter(member -> byId.containsKey(member.id()) && !member.equals(byId.get(member.id())))
+        .sorted(Comparator.comparing(Member::id))
+        .map(SavedSource::new)
         .toList();
   }
 
@@ -239,6 +250,11 @@ final class Backup {
     }
     List<Member> expected = inventory.stream().map(SavedSource::member).toList();
     commands.addAll(Batches.of(expected, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
+    if (!retired.isEmpty()) {
+      List<Member> members = retired.stream().map(SavedSource::member).toList();
+      commands.addAll(
+          Batches.of(members, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreRetired::new));
+    }
     for (MaintenanceWindow window : maintenance) {
       commands.addAll(
           Batches.of(

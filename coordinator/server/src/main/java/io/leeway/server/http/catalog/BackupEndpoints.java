@@ -91,7 +91,7 @@ public final class BackupEndpoints {
         backup.queries().stream()
             .collect(Collectors.toMap(SavedQuery::id, SavedQuery::revision, Math::max));
     for (StandingQuery query : present) {
-      if (saved.getOrDefault(query.id(), 0L) != query.revision()) {
+      if (!query.isAlertRanking() && saved.getOrDefault(query.id(), 0L) != query.revision()) {
         throw new ApiException(
             Code.CONFLICT,
             "the query %s here is not the backup's; restore into a new cluster, or delete it first"

@@ -21,6 +21,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.LabelWarnings;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
+import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.Body;
 import io.leeway.server.http.request.Routes;
@@ -146,6 +147,11 @@ public final class CatalogEndpoints {
 
   private Future<Reply> putQuery(ApiRequest request, Routes routes) {
     String id = request.id("query id");
+    if (id.startsWith(StandingQuery.RANKING_PREFIX)) {
+      throw ApiException.badRequest(
+          "ids that begin with %s are reserved for the rankings of alerts; choose another"
+              .formatted(StandingQuery.RANKING_PREFIX));
+    }
     return request
         .body("query", "labels", "annotations")
         .compose(

@@ -72,7 +72,25 @@ final class InventoryChange {
       return "%d of its sources, such as %s, are not enrolled and would be missing; check that they are named as their agents are"
           .formatted(unknown.size(), unknown.get(0));
     }
+    return doubtOfLabels();
+  }
+
+  /** A source that has not enrolled is missed only by the queries that its labels select. */
+  private @Nullable String doubtOfLabels() {
+    List<Member> stripped = listed.values().stream().filter(this::losesLabels).toList();
+    if (stripped.size() > mostAtOnce(unenrolled.size())
+        || stripped.stream().anyMatch(member -> member.labels().isEmpty())) {
+      return "it takes labels from %d sources that are not enrolled, such as %s, as a file that is cut off would"
+          .formatted(stripped.size(), stripped.get(0).id());
+    }
     return null;
+  }
+
+  private boolean losesLabels(Member member) {
+    Member before = current.inventory().get(member.id());
+    return before != null
+        && unenrolled.containsKey(member.id())
+        && !member.labels().keySet().containsAll(before.labels().keySet());
   }
 
   /** Additions come first, so that a load that breaks off leaves out nobody. */

@@ -1,0 +1,50 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.client.LeewayClient;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.server.Http.Reply;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A plain read is given nothing older than what another coordinator may already have given. */
+@Timeout(90)
+class ReadOrderTest {
+  private static final String ANSWER = "/v1/queries/total/answer";
+
+  @Test
+  void aReadWaitsForTheLatestBeatOrForWhatItsClientHasSeen(@TempDir Path dir) throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      Http http = new Http(host.httpAddress());
+      client.putMetric(Cluster.LOAD);
+      // With no relay for its member, the answer for each beat comes long after the beat.
+      client.restore(Backups.ofIdleSources(1));
+      client.putQuery("total", "sum(load) within 1");
+      await(() -> client.answer("total"), answer -> answer.members() == 1);
+
+      long beatUs = Timetable.DEFAULT.beatAfter(Clock.SYSTEM.wallUs());
+      TimeUnit.MICROSECONDS.sleep(beatUs + 1_000 - Clock.SYSTEM.wallUs());
+      assertThat(timestampOf(http, ANSWER)).isGreaterThanOrEqualTo(beatUs);
+
+      long seenUs = Timetable.DEFAULT.beatAfter(Clock.SYSTEM.wallUs());
+      assertThat(timestampOf(http, ANSWER + "?after_us=" + seenUs)).isGreaterThanOrEqualTo(seenUs);
+
+      host.close();
+      Http restarted = new Http(cluster.coordinator("c1").httpAddress());
+      assertThat(timestampOf(restarted, ANSWER)).isGreaterThanOrEqualTo(seenUs);
+    }
+  }
+
+  private static long timestampOf(Http http, String path) throws Exception {
+    Reply reply = await(() -> http.get(path), seen -> seen.status() != 503);
+    return Http.JSON.readTree(reply.text()).path("timestamp_us").asLong();
+  }
+}

@@ -1,0 +1,11 @@
+# Bug 110: alerts overwrote and deleted a query named `servers-of:ID`
+
+**How it showed.** A user's query of that name was replaced when the alert `ID` fired, and deleted a minute after it ended. The coordinators' own rankings also kept a restore that had broken off from being run again.
+
+**Cause.** Users and alerts shared one space of ids, and a restore took the rankings for a user's queries.
+
+**Fix.** The API refuses to put an id with the prefix. A user's query that already has such an id is never replaced, and its alert goes without a ranking. Backups leave the rankings out, and a restore overlooks them.
+
+**Cost.** A user's older query with the prefix can be read and deleted, but not changed.
+
+**Tests.** `BackupTest.theCoordinatorsOwnRankingsAreNoPartOfIt` and `ServerRankingsTest`.

@@ -1,0 +1,11 @@
+# Bug 117: `apply --prune` on an empty file deleted every query
+
+**How it showed.** A template failed and left an empty file. The command deleted every query and alert, and exited with 0.
+
+**Cause.** Nothing told an empty file from a wish to have no queries.
+
+**Fix.** A file with no queries prunes none without `--force`, and likewise for metrics. The refusal comes before any write. A dry run still shows the difference.
+
+**Cost.** None.
+
+**Tests.** `ApplyCommandTest.anEmptyFilePrunesNothingUnlessForced`.

@@ -1,0 +1,11 @@
+# Bug 219: the Prometheus query API showed groups that an answer had dropped
+
+**How it showed.** `topk(1, ...)` had two leaders, and a group of a clear alert was firing and then unknown for five minutes.
+
+**Cause.** A track that had stopped was taken for a query that had gone quiet.
+
+**Fix.** Each answer ends the points of its query's previous groups and leaders at its own timestamp. Marks of their own in the ring were tried first, but groups that change at every beat then took room from steady tracks.
+
+**Cost.** Four more bytes for each point, so the history reaches 5% less far back.
+
+**Tests.** `AlertsAndRankingsTest.aGroupEndsWithTheFirstAnswerThatLacksIt`.
