@@ -210,3 +210,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [219](bug-219-dropped-groups-linger.md) | The Prometheus query API showed groups that an answer had dropped. |
 | [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
 | [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
+| [116](bug-116-name-lookup-is-fatal.md) | A name that could not be looked up at a start stopped a member or a coordinator for good. |
+| [118](bug-118-accepted-loss-has-no-end.md) | `accept-loss` waived later roll calls, and a member that returned could undo later writes. |
+| [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. |
+| [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
+| [120](bug-120-end-of-the-log.md) | Open: the catalog's log ends at 2^31 entries. |

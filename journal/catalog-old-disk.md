@@ -1,5 +1,8 @@
 # A catalog member that returns with an old disk
 
+Later entries add to this one: [a gap in a leader's log](bug-103-leader-serves-a-gap.md), [a hole](bug-104-hole-in-one-disk.md), [another catalog's folder](bug-108-folder-of-another-catalog.md),
+[a torn write](bug-115-torn-write.md), [the limits of `accept-loss`](bug-118-accepted-loss-has-no-end.md), and [rejoining while one of five is away](bug-604-five-members-one-dead.md).
+
 ## The problem
 
 Members A and B commit a write while C is behind. A dies, and B comes back from a backup. B and C are a majority

@@ -24,7 +24,7 @@ isolate() {
 
 # Does what systemd would with a unit's User, StateDirectory, Environment, EnvironmentFile and ExecStart.
 start_unit() {
-  local name=$1 user state environment file command
+  local name=$1 user state folder environment file command
   setting() { sed -n "s/%H/host/; s/^$1=//p" "/lib/systemd/system/$name.service" | tail -n 1; }
   user=$(setting User)
   user=${user:-root}
@@ -32,7 +32,7 @@ start_unit() {
   environment=$(setting Environment)
   file=$(setting EnvironmentFile)
   command=$(setting ExecStart)
-  [[ -z $state ]] || install -d -o "$user" "/var/lib/$state"
+  for folder in $state; do install -d -o "$user" "/var/lib/$folder"; done
   setpriv --reuid "$user" --regid "$user" --init-groups --no-new-privs \
     sh -ac "${environment:+export $environment;} ${file:+. ${file#-};} exec $command" >"${name#leeway-}.log" 2>&1 &
   pids[${name#leeway-}]=$!

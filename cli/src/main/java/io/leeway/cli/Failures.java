@@ -28,6 +28,9 @@ final class Failures {
     CommandLine command = mistake.getCommandLine();
     PrintWriter err = command.getErr();
     err.println("leeway: " + mistake.getMessage());
+    if (mistake.getCause() instanceof AddressConverter.HostNotFoundException) {
+      return Exit.FAILED.code();
+    }
     UnmatchedArgumentException.printSuggestions(mistake, err);
     if (!command.getSubcommands().isEmpty() && !(mistake instanceof UnmatchedArgumentException)) {
       command.usage(err);

@@ -24,7 +24,13 @@ public final class LoopbackRule {
   public void check(List<InetSocketAddress> listening, String remedy) {
     for (InetSocketAddress address : listening) {
       InetAddress host = address.getAddress();
-      if (!waived && (host == null || !host.isLoopbackAddress())) {
+      if (!waived && host == null) {
+        throw new CommandFailure(
+            Exit.FAILED,
+            "cannot find the host '%s', so cannot tell that it is a loopback address"
+                .formatted(address.getHostString()));
+      }
+      if (!waived && !host.isLoopbackAddress()) {
         throw new IllegalArgumentException(
             "%s is not a loopback address, and security is off. Give %s (see 'leeway init'), or --allow-insecure-network"
                 .formatted(address.getHostString(), remedy));

@@ -36,8 +36,8 @@ final class Cluster implements AutoCloseable {
 
   final TrafficMeter meter = TrafficMeter.inMemory();
   final CatalogMember catalog;
+  final MemberConfig catalogConfig;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
-  private final MemberConfig catalogConfig;
   private final AlertingOptions alerting;
 
   Cluster(Path dir) throws IOException {

@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,14 @@ public final class CatalogMember implements AutoCloseable {
       statusServer.close();
       throw e;
     }
+  }
+
+  /** Waits until the member is up to date or is stopping, and returns whether it is up to date. */
+  public boolean awaitCaughtUp() throws InterruptedException {
+    CountDownLatch either = new CountDownLatch(1);
+    CompletableFuture.anyOf(peer.caughtUp(), end).thenRun(either::countDown);
+    either.await();
+    return peer.caughtUp().isDone();
   }
 
   /**

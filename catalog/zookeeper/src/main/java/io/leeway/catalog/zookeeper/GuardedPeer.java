@@ -1,10 +1,12 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.FastLeaderElection;
@@ -36,7 +38,7 @@ final class GuardedPeer extends QuorumPeer {
   private final MemberDistances distances;
   private final LeaderPlacement placement;
   private volatile @Nullable DiskAwareLeader leading;
-  private volatile boolean caughtUp;
+  private final CompletableFuture<Void> caughtUp = new CompletableFuture<>();
 
   /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
   GuardedPeer(MemberConfig config, MemberDisk disk, MemberDistances distances) throws IOException {
@@ -69,12 +71,31 @@ final class GuardedPeer extends QuorumPeer {
     long epochStart = ZxidUtils.makeZxid(getCurrentEpoch(), 0);
     long historyZxid = Math.max(epochStart, disk.durableZxid());
     long catalogId = database.catalogId();
+    // The epoch is read on both sides of the stage, so that the stage is known to be of that epoch.
+    long promisedEpoch = getAcceptedEpoch();
+    Stage stage = stage();
+    if (promisedEpoch != getAcceptedEpoch()) {
+      return status();
+    }
     return new MemberStatus(
         historyZxid,
-        getAcceptedEpoch(),
+        promisedEpoch,
         distances.toQuorumUs(),
         catalogId == MemberStatus.NO_CATALOG ? catalogIdAtStart : catalogId,
-        caughtUp);
+        stage,
+        leading != null);
+  }
+
+  /** Completes when this member is first up to date. */
+  CompletableFuture<Void> caughtUp() {
+    return caughtUp;
+  }
+
+  private Stage stage() {
+    if (!caughtUp.isDone()) {
+      return Stage.STARTING;
+    }
+    return getZabState() == ZabState.BROADCAST ? Stage.SERVING : Stage.CAUGHT_UP;
   }
 
   @Override
@@ -114,7 +135,7 @@ final class GuardedPeer extends QuorumPeer {
   public void setZabState(ZabState state) {
     super.setZabState(state);
     if (state == ZabState.BROADCAST) {
-      caughtUp = true;
+      caughtUp.complete(null);
       LOG.info("Catalog member {} is up to date, and {}", getMyId(), getServerState());
     }
   }
@@ -145,7 +166,7 @@ final class GuardedPeer extends QuorumPeer {
     }
     while (true) {
       Vote vote = election.lookForLeader();
-      if (vote == null || caughtUp) {
+      if (vote == null || caughtUp.isDone()) {
         return vote;
       }
       // Until the guard agrees, nobody should hear that this member leads or follows.
@@ -153,10 +174,13 @@ final class GuardedPeer extends QuorumPeer {
       setPeerState(ServerState.LOOKING);
       Optional<StatusSurvey> survey = guard.approve((int) vote.getId());
       if (survey.isPresent()) {
-        promiseAtLeast(survey.get().greatestPromisedEpoch());
+        promiseAtLeast(survey.get().epochToPromise());
         setCurrentVote(vote);
         setPeerState(role);
         discardNotifications(election);
+        if (role == ServerState.FOLLOWING) {
+          guard.awaitLeader((int) vote.getId(), survey.get());
+        }
         return vote;
       }
       Thread.sleep(REELECTION_PAUSE_MS);

@@ -29,6 +29,10 @@ final class HistoryCheck {
   /** What had been delivered when each shunned member last failed the check. */
   private final Map<String, Delivered> shunned = new ConcurrentHashMap<>();
 
+  long deliveredIndex() {
+    return last.index();
+  }
+
   int shunnedMembers() {
     return shunned.size();
   }

@@ -9,21 +9,36 @@ package io.leeway.catalog.zookeeper;
  * @param promisedEpoch it has promised to follow no leader of an earlier epoch
  * @param toQuorumUs its round trip to a majority, or {@link MemberDistances#UNKNOWN}
  * @param catalogId which catalog the history belongs to: see {@link MemberDatabase#catalogId}
- * @param caughtUp whether a leader has brought it up to date since it started
+ * @param leads whether its port for followers is open
  */
 record MemberStatus(
-    long historyZxid, long promisedEpoch, long toQuorumUs, long catalogId, boolean caughtUp) {
+    long historyZxid,
+    long promisedEpoch,
+    long toQuorumUs,
+    long catalogId,
+    Stage stage,
+    boolean leads) {
+  /** The order is part of the wire format. */
+  enum Stage {
+    /** No leader has brought it up to date since it started, so its disk may be old. */
+    STARTING,
+    /** It has been up to date, and is between leaders. */
+    CAUGHT_UP,
+    /** It is up to date in the epoch that it has promised. */
+    SERVING
+  }
+
   /** The id of a catalog that has never had an entry. */
   static final long NO_CATALOG = 0;
 
   static final MemberStatus EMPTY =
-      new MemberStatus(0, 0, MemberDistances.UNKNOWN, NO_CATALOG, false);
+      new MemberStatus(0, 0, MemberDistances.UNKNOWN, NO_CATALOG, Stage.STARTING, false);
 
   private static final long UNKNOWN_CATALOG = -1;
 
   /** The status of a member of an earlier release, which says no more than this. */
   MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {
-    this(historyZxid, promisedEpoch, toQuorumUs, UNKNOWN_CATALOG, true);
+    this(historyZxid, promisedEpoch, toQuorumUs, UNKNOWN_CATALOG, Stage.CAUGHT_UP, true);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -21,15 +23,15 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) | us to a quorum (8) |
- * | catalog id (8) | caught up (1) |
+ * | catalog id (8) | stage (1) | leads (1) |
  * </pre>
  *
- * <p>Members of earlier releases neither send nor read the last two fields, or the last three.
+ * <p>Members of earlier releases neither send nor read the last three fields, or the last four.
  */
 final class MemberStatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberStatusServer.class);
   private static final int MAGIC = 0x4c575331;
-  private static final int REPLY_BYTES = 41;
+  private static final int REPLY_BYTES = 42;
   private static final int TIMEOUT_MS = 2_000;
 
   /** Throws if it cannot be sure that the status covers all that the member has proposed. */
@@ -45,6 +47,10 @@ final class MemberStatusServer implements AutoCloseable {
   /** Takes the port. Those who ask are kept waiting until {@link #serve}. */
   MemberStatusServer(int id, InetSocketAddress address, @Nullable SSLContext tls)
       throws IOException {
+    if (address.isUnresolved()) {
+      throw new UnknownHostException(
+          "cannot find this member's own host '%s'".formatted(address.getHostString()));
+    }
     this.id = id;
     this.tls = tls;
     this.handshakes = new Handshakes("catalog-status-" + id);
@@ -90,8 +96,10 @@ final class MemberStatusServer implements AutoCloseable {
     long toQuorumUs = MemberDistances.UNKNOWN;
     try {
       toQuorumUs = in.readLong();
+      long catalogId = in.readLong();
+      Stage stage = Stage.values()[in.readUnsignedByte()];
       return new MemberStatus(
-          historyZxid, promisedEpoch, toQuorumUs, in.readLong(), in.readBoolean());
+          historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, in.readBoolean());
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
@@ -115,7 +123,7 @@ final class MemberStatusServer implements AutoCloseable {
       ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
       reply.putLong(status.historyZxid()).putLong(status.promisedEpoch());
       reply.putLong(status.toQuorumUs()).putLong(status.catalogId());
-      reply.put((byte) (status.caughtUp() ? 1 : 0));
+      reply.put((byte) status.stage().ordinal()).put((byte) (status.leads() ? 1 : 0));
       asker.getOutputStream().write(reply.array());
     } catch (IOException | InterruptedException e) {
       LOG.debug("Left a status request unanswered", e);

@@ -1,10 +1,13 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * The statuses that a starting member has collected, and whether they are enough for it to vote.
@@ -13,9 +16,14 @@ import java.util.stream.IntStream;
  * @param statuses those that answered, the caller included, by id
  */
 record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
+  /** Far more elections than members that are lost can have won without the others' knowing. */
+  private static final long EPOCHS_SKIPPED_AFTER_LOSS = 1_000;
+
   enum Verdict {
     /** Every acknowledged write is with someone who answered, unless most disks are old. */
     COMPLETE,
+    /** Some are absent, but a majority serves under a leader that therefore has every write. */
+    LED,
     /** There is no catalog yet, or no longer. */
     ALL_EMPTY,
     /** An acknowledged write may have been only on disks that are now empty. */
@@ -31,8 +39,7 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
   /** Whether a majority holds a catalog other than this member's. */
   boolean isStranger(int id) {
     MemberStatus member = statuses.get(id);
-    return member != null
-        && statuses.values().stream().filter(member::conflictsWith).count() > size / 2;
+    return member != null && isMajority(member::conflictsWith);
   }
 
   /** A stranger takes no part in elections, and has nothing of this catalog, like an empty disk. */
@@ -55,13 +62,32 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
       return Verdict.TOO_FEW;
     }
     if (statuses.size() < size) {
-      return Verdict.SOME_ABSENT;
+      return statuses.keySet().stream().anyMatch(this::leadsMajority)
+          ? Verdict.LED
+          : Verdict.SOME_ABSENT;
     }
     return empty > size / 2 ? Verdict.MOSTLY_EMPTY : Verdict.COMPLETE;
   }
 
   List<Integer> absent() {
     return IntStream.rangeClosed(1, size).filter(id -> !statuses.containsKey(id)).boxed().toList();
+  }
+
+  /** Those that are absent, or whose folders are empty. */
+  List<Integer> lost() {
+    return IntStream.rangeClosed(1, size)
+        .filter(id -> statuses.getOrDefault(id, MemberStatus.EMPTY).isEmpty())
+        .boxed()
+        .toList();
+  }
+
+  /** Whether the member leads, and a majority is up to date in its epoch. */
+  boolean leadsMajority(int id) {
+    MemberStatus leader = statuses.getOrDefault(id, MemberStatus.EMPTY);
+    return leader.leads()
+        && leader.stage() == Stage.SERVING
+        && isMajority(
+            one -> one.stage() == Stage.SERVING && one.promisedEpoch() == leader.promisedEpoch());
   }
 
   /** Whether the member answered, with a history that nobody else's goes beyond. */
@@ -79,11 +105,31 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
       return false;
     }
     long muchQuickerUs = (member.toQuorumUs() - CatalogTimes.FAR_LEADER_US) / 2;
-    return statuses.values().stream().filter(one -> one.toQuorumUs() < muchQuickerUs).count()
-        > size / 2;
+    return isMajority(one -> one.toQuorumUs() < muchQuickerUs);
   }
 
-  long greatestPromisedEpoch() {
-    return statuses.values().stream().mapToLong(MemberStatus::promisedEpoch).max().orElse(0);
+  /**
+   * The epoch that a starting member promises, which is the greatest that it has heard of. If it
+   * goes on at a loss, it skips far ahead, unless another has just done so. A lost member that
+   * returns then has the shorter history, and no zxid in common with the writes made since.
+   */
+  long epochToPromise() {
+    long promised =
+        statuses.values().stream().mapToLong(MemberStatus::promisedEpoch).max().orElse(0);
+    long oldest =
+        statuses.values().stream()
+            .filter(one -> !one.isEmpty())
+            .mapToLong(one -> ZxidUtils.getEpochFromZxid(one.historyZxid()))
+            .min()
+            .orElse(0);
+    boolean atALoss =
+        (verdict() == Verdict.SOME_ABSENT || verdict() == Verdict.MOSTLY_EMPTY)
+            && !isMajority(one -> one.stage() != Stage.STARTING);
+    boolean skipped = promised - oldest >= EPOCHS_SKIPPED_AFTER_LOSS;
+    return atALoss && !skipped ? promised + EPOCHS_SKIPPED_AFTER_LOSS : promised;
+  }
+
+  private boolean isMajority(Predicate<MemberStatus> condition) {
+    return statuses.values().stream().filter(condition).count() > size / 2;
   }
 }

@@ -1,11 +1,15 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLContext;
@@ -28,9 +32,12 @@ import org.slf4j.LoggerFactory;
  * than the majority's stays out of elections for good. It goes on answering, so that the others can
  * start.
  *
- * <p>The price is that a member cannot return while another is away. The override is a file that is
- * deleted on use, because a command-line option would stay in a service file and apply to later
- * starts.
+ * <p>A member may also join a leader that a majority of the others is serving under, whoever is
+ * away. That majority owes nothing to its old disk, and no other leader can gather one behind its
+ * back.
+ *
+ * <p>Otherwise a member cannot return while another is away. The override is a file that is deleted
+ * on use, because a command-line option would stay in a service file and apply to later starts.
  */
 final class VoteGuard {
   private static final Logger LOG = LoggerFactory.getLogger(VoteGuard.class);
@@ -47,7 +54,10 @@ final class VoteGuard {
   private final @Nullable SSLContext tls;
   private final Path acceptLossFile;
   private final MemberDistances distances;
-  private boolean lossAccepted;
+
+  /** The members whose loss the operator has accepted. */
+  private final Set<Integer> givenUp = new HashSet<>();
+
   private long nextWarningNs = System.nanoTime() + FIRST_WARNING_NS;
 
   VoteGuard(MemberConfig config, MemberStatusServer.Source self, MemberDistances distances)
@@ -84,7 +94,23 @@ final class VoteGuard {
               .formatted(leaderId, survey.get()));
       return Optional.empty();
     }
-    return survey;
+    return survey.filter(
+        one -> one.verdict() != StatusSurvey.Verdict.LED || one.leadsMajority(leaderId));
+  }
+
+  /**
+   * Waits a while for the leader to open its port, which it does only after its own survey.
+   * ZooKeeper would try for 160 ms, and leave the leader to wait for followers that have gone.
+   */
+  void awaitLeader(int leaderId, StatusSurvey survey) throws InterruptedException {
+    long deadlineUs =
+        Clock.SYSTEM.monotonicUs() + CatalogTimes.leaderConnectUs(distances.longestUs());
+    Optional<MemberStatus> leader = Optional.ofNullable(survey.statuses().get(leaderId));
+    Retries retries = new Retries();
+    while (leader.isPresent() && !leader.get().leads() && Clock.SYSTEM.monotonicUs() < deadlineUs) {
+      retries.rest();
+      leader = MemberStatusServer.ask(leaderId, config.statusAddress(leaderId), tls);
+    }
   }
 
   /**
@@ -125,7 +151,7 @@ final class VoteGuard {
   private Optional<String> obstacle(StatusSurvey survey) throws IOException {
     String absent = "no answer from members " + survey.absent();
     return switch (survey.verdict()) {
-      case COMPLETE -> Optional.empty();
+      case COMPLETE, LED -> Optional.empty();
       case DISPUTED ->
           Optional.of(
               "the members' folders hold different catalogs, and none has a majority. Start any"
@@ -133,8 +159,9 @@ final class VoteGuard {
                   + survey);
       case TOO_FEW -> Optional.of(absent + ". Start them.");
       case SOME_ABSENT ->
-          unlessLossAccepted(absent + ", which may hold the latest writes. Start them.");
-      case MOSTLY_EMPTY -> unlessLossAccepted("most members' folders are empty. Restore them.");
+          unlessLossAccepted(survey, absent + ", which may hold the latest writes. Start them.");
+      case MOSTLY_EMPTY ->
+          unlessLossAccepted(survey, "most members' folders are empty. Restore them.");
       case ALL_EMPTY ->
           config.bootstrap()
               ? Optional.empty()
@@ -144,12 +171,13 @@ final class VoteGuard {
     };
   }
 
-  private Optional<String> unlessLossAccepted(String obstacle) throws IOException {
+  private Optional<String> unlessLossAccepted(StatusSurvey survey, String obstacle)
+      throws IOException {
     if (Files.deleteIfExists(acceptLossFile)) {
       LOG.warn("Going on at the operator's word. Acknowledged writes may have been lost.");
-      lossAccepted = true;
+      givenUp.addAll(survey.lost());
     }
-    return lossAccepted
+    return givenUp.containsAll(survey.lost())
         ? Optional.empty()
         : Optional.of(
             obstacle

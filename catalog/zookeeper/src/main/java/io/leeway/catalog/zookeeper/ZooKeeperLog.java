@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -37,6 +38,13 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   /** Further appends are dropped, like any that are lost on the way. */
   private static final int MAX_APPENDS_IN_FLIGHT = 64;
 
+  /**
+   * ZooKeeper numbers entries in 31 bits, and one more would damage its data. Appends stop well
+   * before, since others may be in flight, and a backup can still be taken.
+   */
+  private static final long LAST_INDEX = Integer.MAX_VALUE - 1_000_000;
+
+  private final AtomicBoolean reportedFull = new AtomicBoolean();
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
@@ -126,7 +134,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
       throw new IllegalArgumentException(
           "an entry may have " + MAX_ENTRY_BYTES + " bytes, not " + entry.length);
     }
-    if (appendPermits.tryAcquire()) {
+    if (historyCheck.deliveredIndex() >= LAST_INDEX) {
+      if (!reportedFull.getAndSet(true)) {
+        LOG.error("The catalog's log is full. Back it up, and restore it into a new catalog.");
+      }
+    } else if (appendPermits.tryAcquire()) {
       ensemble
           .call(Request.create(Nodes.ENTRY_PREFIX, entry, CreateMode.PERSISTENT_SEQUENTIAL))
           .whenComplete((path, failure) -> onAppended(failure));

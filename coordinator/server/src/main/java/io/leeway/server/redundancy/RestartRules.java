@@ -24,9 +24,7 @@ final class RestartRules {
 
   private RestartRules() {}
 
-  /**
-   * A majority of the others would not do, since a member rejoins only while all of them are up.
-   */
+  /** A majority of the others would not do, since a member is sure to rejoin only if all are up. */
   static List<ProcessStatus> ofCatalog(List<MemberHealth> health) {
     List<ProcessStatus> members = health.stream().map(RestartRules::describe).toList();
     return members.stream()

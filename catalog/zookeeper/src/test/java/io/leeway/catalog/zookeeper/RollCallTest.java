@@ -1,0 +1,144 @@
+package io.leeway.catalog.zookeeper;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Whom a member that has just started waits for. */
+class RollCallTest {
+  @TempDir Path dir;
+  private final List<AutoCloseable> opened = new ArrayList<>();
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable one : opened) {
+      one.close();
+    }
+  }
+
+  @Test
+  void anAcceptedLossCoversOnlyTheMembersThatWereLostThen() throws Exception {
+    MemberConfig config = new MemberConfig(1, Ports.forMembers(5), dir, false);
+    MemberStatus status = new MemberStatus(7, 1, 0);
+    answerFor(2, config, () -> status);
+    answerFor(3, config, () -> status);
+    MemberStatusServer fourth = answerFor(4, config, () -> status);
+    VoteGuard guard = new VoteGuard(config, () -> status, new MemberDistances(5));
+    Files.createFile(dir.resolve(VoteGuard.ACCEPT_LOSS_FILE));
+    assertThat(guard.approve(2)).isPresent();
+    assertThat(guard.approve(2)).isPresent();
+
+    fourth.close();
+    // A port that is being closed may take one more caller.
+    MemberStatusServer.ask(4, config.statusAddress(4), null);
+
+    assertThat(guard.approve(2)).isEmpty();
+  }
+
+  @Test
+  void aMemberThatReturnsAfterItsLossWasAcceptedUndoesNoLaterWrite() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("before");
+      Path old = members.copyFolder(1);
+      members.runEpoch("lost");
+      members.runEpoch("lost too");
+      members.replaceFolder(1, old);
+      members.wipe(2);
+      members.start(1, 2);
+      Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+      Files.createFile(members.folder(2).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+      try (Client writer = members.clientOf(1)) {
+        writer.write("after");
+      }
+      members.stop(1, 2);
+
+      members.start(3, 2, 1);
+
+      members.assertAllHave("before", "after");
+    }
+  }
+
+  /** The second member leads. It is given another address for the third, which answers late. */
+  @Test
+  void aFollowerWaitsForALeaderWhoseRollCallTakesLonger() throws IOException {
+    List<InetSocketAddress> ports = Ports.forMembers(4);
+    MemberConfig first = new MemberConfig(1, ports.subList(0, 3), dir.resolve("1"), true);
+    MemberConfig second =
+        new MemberConfig(
+            2, List.of(ports.get(0), ports.get(1), ports.get(3)), dir.resolve("2"), true);
+    MemberStatus empty = new MemberStatus(0, 0, 0);
+    answerFor(3, first, () -> empty);
+    answerFor(
+        3,
+        second,
+        () -> {
+          Thread.sleep(700);
+          return empty;
+        });
+
+    opened.add(CatalogMember.start(first));
+    opened.add(CatalogMember.start(second));
+
+    try (Client client = new Client(Addresses.format(ports.get(0)))) {
+      assertThat(client.tryConfirm(Client.PATIENCE)).isTrue();
+    }
+  }
+
+  @Test
+  void membersRejoinInTurnWhileOneOfFiveIsDeadButNotTwoAtOnce() throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 5)) {
+      members.start(1, 2, 3, 4, 5);
+      members.assertAllHave();
+      try (Client writer = members.clientOf(2)) {
+        writer.write("before");
+      }
+      members.stop(1);
+
+      for (int id : new int[] {5, 4}) {
+        members.stop(id);
+        members.wipe(id);
+        members.start(id);
+        members.assertHas(id, "before");
+      }
+
+      members.stop(2, 3);
+      members.start(2, 3);
+      try (Client client = members.clientOf(2)) {
+        assertThat(client.tryConfirm(Duration.ofSeconds(1))).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void membersGoOnWithoutALostOneWhoseNameIsGone() throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("before");
+      List<InetSocketAddress> addresses = new ArrayList<>(members.config(1).members());
+      addresses.set(2, InetSocketAddress.createUnresolved("gone.invalid", 7430));
+
+      for (int id = 1; id <= 2; id++) {
+        opened.add(CatalogMember.start(new MemberConfig(id, addresses, members.folder(id), false)));
+        Files.createFile(members.folder(id).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+      }
+
+      members.assertHas(1, "before");
+    }
+  }
+
+  private MemberStatusServer answerFor(int id, MemberConfig asker, MemberStatusServer.Source source)
+      throws IOException {
+    MemberStatusServer server = new MemberStatusServer(id, asker.statusAddress(id), null);
+    opened.add(server);
+    server.serve(source);
+    return server;
+  }
+}

@@ -1,0 +1,24 @@
+# Bug 118: `accept-loss` waived too much
+
+## How it showed
+
+It was found by reading, and the tests showed both halves. A member that had been told to accept the loss of one member also went on when a second fell silent.
+And a lost member that returned on its folder won the next election, and erased the writes that had been acknowledged since.
+
+## The cause
+
+`VoteGuard` kept one flag for the rest of the start. And the survivors went on from the highest epoch that they knew, which the lost members had passed.
+
+## The fix
+
+The guard remembers which members were absent or empty when the file was made, and waives only those. A member that goes on at a loss promises an epoch
+1,000 higher. A lost member that returns then has the shorter history and no zxid in common, and is given a snapshot like any old disk.
+The epoch is not raised if a majority has been up all along, since nothing can have been lost then.
+
+## The test
+
+`RollCallTest.anAcceptedLossCoversOnlyTheMembersThatWereLostThen` and `aMemberThatReturnsAfterItsLossWasAcceptedUndoesNoLaterWrite`.
+
+## What it cost
+
+A second loss during one start needs the file a second time.
