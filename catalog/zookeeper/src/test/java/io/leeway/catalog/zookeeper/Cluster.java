@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
-/** Three member processes under a {@link Load}. */
+/** Member processes, three unless a test says otherwise, under a {@link Load}. */
 final class Cluster implements AutoCloseable {
   private static final long SETTLE_MS = 1_000;
 
@@ -22,7 +22,11 @@ final class Cluster implements AutoCloseable {
   private final Load load;
 
   Cluster(MemberMain.Kind kind, Path dir) throws IOException {
-    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    this(kind, dir, 3);
+  }
+
+  Cluster(MemberMain.Kind kind, Path dir, int size) throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(size);
     for (int id = 1; id <= addresses.size(); id++) {
       MemberConfig config = new MemberConfig(id, addresses, dir.resolve("member" + id), true);
       members.add(new MemberProcess(kind, config));

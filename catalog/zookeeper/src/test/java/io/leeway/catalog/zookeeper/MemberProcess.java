@@ -3,15 +3,18 @@ package io.leeway.catalog.zookeeper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.zookeeper.client.FourLetterWordMain;
 import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.persistence.Util;
 import org.jspecify.annotations.Nullable;
 
 /** A member in a process of its own, and the things that can happen to it and to its disk. */
@@ -76,8 +79,31 @@ final class MemberProcess {
   /** Copies the disk as it is at one instant. */
   void backUp() throws IOException, InterruptedException {
     pause();
-    run("cp", "-R", config.dataDir().toString(), config.dataDir() + ".old");
+    copyDisk();
     resume();
+  }
+
+  void copyDisk() throws IOException, InterruptedException {
+    run("cp", "-R", config.dataDir().toString(), config.dataDir() + ".old");
+  }
+
+  void takeDisk(Path other) throws IOException {
+    Files.move(other, config.dataDir());
+  }
+
+  /** Overwrites the 32 bytes that end this far, from 0 to 1, through what the last log holds. */
+  void overwriteInLastLog(double share, byte value) throws IOException {
+    File[] files = config.dataDir().resolve("version-2").toFile().listFiles();
+    for (File log : Util.sortDataDir(files, "log", false).stream().limit(1).toList()) {
+      byte[] bytes = Files.readAllBytes(log.toPath());
+      int used = bytes.length;
+      while (used > 0 && bytes[used - 1] == 0) {
+        used--;
+      }
+      int end = (int) (share * used);
+      Arrays.fill(bytes, Math.max(0, end - 32), end, value);
+      Files.write(log.toPath(), bytes);
+    }
   }
 
   void restoreBackup() throws IOException, InterruptedException {
