@@ -272,7 +272,7 @@ class Notice:
     """A spike: at some instant of the span a max was at least `lo`, or a min at most `hi`.
 
     `labels` are the group's, for a query with `by`. An alert is told only of spikes that make it
-    fire, and then `alert` says so.
+    fire, and then `alert` says so. `revision` is that of the query which it is about.
     """
 
     query: str
@@ -283,14 +283,14 @@ class Notice:
     hi: float | None
     labels: dict[str, str] = field(default_factory=dict, hash=False)
     alert: Alert | None = None
+    revision: int | None = None
 
     @staticmethod
     def from_json(body: Json) -> Notice:
         span = body["from_us"], body["until_us"]
         value = body.get("lo"), body.get("hi")
-        return Notice(
-            body["query"], body["source"], *span, *value, body.get("labels", {}), body.get("alert")
-        )
+        details = body.get("labels", {}), body.get("alert"), body.get("revision")
+        return Notice(body["query"], body["source"], *span, *value, *details)
 
 
 @dataclass(frozen=True)

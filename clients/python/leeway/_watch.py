@@ -56,7 +56,9 @@ class Watch:
                     if change := self._show(next(iter(self._due))):
                         return change
                 elif self._notices:
-                    return self._notices.popleft()
+                    notice = self._notices.popleft()
+                    if not self._is_outdated(notice):
+                        return notice
                 elif self._estimates:
                     estimate = self._estimates.pop(next(iter(self._estimates)))
                     if self._follows_shown_answer(estimate):
@@ -93,6 +95,11 @@ class Watch:
                 estimate = Estimate.from_json(data)
                 self._estimates[estimate.query, frozenset(estimate.labels.items())] = estimate
             self._changed.notify_all()
+
+    def _is_outdated(self, notice: Notice) -> bool:
+        """A coordinator whose catalog lags may still tell of a query that has been replaced."""
+        held = self._shown.get(notice.query)
+        return bool(held and notice.revision is not None and notice.revision < held.answer.revision)
 
     def _follows_shown_answer(self, estimate: Estimate) -> bool:
         held = self._shown.get(estimate.query)

@@ -167,6 +167,18 @@ class WatchTest(WithTwoCoordinators):
 
         self.expect(watch, "a bounded 200")
 
+    def test_drops_a_notice_about_an_earlier_revision_than_its_answers(self) -> None:
+        spike = {"query": "a", "source": "s", "from_us": 1, "until_us": 2}
+        for coordinator in (self.first, self.second):
+            coordinator.events += [
+                ("answer", answer("a", 200)),
+                ("notice", {**spike, "revision": 6, "lo": 1.5}),
+                ("notice", {**spike, "revision": 7, "lo": 2.5}),
+            ]
+        watch = self.watch()
+        self.expect(watch, "a bounded 200")
+        self.assertEqual(getattr(next(watch), "lo", None), 2.5)
+
     @mock.patch("leeway._stream._STAY_S", 0.2)
     def test_moves_to_a_much_nearer_coordinator_and_repeats_no_notice(self) -> None:
         spike = "notice", {"query": "a", "source": "s", "from_us": 1, "until_us": 2, "lo": 7.5}

@@ -39,6 +39,6 @@ class AnswerTextTest {
   }
 
   private static String spike(@Nullable Double lo, @Nullable Double hi) {
-    return AnswerText.spike(new Notice("q", "s1", 0, 0, lo, hi, Map.of(), null));
+    return AnswerText.spike(new Notice("q", "s1", 0, 0, lo, hi, Map.of(), null, 1L));
   }
 }

@@ -110,8 +110,12 @@ final class ListenerDispatcher {
     }
   }
 
+  /** A coordinator whose catalog lags may still tell of a query that has been replaced. */
   private void showNotice(Notice notice) {
-    if (recentNotices.add(notice, clock.nowUs())) {
+    Held held = shown.get(notice.query());
+    boolean isOutdated =
+        held != null && notice.revision() != null && notice.revision() < held.answer().revision();
+    if (!isOutdated && recentNotices.add(notice, clock.nowUs())) {
       tellOf(notice.query(), () -> listener.onNotice(notice));
     }
   }

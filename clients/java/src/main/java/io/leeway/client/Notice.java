@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labels the group's, for a query with {@code by}
  * @param alert for an alert, which is told only of spikes that make it fire
+ * @param revision that of the query which it is about. Older coordinators give none
  */
 public record Notice(
     String query,
@@ -20,7 +21,8 @@ public record Notice(
     @Nullable Double lo,
     @Nullable Double hi,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> labels,
-    @Nullable Alert alert) {
+    @Nullable Alert alert,
+    @Nullable Long revision) {
 
   public Notice {
     labels = labels == null ? Map.of() : labels;

@@ -31,6 +31,6 @@ class RecentNoticesTest {
   }
 
   private static Notice notice(int number) {
-    return new Notice("q", "s" + number, 1, 2, 7.5, null, Map.of(), null);
+    return new Notice("q", "s" + number, 1, 2, 7.5, null, Map.of(), null, 1L);
   }
 }

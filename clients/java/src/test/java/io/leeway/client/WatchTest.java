@@ -263,6 +263,19 @@ class WatchTest {
   }
 
   @Test
+  void dropsANoticeAboutAnEarlierRevisionThanItsAnswers() throws InterruptedException {
+    watchOnFirst();
+    String spike =
+        """
+        {"query":"a","revision":%d,"source":"s","from_us":1,"until_us":2,"lo":%s}""";
+
+    first.send(answered("a", "bounded", 300));
+    first.send(event("notice", spike.formatted(6, 1.5)) + event("notice", spike.formatted(7, 2.5)));
+
+    expect("a bounded 300", "a spike 2.5");
+  }
+
+  @Test
   void passesOnNoticesOnceAndDeletions() throws InterruptedException {
     watchOnFirst();
     String spike =

@@ -34,6 +34,14 @@ public record Ranked(
     return new Ranked(source, Map.of(), range, reported, bestRank, worstRank);
   }
 
+  /**
+   * What is left of it if there may be any number of other members, and any of these may be none.
+   */
+  Ranked unconfirmed(boolean hasAllMembers) {
+    return new Ranked(
+        source, labels, Range.ALL, hasAllMembers ? range : reported, 1, Integer.MAX_VALUE);
+  }
+
   Range overReported() {
     return reported == null ? range : reported;
   }

@@ -218,7 +218,7 @@ public record Result(
         null,
         null,
         null,
-        ranking,
+        ranking.stream().map(leader -> leader.unconfirmed(coverage.isComplete())).toList(),
         null);
   }
 

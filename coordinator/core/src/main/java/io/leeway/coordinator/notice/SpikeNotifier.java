@@ -102,6 +102,7 @@ public final class SpikeNotifier {
       answerListener.onNotice(
           new Notice(
               standing.id(),
+              standing.revision(),
               group.labels(),
               spike.source(),
               spike.when(),

@@ -139,6 +139,21 @@ class TermResultTest {
     }
   }
 
+  @Property(tries = 20)
+  void aLeaderHasOpenEndsAndAnyRankWhileTheCatalogIsUnconfirmed(@ForAll Random random) {
+    Result known =
+        new Sampled(random, false).answer(Query.parse("topk(4, m) within 2"), Listing.of(4));
+
+    List<Ranked> leaders = known.unconfirmed().ranking();
+
+    assertThat(leaders)
+        .extracting(Ranked::reported)
+        .isEqualTo(known.ranking().stream().map(Ranked::range).toList());
+    assertThat(leaders)
+        .allMatch(leader -> leader.range().equals(Range.ALL))
+        .allMatch(leader -> leader.bestRank() == 1 && leader.worstRank() == Integer.MAX_VALUE);
+  }
+
   @Property
   void aRankIsCertainOnceItsMemberStandsApart(@ForAll Random random) {
     Sampled fleet = new Sampled(random, false);

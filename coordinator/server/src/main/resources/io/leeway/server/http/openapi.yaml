@@ -1149,9 +1149,10 @@ components:
     Notice:
       type: object
       description: At some instant from from_us to until_us, a max was at least lo or a min at most hi.
-      required: [query, source, from_us, until_us]
+      required: [query, revision, source, from_us, until_us]
       properties:
         query: {type: string}
+        revision: {type: integer, format: int64, description: Of the query that it is about.}
         labels: {type: object, additionalProperties: {type: string}, description: Of the group.}
         alert: {type: string, enum: [firing], description: The spike made an alert fire.}
         source: {type: string}

@@ -25,13 +25,13 @@ final class TrueNotices {
     this.truth = truth;
   }
 
-  /** A notice names no revision, so it may speak of any. */
   void check(Notice notice) {
     TimeInterval when = notice.when();
     for (CatalogHistory.Revision revision : truth.catalogHistory().revisionsOf(notice.query())) {
       for (Roster roster :
           truth.catalogHistory().rostersBetween(when.earliestUs(), when.latestUs())) {
-        if (isTrue(notice, revision.standing().query(), roster)) {
+        if (revision.standing().revision() == notice.revision()
+            && isTrue(notice, revision.standing().query(), roster)) {
           return;
         }
       }

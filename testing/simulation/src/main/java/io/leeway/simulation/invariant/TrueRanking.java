@@ -46,8 +46,13 @@ final class TrueRanking implements Invariant {
 
   private static boolean isTrue(Ranked ranked, MemberValues moment, int sign) {
     double value = moment.values().getOrDefault(ranked.source(), Double.NaN);
-    return ranked.range().lo() <= value
-        && value <= ranked.range().hi()
+    // A server's own value is the same over those that reported, which an open interval leaves.
+    Range known =
+        ranked.range().equals(Range.ALL) && ranked.reported() != null
+            ? ranked.reported()
+            : ranked.range();
+    return known.lo() <= value
+        && value <= known.hi()
         && moment
             .completions()
             .mapToLong(

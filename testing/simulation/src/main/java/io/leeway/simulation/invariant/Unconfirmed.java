@@ -19,6 +19,10 @@ final class Unconfirmed implements Invariant {
     }
     require(
         value.range() == null || value.range().equals(Range.ALL), "its interval has an end", claim);
+    require(
+        value.ranking().stream().allMatch(leader -> leader.range().equals(Range.ALL)),
+        "a leader's interval has an end",
+        claim);
     require(value.actOn() == null && !value.withinBound(), "it may be acted on", claim);
     require(
         value.alertDecision() == null || value.alert() == AlertState.UNKNOWN,

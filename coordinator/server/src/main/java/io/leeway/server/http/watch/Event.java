@@ -27,6 +27,7 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
 
   record NoticeJson(
       String query,
+      long revision,
       @Nullable Map<String, String> labels,
       String source,
       long fromUs,
@@ -48,6 +49,7 @@ record Event(byte[] bytes, long timestampUs, long expiresUs) {
         "notice",
         new NoticeJson(
             notice.query(),
+            notice.revision(),
             notice.labels().isEmpty() ? null : notice.labels(),
             notice.source(),
             notice.when().earliestUs(),

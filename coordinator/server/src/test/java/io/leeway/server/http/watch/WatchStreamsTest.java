@@ -146,7 +146,7 @@ class WatchStreamsTest {
     Client slow = new Client(0).stall();
     for (int i = 1; i <= 1_000; i++) {
       streams.onNotice(
-          new Notice("a", new TreeMap<>(), "s", new TimeInterval(1, 2), true, i, false));
+          new Notice("a", 1, new TreeMap<>(), "s", new TimeInterval(1, 2), true, i, false));
     }
     slow.catchUp();
 

@@ -1,0 +1,11 @@
+# Bug 218: a ranking's leaders kept closed intervals without the catalog
+
+**How it showed.** Under `catalog_unconfirmed` the answer had open ends, but each leader kept its interval and a certain rank.
+
+**The cause.** `Result.unconfirmed` passed the ranking on as it was.
+
+**The fix.** Each leader has open ends and any rank, and its interval moves to `reported`.
+
+**The tests.** `TermResultTest`, and the simulation's invariant `Unconfirmed`.
+
+**The cost.** Without the catalog, a client must read a leader's value from `reported`.
