@@ -115,8 +115,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
-| [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which is the only memory of what is firing. |
-| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page tells a restarted coordinator who those were. |
+| [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). |
+| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bug-402-silence-resolves-a-page.md). |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
 
 ## Security
@@ -215,3 +215,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. |
 | [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [120](bug-120-end-of-the-log.md) | Open: the catalog's log ends at 2^31 entries. |
+| [bug-402-silence-resolves-a-page.md](bug-402-silence-resolves-a-page.md) | 402: silence resolved a page |
+| [bug-403-page-lost-with-its-server.md](bug-403-page-lost-with-its-server.md) | 403: a page was lost with its server |
+| [bug-404-for-fires-on-spikes.md](bug-404-for-fires-on-spikes.md) | 404: `for` fired on single spikes |
+| [bug-405-expired-verdicts.md](bug-405-expired-verdicts.md) | 405: a coordinator posted verdicts that had expired |
+| [bug-406-clusters-resolve-each-other.md](bug-406-clusters-resolve-each-other.md) | 406: two clusters resolved each other's pages |
+| [bug-408-all-clear-without-a-catalog.md](bug-408-all-clear-without-a-catalog.md) | 408: a coordinator without a catalog said that nothing was firing |
+| [bug-409-former-ranking.md](bug-409-former-ranking.md) | 409: a page blamed servers by its former expression |
+| [bug-218-unconfirmed-leaders.md](bug-218-unconfirmed-leaders.md) | 218: a ranking's leaders kept closed intervals without the catalog |
+| [bug-222-notice-of-a-replaced-query.md](bug-222-notice-of-a-replaced-query.md) | 222: a notice could be about a replaced query |

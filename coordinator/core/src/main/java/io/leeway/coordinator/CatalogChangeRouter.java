@@ -9,6 +9,7 @@ import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
@@ -49,7 +50,9 @@ record CatalogChangeRouter(
       syncQuery(delete.id());
     } else if (command instanceof TimeChange.RescheduleQueries) {
       syncChangedQueries();
-    } else if (!(command instanceof Refuse || command instanceof TimeChange.SettleRoster)) {
+    } else if (!(command instanceof Refuse
+        || command instanceof RecordEpisodes
+        || command instanceof TimeChange.SettleRoster)) {
       budget.setCapacity(capacity.get());
       syncPlacement();
     }

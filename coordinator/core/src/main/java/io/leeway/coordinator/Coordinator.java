@@ -21,6 +21,7 @@ import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.episode.EpisodeRecorder;
 import io.leeway.coordinator.estimate.EstimateContext;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
@@ -142,7 +143,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    LatestAnswers latestAnswers = new LatestAnswers(estimator, clock);
+    LatestAnswers latestAnswers = new LatestAnswers(estimator, clock, new EpisodeRecorder(replica));
     this.sharing =
         new Sharing(
             config.id(),

@@ -28,7 +28,6 @@ import io.leeway.coordinator.round.SilentSources;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Survey;
 import io.leeway.coordinator.survey.Surveyor;
-import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.SilenceRetirer;
@@ -50,7 +49,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that clients and operators can ask of a coordinator. Use it on the coordinator's thread. */
@@ -203,27 +201,6 @@ public final class CoordinatorApi {
   public void whenAnswered(Set<String> ids, Runnable done) {
     keepAnswering(ids);
     sharing.awaitFirstAnswers(queries(ids), wallClock.read(), done);
-  }
-
-  /**
-   * Says that some missing servers made a group of an alert fire, as its page in Alertmanager
-   * shows. No tolerance will overlook them until they have been heard.
-   */
-  public void recallWitnesses(String queryId, Map<String, String> labels, Set<String> sources) {
-    groupsWith(queryId, labels)
-        .forEach(group -> group.alertDeciders().recall(group.labels(), labels, sources));
-  }
-
-  /** Undoes {@link #recallWitnesses}, because the page has ended. */
-  public void releaseWitnesses(String queryId, Map<String, String> labels, Set<String> sources) {
-    groupsWith(queryId, labels)
-        .forEach(group -> group.alertDeciders().release(group.labels(), labels, sources));
-  }
-
-  private Stream<LiveGroup> groupsWith(String queryId, Map<String, String> labels) {
-    return Stream.ofNullable(registry.query(queryId))
-        .flatMap(query -> query.groups().stream())
-        .filter(group -> labels.entrySet().containsAll(group.labels().entrySet()));
   }
 
   /** A coordinator of a large cluster has answers only to the queries that it is asked for. */

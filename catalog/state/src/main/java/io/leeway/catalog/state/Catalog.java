@@ -65,6 +65,7 @@ public final class Catalog {
   private final TimeChangeHandler timeChanges;
   private final Placement placement;
   private final KnownRelays knownRelays = new KnownRelays();
+  private final Episodes episodes = new Episodes();
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
@@ -133,6 +134,10 @@ public final class Catalog {
 
   public KnownRelays knownRelays() {
     return knownRelays;
+  }
+
+  public Episodes episodes() {
+    return episodes;
   }
 
   public Settings settings() {
@@ -233,6 +238,10 @@ public final class Catalog {
       return Outcome.failed(Kind.INVALID, "the query was not admitted");
     } else if (command instanceof DeleteQuery delete) {
       queries.remove(delete.id());
+      episodes.forget(delete.id());
+      return Outcome.done(revision);
+    } else if (command instanceof RecordEpisodes changes) {
+      episodes.record(changes, queries());
       return Outcome.done(revision);
     } else if (command instanceof Configure configure) {
       return configure(configure.settings());
@@ -309,6 +318,9 @@ public final class Catalog {
       return Outcome.failed(Kind.INVALID, problem);
     }
     long sinceUs = old != null && old.query().asksTheSameAs(query) ? old.sinceUs() : stampUs;
+    if (old != null && !old.query().asksTheSameAs(query)) {
+      episodes.forget(put.id());
+    }
     queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner(), put.metadata()));
     return Outcome.done(revision);
   }
@@ -354,6 +366,7 @@ public final class Catalog {
     fleet.writeExpectedLabels(out.unsigned(version));
     if (written >= Versions.V6) {
       writeOrder.write(out);
+      episodes.write(out);
     }
     return out.toBytes();
   }
@@ -388,6 +401,7 @@ public final class Catalog {
     }
     if (in.version() >= Versions.V6) {
       catalog.writeOrder.read(in);
+      catalog.episodes.read(in);
     }
     return catalog;
   }

@@ -73,6 +73,9 @@ public final class CatalogTimes {
   /** The longest that a deploy token may start: 2 hours. */
   public static final long LONGEST_DEPLOY_US = 2 * 3_600_000_000L;
 
+  /** No answer is this old, so an episode that is further ahead of one has a wrong clock's time. */
+  public static final long WRONG_EPISODE_US = 60_000_000;
+
   private CatalogTimes() {}
 
   /**

@@ -2,28 +2,34 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Episode;
 import io.leeway.coordinator.answer.AlertDecision.Failure;
+import io.leeway.coordinator.answer.AlertHistory.Verdict;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.protocol.time.Timetable;
-import java.util.HashSet;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides one value's alert, beat after beat. The interval over all the members decides it if it
  * can, since that is certain. Otherwise the interval over those that reported does, at instants
- * when the query tolerates the rest and none of the rest is among the {@link Witnesses}.
+ * when the query tolerates the rest. But that clears no alert while one of the rest holds the
+ * catalog's open {@link Episode}, or is among the {@link Witnesses}, which this coordinator knows
+ * of before the catalog does.
  */
 final class AlertDecider {
   private final AlertHistory overAll;
-  private AlertHistory overTolerated;
-  private WitnessHistory witnesses = new WitnessHistory();
+  private final AlertHistory overTolerated;
+  private final WitnessHistory witnesses = new WitnessHistory();
+  private final EpisodeHolders holders = new EpisodeHolders();
+  private @Nullable Episode episode;
 
-  /** The missing members that a page shows to be witnesses, for as long as that page lasts. */
-  private final Set<String> recalled = new HashSet<>();
+  /** Whether the alert was clear when its condition last held, since its wait was running. */
+  private boolean wasPending;
 
-  private Failure latestFailure =
-      new Failure(Witnesses.NEVER, Witnesses.NEVER, MissingMembers.NONE);
+  private long firedFromUs = Witnesses.NEVER;
+  private Failure latestFailure = Failure.NONE;
 
   AlertDecider() {
     this.overAll = new AlertHistory();
@@ -38,89 +44,101 @@ final class AlertDecider {
   }
 
   boolean hasHeld() {
-    return witnesses.latest().heldAtUs() != Witnesses.NEVER;
+    return witnesses.latest().heldAtUs() != Witnesses.NEVER || episode != null;
   }
 
   /** Whether the condition has held, and nothing has shown since that it no longer does. */
   boolean mayStillHold() {
-    return witnesses.latest().areAwaited() || !recalled.isEmpty();
+    return witnesses.latest().areAwaited() || episode != null;
   }
 
-  /** The failures that it has seen lacked these witnesses, and so showed nothing. */
-  void recall(Set<String> sources) {
-    recalled.addAll(sources);
-    overTolerated = new AlertHistory();
-  }
-
-  void release(Set<String> sources) {
-    recalled.removeAll(sources);
+  /** Takes the episode that is open in the catalog, or null if none is. */
+  void follow(@Nullable Episode open) {
+    if (open == null || episode == null || open.firedUs() != episode.firedUs()) {
+      holders.forgetInnocence();
+    }
+    episode = open;
   }
 
   AlertDecision decide(Query query, Value value, long instantUs, Timetable timetable) {
     long forUs = requireNonNull(query.alert()).forUs();
     Coverage coverage = value.result().coverage();
     Condition condition = value.condition() == null ? Condition.UNKNOWN : value.condition();
-    Truth holds = weigh(query, condition, coverage.missing(), instantUs);
-    if (holds == Truth.UNKNOWN && !witnesses.asOf(instantUs).areAnyAmong(coverage.missing())) {
-      overTolerated.keep(instantUs);
-    } else if (holds == Truth.UNKNOWN && coverage.tolerated()) {
-      overTolerated.skip(condition.overTolerated() == Truth.FALSE, instantUs, timetable);
+    boolean pauses = forUs > 0 && areAllSuspectsSilent(query, value);
+    Truth holds = condition.overTolerated();
+    Verdict verdict = Verdict.of(AlertState.of(holds));
+    if (holds == Truth.TRUE) {
+      holders.forgetInnocence();
+    } else if (holds == Truth.UNKNOWN) {
+      holders.onUndecided(instantUs, timetable);
+      witnesses.onUndecided(query, instantUs);
+      verdict = pauses ? Verdict.PAUSED : Verdict.UNDECIDED;
+    } else if (!weighFailure(query, condition, coverage, pauses, instantUs, timetable)) {
+      verdict = pauses ? Verdict.PAUSED : Verdict.INTERRUPTED;
     }
-    if (value.condition() == null) {
-      return AlertDecision.UNKNOWN;
-    }
+
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
-    AlertState tolerant = overTolerated.observe(forUs, AlertState.of(holds), instantUs, timetable);
+    AlertState tolerant = overTolerated.observe(forUs, verdict, instantUs, timetable);
     if (holds == Truth.TRUE) {
       boolean fires = certain == AlertState.FIRING || tolerant == AlertState.FIRING;
+      firedFromUs = fires && !witnesses.latest().hasFired() ? instantUs : firedFromUs;
+      wasPending = certain == AlertState.CLEAR || tolerant == AlertState.CLEAR;
       witnesses.onHeld(query, instantUs, coverage.missing(), fires, timetable.isBeat(instantUs));
     }
-    if (certain == AlertState.FIRING && tolerant != AlertState.FIRING) {
-      // A late report has overturned a failure over those that had reported.
-      overTolerated = overAll.copy();
-    } else if (tolerant == AlertState.CLEAR
-        && mayStillHold()
-        && !witnesses.latest().hasFired()
-        && !witnesses.isOvertaken(instantUs)
-        && instantUs - forUs > witnesses.latest().heldAtUs()) {
-      // The alert never fired, and its witnesses have been silent for the whole of its "for".
-      witnesses = new WitnessHistory();
-      recalled.clear();
-    }
-    if (certain != AlertState.UNKNOWN) {
+
+    if (value.condition() == null) {
+      return AlertDecision.UNKNOWN;
+    } else if (certain != AlertState.UNKNOWN) {
       return AlertDecision.of(certain, Basis.ALL);
+    } else if (tolerant != AlertState.CLEAR) {
+      return AlertDecision.of(tolerant, Basis.REPORTED);
     }
-    return tolerant == AlertState.CLEAR
+    // A failure earlier in the window says nothing of an episode that was not known then.
+    return episode == null || latestFailure.episodeVersion() == episode.version()
         ? new AlertDecision(tolerant, Basis.REPORTED, latestFailure)
-        : AlertDecision.of(tolerant, Basis.REPORTED);
+        : AlertDecision.UNKNOWN;
   }
 
-  /** What the tolerance makes of the condition. A failure that lacks a witness is unknown. */
-  private Truth weigh(Query query, Condition condition, MissingMembers missing, long instantUs) {
-    if (condition.overTolerated() == Truth.UNKNOWN) {
-      witnesses.onUndecided(query, instantUs);
-      return Truth.UNKNOWN;
-    } else if (condition.overTolerated() == Truth.TRUE) {
-      hearRecalled(query.isMetByOneMember() ? missing : MissingMembers.NONE, true, instantUs);
-      return Truth.TRUE;
-    }
-    MissingMembers overlooked = condition.overAll() == Truth.FALSE ? MissingMembers.NONE : missing;
-    hearRecalled(overlooked, query.isMetByOneMember(), instantUs);
-    witnesses.onFailed(query, instantUs, overlooked);
+  /** Takes in a failure of the condition, and returns whether it lacks nobody who matters. */
+  private boolean weighFailure(
+      Query query,
+      Condition condition,
+      Coverage coverage,
+      boolean pauses,
+      long instantUs,
+      Timetable timetable) {
+    MissingMembers overlooked =
+        condition.overAll() == Truth.FALSE ? MissingMembers.NONE : coverage.missing();
+    long forUs = requireNonNull(query.alert()).forUs();
+    // Nothing tells a silent server at fault from a silent bystander, so a wait outlasts neither.
+    boolean endsAWait =
+        (wasPending && !pauses) || instantUs - forUs > witnesses.asOf(instantUs).heldAtUs();
+    witnesses.onFailed(query, instantUs, overlooked, endsAWait);
+    boolean isHeld =
+        episode != null
+            && holders.remainAfterFailure(
+                episode, overlooked, query.isMetByOneMember(), instantUs, timetable);
     Witnesses after = witnesses.asOf(instantUs);
-    if (condition.overAll() != Truth.FALSE && (after.areAwaited() || !recalled.isEmpty())) {
-      return Truth.UNKNOWN;
+    if (condition.overAll() != Truth.FALSE && (after.areAwaited() || isHeld)) {
+      return false;
     }
-    latestFailure = new Failure(instantUs, after.heldAtUs(), overlooked);
-    return Truth.FALSE;
+    long version = episode == null ? 0 : episode.version();
+    latestFailure = new Failure(instantUs, firedFromUs, after.heldAtUs(), version);
+    return true;
   }
 
-  /** Stops waiting for the recalled witnesses that are not among these, singly or all at once. */
-  private void hearRecalled(MissingMembers missing, boolean eachByItself, long instantUs) {
-    if (!witnesses.isOvertaken(instantUs)
-        && (eachByItself || recalled.stream().noneMatch(missing::mayInclude))) {
-      recalled.removeIf(source -> !missing.mayInclude(source));
+  /** Whether nobody has reported, or the value is one server's and that server has not. */
+  private static boolean areAllSuspectsSilent(Query query, Value value) {
+    Coverage coverage = value.result().coverage();
+    if (coverage.isComplete() || !coverage.tolerated()) {
+      return false;
     }
+    Condition condition = value.condition();
+    if (coverage.missing().count() == coverage.members()) {
+      return condition == null || condition.overReported() == Truth.UNKNOWN;
+    }
+    return coverage.missing().sources().contains(value.labels().get(Schema.INSTANCE))
+        && !query.expression().replacedLabels().contains(Schema.INSTANCE);
   }
 }

@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Episode;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
@@ -14,11 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept
@@ -51,27 +48,12 @@ public final class AlertDeciders {
 
   private AlertDecider unlisted = new AlertDecider();
 
-  /**
-   * Learns of witnesses that this coordinator has not seen for itself.
-   *
-   * @param shared the server labels of these members
-   * @param group as an answer labels it. With only the shared labels it is every unlisted group too
-   */
-  public void recall(Map<String, String> shared, Map<String, String> group, Set<String> sources) {
-    decidersOf(shared, group).forEach(decider -> decider.recall(sources));
-  }
+  /** The catalog's open episodes, by the labels of their series. */
+  private Map<Labels, Episode> episodes = Map.of();
 
-  /** Undoes a {@link #recall}. The witnesses that it has seen for itself stay. */
-  public void release(Map<String, String> shared, Map<String, String> group, Set<String> sources) {
-    decidersOf(shared, group).forEach(decider -> decider.release(sources));
-  }
-
-  private Stream<AlertDecider> decidersOf(Map<String, String> shared, Map<String, String> group) {
-    SortedMap<String, String> ofSeries = new TreeMap<>(group);
-    ofSeries.keySet().removeAll(shared.keySet());
-    return Stream.concat(
-        Stream.ofNullable(byLabels.get(Labels.of(ofSeries))).map(remembered -> remembered.decider),
-        Stream.ofNullable(ofSeries.isEmpty() ? unlisted : null));
+  /** Takes the open episodes of these members. Each has a group in every evaluation from now on. */
+  void follow(Map<Labels, Episode> open) {
+    episodes = open;
   }
 
   /** The same evaluation, with its alerts decided. */
@@ -79,6 +61,11 @@ public final class AlertDeciders {
     BiFunction<AlertDecider, Value, Value> decide =
         (decider, value) -> value.withAlert(decider.decide(query, value, instantUs, timetable));
 
+    for (Labels labels : episodes.keySet()) {
+      byLabels.computeIfAbsent(
+          labels, absent -> new Remembered(labels, new AlertDecider(unlisted)));
+    }
+    byLabels.forEach((labels, group) -> group.decider.follow(episodes.get(labels)));
     Map<Labels, Remembered> notListed = new LinkedHashMap<>(byLabels);
     List<Value> listed = new ArrayList<>();
     for (Value value : evaluation.values()) {
@@ -91,10 +78,21 @@ public final class AlertDeciders {
     }
     Value rest = evaluation.rest();
     if (rest == null) {
-      return evaluation.decided(listed, List.of(), null);
+      // Nothing can be said of these members, if they have groups of series at all.
+      Result unknown = evaluation.result().withAlert(AlertDecision.UNKNOWN);
+      List<Value> hidden =
+          episodes.keySet().stream()
+              .filter(notListed::containsKey)
+              .map(labels -> new Value(labels, unknown, null))
+              .toList();
+      return evaluation.decided(listed, hidden, null);
     }
 
-    if (notListed.values().stream().mapToInt(group -> group.weight).sum() > MAX_REMEMBERED) {
+    if (notListed.entrySet().stream()
+            .filter(group -> !episodes.containsKey(group.getKey()))
+            .mapToInt(group -> group.getValue().weight)
+            .sum()
+        > MAX_REMEMBERED) {
       forgetTheNewest(notListed);
     }
 
@@ -126,7 +124,7 @@ public final class AlertDeciders {
     int weight = 0;
     for (Labels labels : List.copyOf(notListed.keySet())) {
       weight += requireNonNull(notListed.get(labels)).weight;
-      if (weight > MAX_REMEMBERED / 2) {
+      if (weight > MAX_REMEMBERED / 2 && !episodes.containsKey(labels)) {
         notListed.remove(labels);
         byLabels.remove(labels);
       }

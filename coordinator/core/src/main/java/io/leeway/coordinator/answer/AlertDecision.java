@@ -16,12 +16,19 @@ public record AlertDecision(AlertState state, @Nullable Basis basis, @Nullable F
 
   /**
    * The latest instant at which the condition failed over the members that reported. It ends only
-   * what this coordinator has seen: another may know that one of the missing made the alert fire.
+   * what this coordinator knew of: another may know that one of the missing made the alert fire.
    *
-   * @param heldUntilUs when this coordinator had last seen the condition hold, if it ever had
-   * @param missing the members that the tolerance overlooked
+   * @param firedFromUs when this coordinator had last seen the alert begin to fire, if it ever had
+   * @param heldUntilUs when it had last seen the condition hold, if it ever had
+   * @param episodeVersion that of the open episode which no missing member held, or else zero
    */
-  public record Failure(long atUs, long heldUntilUs, MissingMembers missing) {}
+  public record Failure(long atUs, long firedFromUs, long heldUntilUs, long episodeVersion) {
+    static final Failure NONE = new Failure(Witnesses.NEVER, Witnesses.NEVER, Witnesses.NEVER, 0);
+
+    public boolean hasSeenFiring() {
+      return firedFromUs != Witnesses.NEVER;
+    }
+  }
 
   public AlertDecision(AlertState state, @Nullable Basis basis) {
     this(state, basis, null);

@@ -1,6 +1,8 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.protocol.time.Timetable;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one coordinator has seen of an alert's condition at past beats, which decides its "for".
@@ -8,124 +10,140 @@ import io.leeway.protocol.time.Timetable;
  * <p>An alert's window is the instant itself, and every beat back to the last one that is at least
  * the whole duration before it. It is firing if the condition certainly held at all of them, and
  * clear if it certainly failed at one. A beat that this coordinator missed, or could not decide,
- * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong. Under
- * a tolerance, a beat that lacks witnesses may be skipped instead.
+ * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong.
+ *
+ * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
+ * out from them each time.
  */
 final class AlertHistory {
+  enum Verdict {
+    HELD,
+    FAILED,
+
+    /** The evidence allows either. This does not replace an evaluation that decided the beat. */
+    UNDECIDED,
+
+    /** It failed over the members that reported, which ends the wait but clears nothing. */
+    INTERRUPTED,
+
+    /**
+     * Every server that can be at fault was silent. The beat is left out of the window, and a wait
+     * may leave out one window's worth of them in all.
+     */
+    PAUSED;
+
+    static Verdict of(AlertState state) {
+      return switch (state) {
+        case FIRING -> HELD;
+        case CLEAR -> FAILED;
+        case UNKNOWN -> UNDECIDED;
+      };
+    }
+  }
+
   private static final long NEVER = Long.MIN_VALUE;
+  private static final int REVISABLE_BEATS = 8;
+
+  /** The beats in a row at which it has held, the pauses between them, and its latest failure. */
+  private record Run(long held, long paused, long failedAtBeat) {
+    static final Run NONE = new Run(0, 0, NEVER);
+
+    /** Takes a null verdict for a beat that was missed. */
+    Run after(@Nullable Verdict verdict, long beat, long beatsBack) {
+      if (verdict == Verdict.HELD) {
+        return new Run(held + 1, paused, failedAtBeat);
+      } else if (verdict == Verdict.PAUSED
+          && held > 0
+          && (held > beatsBack || paused < beatsBack)) {
+        return new Run(held, paused + 1, failedAtBeat);
+      }
+      return new Run(0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat);
+    }
+  }
 
   private Timetable timetable = Timetable.DEFAULT;
-  private long failedAtUs = NEVER;
 
-  /** The first and the last of the latest beats in a row at which it held. */
-  private long heldFromUs = NEVER;
+  /** By the number of the beat, modulo their count. */
+  private final @Nullable Verdict[] recent = new Verdict[REVISABLE_BEATS];
 
-  private long heldUntilUs = NEVER;
+  /** The number of the first of the recent beats. */
+  private long firstRecent = NEVER;
 
-  /** Has a bit set for each of those beats that was skipped. The lowest bit is the last beat's. */
-  private long skipped;
+  /** As of the beat before that. */
+  private Run settled = Run.NONE;
 
   AlertHistory copy() {
     AlertHistory copy = new AlertHistory();
     copy.timetable = timetable;
-    copy.failedAtUs = failedAtUs;
-    copy.heldFromUs = heldFromUs;
-    copy.heldUntilUs = heldUntilUs;
-    copy.skipped = skipped;
+    copy.firstRecent = firstRecent;
+    copy.settled = settled;
+    System.arraycopy(recent, 0, copy.recent, 0, REVISABLE_BEATS);
     return copy;
   }
 
   /** Takes in the state by one instant alone, and returns the alert's state then. */
   AlertState observe(long forUs, AlertState atInstant, long instantUs, Timetable current) {
+    return observe(forUs, Verdict.of(atInstant), instantUs, current);
+  }
+
+  AlertState observe(long forUs, Verdict verdict, long instantUs, Timetable current) {
+    AlertState atInstant =
+        switch (verdict) {
+          case HELD -> AlertState.FIRING;
+          case FAILED -> AlertState.CLEAR;
+          default -> AlertState.UNKNOWN;
+        };
     if (forUs == 0) {
       return atInstant;
     }
-    follow(current);
-    if (timetable.isBeat(instantUs)) {
-      remember(atInstant, instantUs);
+    long beat = Math.floorDiv(instantUs, current.beatUs());
+    long first = Math.floorDiv(instantUs - forUs, current.beatUs());
+    long beatsBack = -Math.floorDiv(-forUs, current.beatUs());
+    advanceTo(beat, beatsBack, current);
+    if (beat < firstRecent) {
+      return atInstant == AlertState.CLEAR ? atInstant : AlertState.UNKNOWN;
+    } else if (current.isBeat(instantUs)) {
+      revise(beat, verdict);
     }
-    long firstUs = timetable.beatAtOrBefore(instantUs - forUs);
-    if (atInstant == AlertState.CLEAR || (firstUs <= failedAtUs && failedAtUs <= instantUs)) {
+    Run run = settled;
+    for (long past = firstRecent; past <= beat; past++) {
+      run = run.after(recent[slotOf(past)], past, beatsBack);
+    }
+    if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
       return AlertState.CLEAR;
     }
-    boolean held = heldFromUs <= firstUs && timetable.beatAtOrBefore(instantUs) <= heldUntilUs;
-    if (held && atInstant == AlertState.FIRING && failedAtUs < firstUs) {
-      // The wait is over, so no skipped beat may bring its beginning back into the window.
-      failedAtUs = NEVER;
-    }
+    boolean held = run.held() > beat - first;
     return held ? atInstant : AlertState.UNKNOWN;
   }
 
-  /**
-   * Leaves a beat out of the window, so that the wait neither advances nor starts again. The beats
-   * that were seen are moved up to close the gap.
-   *
-   * @param failsOverReported whether a pending alert may stay clear for this beat
-   */
-  void skip(boolean failsOverReported, long instantUs, Timetable current) {
-    follow(current);
-    if (timetable.isBeat(instantUs) && heldUntilUs == instantUs - timetable.beatUs()) {
-      moveStart(timetable.beatUs(), failsOverReported);
-      heldUntilUs = instantUs;
-      skipped = skipped << 1 | 1;
+  private void revise(long beat, Verdict verdict) {
+    Verdict earlier = recent[slotOf(beat)];
+    boolean decides = verdict != Verdict.UNDECIDED && verdict != Verdict.PAUSED;
+    if (decides || earlier == null || earlier == Verdict.PAUSED) {
+      recent[slotOf(beat)] = verdict;
     }
   }
 
-  /** Takes a skipped beat back into the window, since it is undecided with every witness heard. */
-  void keep(long instantUs) {
-    long bit = bitIfSkipped(instantUs);
-    if (bit == 0) {
-      return;
-    }
-    skipped &= bit - 1;
-    if (instantUs == heldUntilUs) {
-      heldUntilUs = NEVER;
-    } else {
-      // Later beats were evaluated first, so the wait starts again with those that held.
-      long restartUs = instantUs + (1 + Long.bitCount(skipped)) * timetable.beatUs();
-      heldFromUs = Math.max(heldFromUs, restartUs);
-    }
-  }
-
-  /** Returns an instant's bit in {@link #skipped}, or zero if it is not a skipped beat. */
-  private long bitIfSkipped(long instantUs) {
-    if (skipped == 0 || instantUs > heldUntilUs || !timetable.isBeat(instantUs)) {
-      return 0;
-    }
-    long age = (heldUntilUs - instantUs) / timetable.beatUs();
-    return age < Long.SIZE ? skipped & (1L << age) : 0;
-  }
-
-  private void moveStart(long byUs, boolean withFailure) {
-    if (withFailure && failedAtUs == heldFromUs - timetable.beatUs()) {
-      failedAtUs += byUs;
-    }
-    heldFromUs += byUs;
-  }
-
-  /** With another lease the beats fall elsewhere, and those seen so far are in no window. */
-  private void follow(Timetable current) {
-    if (!current.equals(timetable)) {
+  private void advanceTo(long beat, long beatsBack, Timetable current) {
+    long first = beat - REVISABLE_BEATS + 1;
+    if (firstRecent == NEVER
+        || !current.equals(timetable)
+        || beat < firstRecent - REVISABLE_BEATS) {
+      // With another lease, or a clock that was set back, the beats seen so far are in no window.
       timetable = current;
-      failedAtUs = NEVER;
-      heldUntilUs = NEVER;
-      skipped = 0;
+      firstRecent = first;
+      settled = Run.NONE;
+      Arrays.fill(recent, null);
     }
+    // The beats beyond those that were kept were all missed, so one of them stands for the rest.
+    for (long past = firstRecent; past < first && past <= firstRecent + REVISABLE_BEATS; past++) {
+      settled = settled.after(recent[slotOf(past)], past, beatsBack);
+      recent[slotOf(past)] = null;
+    }
+    firstRecent = Math.max(firstRecent, first);
   }
 
-  private void remember(AlertState state, long beatUs) {
-    if (state == AlertState.CLEAR) {
-      failedAtUs = Math.max(failedAtUs, beatUs);
-      heldFromUs = Math.max(heldFromUs, beatUs + timetable.beatUs());
-    } else if (state == AlertState.FIRING && bitIfSkipped(beatUs) == 1 && beatUs > failedAtUs) {
-      // A late report has decided the beat after all.
-      moveStart(-timetable.beatUs(), true);
-      skipped &= ~1L;
-    } else if (state == AlertState.FIRING && beatUs > heldUntilUs) {
-      boolean continues = heldUntilUs == beatUs - timetable.beatUs();
-      heldFromUs = continues ? heldFromUs : beatUs;
-      skipped = continues ? skipped << 1 : 0;
-      heldUntilUs = beatUs;
-    }
+  private static int slotOf(long beat) {
+    return Math.floorMod(beat, REVISABLE_BEATS);
   }
 }

@@ -2,16 +2,23 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,11 +42,13 @@ public final class AnswerAssembler {
   }
 
   /** For an instant whose roster and queries are confirmed. */
-  public Answer confirmed(List<Part> parts, Timetable timetable) {
+  public Answer confirmed(List<Part> parts, Timetable timetable, Episodes episodes) {
     Query query = standing.query();
     if (query.alert() == null) {
       return assemble(parts, Part::evaluation);
-    } else if (hasData(parts)) {
+    }
+    shareOut(episodes.of(standing.id()).open().values(), parts);
+    if (hasData(parts)) {
       return assemble(
           parts,
           part -> part.deciders().get().decide(query, part.evaluation(), instantUs, timetable));
@@ -58,6 +67,24 @@ public final class AnswerAssembler {
 
   public Answer unconfirmed(List<Part> parts) {
     return assemble(parts, part -> undecided(part.evaluation().map(Result::unconfirmed)));
+  }
+
+  /** Tells each group of members of its open episodes. All groups have the same label names. */
+  private static void shareOut(Collection<Episode> open, List<Part> parts) {
+    Map<Labels, Map<Labels, Episode>> byMembers = new TreeMap<>();
+    Set<String> shared = parts.isEmpty() ? Set.of() : parts.get(0).labels().keySet();
+    for (Episode episode : open) {
+      SortedMap<String, String> ofServers = new TreeMap<>(episode.group());
+      SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
+      ofServers.keySet().retainAll(shared);
+      ofSeries.keySet().removeAll(shared);
+      byMembers
+          .computeIfAbsent(Labels.of(ofServers), unused -> new TreeMap<>())
+          .put(Labels.of(ofSeries), episode);
+    }
+    for (Part part : parts) {
+      part.deciders().get().follow(byMembers.getOrDefault(Labels.of(part.labels()), Map.of()));
+    }
   }
 
   private Evaluation undecided(Evaluation evaluation) {

@@ -51,6 +51,9 @@ public final class MissingMembers {
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
 
+  /** The same, the other way round. */
+  private volatile @Nullable Map<String, Set<String>> byValue;
+
   /**
    * Lists them at once.
    *
@@ -112,6 +115,33 @@ public final class MissingMembers {
   /** The ids of all that are listed. */
   public Set<String> sources() {
     return Collections.unmodifiableSet(lacking().keySet());
+  }
+
+  /** By the name of each metric or expression, the ids of those that are listed as lacking it. */
+  public Map<String, Set<String>> byValue() {
+    Map<String, Set<String>> known = byValue;
+    if (known == null) {
+      known = new HashMap<>();
+      for (Part part : parts()) {
+        for (String id : part.ids().toList()) {
+          known.computeIfAbsent(part.assumed().name(), unused -> new HashSet<>()).add(id);
+        }
+      }
+      byValue = known;
+    }
+    return known;
+  }
+
+  /** The ids of those that are listed, and lack a value for which they are not excused. */
+  public Stream<String> besides(Map<String, Set<String>> excused) {
+    return parts
+        .get()
+        .flatMap(
+            part -> {
+              Set<String> ids = excused.getOrDefault(part.assumed().name(), Set.of());
+              return part.ids().filter(id -> !ids.contains(id));
+            })
+        .distinct();
   }
 
   /** The ids of those that are listed, and lack a value which they had earlier. */

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.query.Aggregate;
-import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -12,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * however often and in whatever order they are evaluated.
  *
  * <p>Any evaluation may have been given as an answer, so each in which the condition holds makes
- * witnesses. But any may also be a draft that no client sees. So once an alert has fired, a missing
- * witness is released only by the last evaluation of a beat, and only if the alert fires at it.
+ * witnesses. But any may also be a draft that no client sees, so only the last evaluation of a beat
+ * releases those that it lacks. Once the alert has fired, nothing releases a missing witness.
  */
 final class WitnessHistory {
   /** An instant that so many later ones have overtaken is too old to change the witnesses. */
@@ -28,6 +26,7 @@ final class WitnessHistory {
 
     boolean fires;
     boolean mayRelease;
+    boolean endsAWait;
     Witnesses after = Witnesses.NONE;
   }
 
@@ -57,8 +56,11 @@ final class WitnessHistory {
     replayFrom(instantUs, query);
   }
 
-  void onFailed(Query query, long instantUs, MissingMembers overlooked) {
-    revise(instantUs).failedWithout = overlooked;
+  /** If the failure ends a wait, an alert that has not fired gives up its witnesses. */
+  void onFailed(Query query, long instantUs, MissingMembers overlooked, boolean endsAWait) {
+    Observation seen = revise(instantUs);
+    seen.failedWithout = overlooked;
+    seen.endsAWait = endsAWait;
     replayFrom(instantUs, query);
   }
 
@@ -89,25 +91,14 @@ final class WitnessHistory {
   private static Witnesses apply(Observation seen, long instantUs, Witnesses before, Query query) {
     Witnesses after = before;
     if (seen.heldWithout != null) {
-      boolean releases =
-          seen.mayRelease && (!before.hasFired() || (seen.fires && !keepsTheLost(query)));
+      boolean releases = seen.mayRelease && !before.hasFired();
       after = before.afterHolding(instantUs, seen.heldWithout, seen.fires, releases);
     }
-    return seen.failedWithout == null
-        ? after
+    if (seen.failedWithout == null) {
+      return after;
+    }
+    return seen.endsAWait && !after.hasFired()
+        ? after.ended()
         : after.afterFailing(seen.failedWithout, query.isMetByOneMember());
-  }
-
-  /**
-   * Whether a member that goes missing while the alert fires stays a witness. It does if one member
-   * is enough to be at fault, in groups of series, which have no ranking that would show which, and
-   * in a count of series.
-   */
-  private static boolean keepsTheLost(Query query) {
-    Expression expression = query.expression();
-    boolean countsSeries =
-        !expression.isOfGauges()
-            && expression.uses().stream().anyMatch(use -> use.aggregate() == Aggregate.COUNT);
-    return query.isMetByOneMember() && (countsSeries || !expression.formula().labels().isEmpty());
   }
 }

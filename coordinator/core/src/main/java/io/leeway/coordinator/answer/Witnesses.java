@@ -4,14 +4,15 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * The members that reported when an alert's condition last held, as of one instant. A tolerance
- * lets an alert overlook missing members, but never one of these, since the condition may have held
- * because of it.
+ * The members that reported when an alert's condition last held, or whenever it has held since the
+ * alert fired, as of one instant. A tolerance lets an alert overlook missing members, but never one
+ * of these, since the condition may have held because of it.
  *
  * <pre>
  * any     to HEARD   when the condition holds; those that report are witnesses
  * HEARD   to SILENT  when it fails over those that report, and a witness is missing
  * any     to NONE    when it fails over those that report, and no witness is missing
+ * any     to NONE    when a failure ends the wait of an alert that has not fired
  * any     to NONE    when it fails whatever the missing members hold
  * </pre>
  *
@@ -39,10 +40,6 @@ record Witnesses(
 
   boolean areAwaited() {
     return state != State.NONE;
-  }
-
-  boolean areAnyAmong(MissingMembers missing) {
-    return areAwaited() && (!missing.areAllListed() || !unheard(missing, false).isEmpty());
   }
 
   /**
@@ -74,7 +71,7 @@ record Witnesses(
         : new Witnesses(State.SILENT, heldAtUs, hasFired, others, unheard);
   }
 
-  private Witnesses ended() {
+  Witnesses ended() {
     return new Witnesses(State.NONE, heldAtUs, false, MissingMembers.NONE, Set.of());
   }
 

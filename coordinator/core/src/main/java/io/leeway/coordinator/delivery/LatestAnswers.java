@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LatestAnswers {
   private final AnswerListener answerListener;
+  private final List<AnswerListener> others;
   private final Map<String, Answer> latest = new HashMap<>();
   private final Clock clock;
 
@@ -32,7 +33,9 @@ public final class LatestAnswers {
   /** The latest timestamp given to any deleted query, since its id may be put again. */
   private long floorUs = Long.MIN_VALUE;
 
-  public LatestAnswers(AnswerListener answerListener, Clock clock) {
+  /** The first listener is the clients'. The others are told only of answers and deletions. */
+  public LatestAnswers(AnswerListener answerListener, Clock clock, AnswerListener... others) {
+    this.others = List.of(others);
     this.clock = clock;
     this.answerListener = answerListener;
   }
@@ -73,6 +76,7 @@ public final class LatestAnswers {
     expiresAtUs.remove(query);
     floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     answerListener.onDeleted(query);
+    others.forEach(other -> other.onDeleted(query));
   }
 
   /** Whether the latest answer is for the query's present expression, and is available. */
@@ -103,6 +107,7 @@ public final class LatestAnswers {
   public void flush(TimeFix now) {
     if (!batch.isEmpty()) {
       batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
+      others.forEach(other -> other.onAnswers(batch));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }

@@ -146,7 +146,8 @@ public final class Certifier {
       }
       AnswerAssembler assembler = new AnswerAssembler(standing, instantUs, expiresUs());
       return confirmed
-          ? assembler.confirmed(parts, view.catalog().settings().timetable())
+          ? assembler.confirmed(
+              parts, view.catalog().settings().timetable(), view.catalog().episodes())
           : assembler.unconfirmed(parts);
     }
 

@@ -1,15 +1,20 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.Schema;
 import io.leeway.protocol.number.Range;
 import io.leeway.server.series.ExportedLabels;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -18,10 +23,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Gives alerts their labels and annotations. */
 final class AlertMessages {
   static final String SERVERS = "servers";
+  static final String WAITING_FOR = "waiting_for";
 
   private static final String UNKNOWN = "LeewayAlertUnknown";
   private static final String COORDINATOR_CANNOT_DECIDE = "LeewayCoordinatorCannotDecide";
@@ -70,12 +77,23 @@ final class AlertMessages {
     return UNKNOWN.equals(name) || COORDINATOR_CANNOT_DECIDE.equals(name);
   }
 
-  /** Whether an operator has changed the query's text since the alert was last found firing. */
-  static boolean isOfAnotherText(AlertmanagerAlert alert, StandingQuery query) {
+  /**
+   * Whether an operator has changed the query's expression, condition or tolerance since the alert
+   * was last found firing.
+   */
+  static boolean isOfAnotherQuestion(AlertmanagerAlert alert, StandingQuery query) {
     String text = alert.annotations().get(EXPRESSION);
-    return text != null
-        && !query.metadata().annotations().containsKey(EXPRESSION)
-        && !text.equals(query.query().toString());
+    if (text == null
+        || query.metadata().annotations().containsKey(EXPRESSION)
+        || text.equals(query.query().toString())) {
+      return false;
+    }
+    try {
+      Schema schema = query.query().expression().schema();
+      return !Query.parseStored(text).withSchema(schema).asksTheSameAs(query.query());
+    } catch (QuerySyntaxException ofOtherMetrics) {
+      return true;
+    }
   }
 
   /** The servers that an alert names as at fault. */
@@ -90,14 +108,13 @@ final class AlertMessages {
     return Set.copyOf(List.of(missing.replaceFirst("^\\d+ of \\d+: ", "").split(", ")));
   }
 
-  /**
-   * Those that have gone missing since an alert was last found firing, if it shows who they are.
-   */
-  static List<String> missingSince(AlertmanagerAlert alert, StandingQuery query, Result result) {
-    Set<String> before = missingOf(alert);
-    return before.contains(MORE) || query.metadata().annotations().containsKey(MISSING)
-        ? List.of()
-        : result.missingSources().stream().filter(id -> !before.contains(id)).toList();
+  /** The same page, saying which missing members hold its episode open. */
+  static AlertmanagerAlert waitingFor(AlertmanagerAlert page, Stream<String> holders) {
+    List<String> named = new ArrayList<>(holders.limit(MAX_MISSING_NAMED + 1).sorted().toList());
+    if (named.size() > MAX_MISSING_NAMED) {
+      named.set(MAX_MISSING_NAMED, MORE);
+    }
+    return page.annotated(WAITING_FOR, String.join(", ", named));
   }
 
   /** It keeps the query's labels, so that it reaches the same people. */
@@ -116,8 +133,25 @@ final class AlertMessages {
 
   AlertmanagerAlert firingAlert(
       StandingQuery query, Answer.Group group, List<String> servers, Instant from, Instant until) {
-    Map<String, String> labels = labels(query, group.labels());
-    Map<String, String> facts = factsOf(query, group.result());
+    return page(query, group.labels(), factsOf(query, group.result()), servers, from, until);
+  }
+
+  /** The page of an open episode whose alert is not known to be firing now, and so has no value. */
+  AlertmanagerAlert openAlert(StandingQuery query, Episode episode, Instant until) {
+    Map<String, String> facts = new HashMap<>(Map.of(EXPRESSION, query.query().toString()));
+    List<String> servers = Stream.ofNullable(episode.group().get(Schema.INSTANCE)).toList();
+    Instant from = AlertSnapshot.instantOf(episode.firedUs());
+    return page(query, episode.group(), facts, servers, from, until);
+  }
+
+  private AlertmanagerAlert page(
+      StandingQuery query,
+      Map<String, String> group,
+      Map<String, String> facts,
+      List<String> servers,
+      Instant from,
+      Instant until) {
+    Map<String, String> labels = labels(query, group);
     if (!servers.isEmpty()) {
       facts.put(SERVERS, String.join(", ", servers));
     }
@@ -140,8 +174,11 @@ final class AlertMessages {
 
   AlertmanagerAlert coordinatorAlert(AlertSnapshot snapshot, int undecided, Instant until) {
     String summary =
-        "The coordinator %s cannot decide %d of the alerts, because %s"
-            .formatted(snapshot.coordinator(), undecided, snapshot.problem());
+        "The coordinator %s cannot decide %s of the alerts, because %s"
+            .formatted(
+                snapshot.coordinator(),
+                snapshot.hasCatalog() ? undecided : "any",
+                snapshot.problem());
     return new AlertmanagerAlert(
         coordinatorLabels(snapshot.coordinator()),
         Map.of("summary", summary),

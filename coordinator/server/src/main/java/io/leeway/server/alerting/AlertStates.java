@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.roster.Roster;
 import java.time.Instant;
@@ -9,6 +10,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,6 +38,12 @@ final class AlertStates {
   /** The pages of the other queries, made without regard to what Alertmanager has. */
   private final List<AlertmanagerAlert> pages = new ArrayList<>();
 
+  /** The pages of open episodes whose groups are unknown, as far as their owners have room. */
+  private final List<AlertmanagerAlert> undecidedPages = new ArrayList<>();
+
+  /** Since when this coordinator has been without the catalog, if it is. */
+  private @Nullable Instant withoutCatalogSince;
+
   private AlertSnapshot latest =
       new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of(), Roster.EMPTY);
 
@@ -46,6 +55,8 @@ final class AlertStates {
   void update(AlertSnapshot snapshot) {
     latest = snapshot;
     Instant now = snapshot.now();
+    withoutCatalogSince =
+        snapshot.hasCatalog() ? null : Objects.requireNonNullElse(withoutCatalogSince, now);
     for (String id : List.copyOf(byQuery.keySet())) {
       if (!snapshot.alerts().containsKey(id)) {
         byQuery.remove(id);
@@ -85,6 +96,22 @@ final class AlertStates {
         }
       }
     }
+    undecidedPages.clear();
+    for (QueryAlerts alerts : byQuery.values()) {
+      String owner = alerts.query().owner();
+      if (sizes.getOrDefault(owner, 0L) < MAX_SIZE_PER_OWNER) {
+        for (AlertmanagerAlert page :
+            alerts.undecided(latest.now().plus(Reconciler.PAGE_VALIDITY)).toList()) {
+          undecidedPages.add(page);
+          sizes.merge(owner, page.size(), Long::sum);
+        }
+      }
+    }
+  }
+
+  /** The pages that Alertmanager should have although they are not known to be firing now. */
+  List<AlertmanagerAlert> undecidedPages() {
+    return undecidedPages;
   }
 
   /** What is firing by the latest snapshot, as if no alert were active in Alertmanager. */
@@ -120,10 +147,15 @@ final class AlertStates {
             .toList();
     if (latest.problem() == null) {
       undecided.forEach(alerts -> firing.add(alerts.unknownAlert(latest.now(), until)));
-    } else if (!undecided.isEmpty()) {
+    } else if (!undecided.isEmpty() || hasStayedWithoutCatalog()) {
       firing.add(messages.coordinatorAlert(latest, undecided.size(), until));
     }
     return firing;
+  }
+
+  private boolean hasStayedWithoutCatalog() {
+    return withoutCatalogSince != null
+        && withoutCatalogSince.plus(options.unknownAfter()).isBefore(latest.now());
   }
 
   /**
@@ -153,12 +185,21 @@ final class AlertStates {
     return alerts != null && alerts.hasFiredSince(alert, instant);
   }
 
-  /** The missing servers that an active alert must wait for, and the latest answer does not. */
-  Stream<PageVerdicts.Overlooked> overlookedIn(AlertmanagerAlert alert) {
-    QueryAlerts alerts = byQuery.get(alert.labels().get(AlertmanagerAlert.QUERY_LABEL));
-    return alerts == null || AlertMessages.isLeewaysOwn(alert)
-        ? Stream.empty()
-        : alerts.verdicts().overlookedIn(alert);
+  /** The same active alert, and whom it waits for now if it is the page of an open episode. */
+  AlertmanagerAlert withHolders(AlertmanagerAlert alert) {
+    return ofPage(alert).map(alerts -> alerts.withHolders(alert)).orElse(alert);
+  }
+
+  /** The ends of the episodes whose queries have no data, and whose pages' servers are retired. */
+  List<RecordEpisodes.Change> endsByOperator(List<AlertmanagerAlert> active) {
+    return active.stream()
+        .flatMap(page -> ofPage(page).flatMap(alerts -> alerts.endByOperator(page)).stream())
+        .toList();
+  }
+
+  private Optional<QueryAlerts> ofPage(AlertmanagerAlert alert) {
+    return Optional.ofNullable(byQuery.get(alert.labels().get(AlertmanagerAlert.QUERY_LABEL)))
+        .filter(alerts -> !AlertMessages.isLeewaysOwn(alert));
   }
 
   /** By the id of each query. */

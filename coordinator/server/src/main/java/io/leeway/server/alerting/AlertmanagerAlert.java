@@ -1,6 +1,7 @@
 package io.leeway.server.alerting;
 
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 
@@ -19,6 +20,13 @@ record AlertmanagerAlert(
         + Stream.concat(labels.entrySet().stream(), annotations.entrySet().stream())
             .mapToLong(pair -> pair.getKey().length() + pair.getValue().length())
             .sum();
+  }
+
+  /** An empty text removes the annotation. */
+  AlertmanagerAlert annotated(String name, String text) {
+    Map<String, String> changed = new HashMap<>(annotations);
+    changed.compute(name, (same, old) -> text.isEmpty() ? null : text);
+    return new AlertmanagerAlert(labels, changed, startsAt, endsAt);
   }
 
   AlertmanagerAlert endingAt(Instant end) {

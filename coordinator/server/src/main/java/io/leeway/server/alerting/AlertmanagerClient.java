@@ -26,7 +26,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The two requests of Alertmanager's API, version 2, that Leeway needs. */
@@ -38,6 +40,9 @@ final class AlertmanagerClient {
   private static final ObjectMapper JSON =
       new ObjectMapper(JsonFactory.builder().disable(Feature.CANONICALIZE_FIELD_NAMES).build())
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+  /** Says which cluster sent an alert. Its labels cannot, since they may include another's. */
+  private static final String SENDER = "cluster_labels";
 
   record AlertJson(
       Map<String, String> labels,
@@ -69,40 +74,64 @@ final class AlertmanagerClient {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final String base;
   private final @Nullable String userInfo;
+  private final Map<String, String> labels;
+  private final String sender;
 
-  AlertmanagerClient(URI url) {
+  /** Takes the labels that this cluster adds to every alert. */
+  AlertmanagerClient(URI url, Map<String, String> labels) {
+    this.labels = new TreeMap<>(labels);
+    this.sender = matchers().collect(Collectors.joining(", "));
     String hostAndPort = url.getRawAuthority().substring(url.getRawAuthority().indexOf('@') + 1);
     this.base = url.getScheme() + "://" + hostAndPort + url.getRawPath().replaceAll("/+$", "");
     this.userInfo = url.getUserInfo();
   }
 
-  /** The alerts that have these labels and have not ended, silenced and inhibited ones too. */
-  List<AlertmanagerAlert> active(Map<String, String> labels)
-      throws IOException, InterruptedException {
+  /**
+   * This cluster's alerts that have not ended, silenced and inhibited ones too. One that names no
+   * sender is from an earlier release, and counts if it has the labels.
+   */
+  List<AlertmanagerAlert> active() throws IOException, InterruptedException {
     String filters =
-        labels.entrySet().stream()
-            .map(label -> label.getKey() + "=" + quote(label.getValue()))
+        matchers()
             .map(matcher -> "filter=" + URLEncoder.encode(matcher, UTF_8))
             .collect(Collectors.joining("&"));
     byte[] reply = send(request("?" + filters).GET());
-    return Arrays.stream(JSON.readValue(reply, AlertJson[].class)).map(AlertJson::toAlert).toList();
+    return Arrays.stream(JSON.readValue(reply, AlertJson[].class))
+        .map(AlertJson::toAlert)
+        .filter(alert -> alert.annotations().getOrDefault(SENDER, sender).equals(sender))
+        .toList();
   }
 
-  void post(List<AlertmanagerAlert> alerts) throws IOException, InterruptedException {
+  /** Posts them in order, and returns false if they were no longer current before all were sent. */
+  boolean post(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
+      throws IOException, InterruptedException {
     for (int from = 0; from < alerts.size(); from += ALERTS_PER_REQUEST) {
       List<AlertJson> batch =
-          alerts.stream().skip(from).limit(ALERTS_PER_REQUEST).map(AlertJson::of).toList();
+          alerts.stream()
+              .skip(from)
+              .limit(ALERTS_PER_REQUEST)
+              .map(alert -> AlertJson.of(alert.annotated(SENDER, sender)))
+              .toList();
+      byte[] body = JSON.writeValueAsBytes(batch);
+      if (!areCurrent.getAsBoolean()) {
+        return false;
+      }
       send(
           request("")
               .header("Content-Type", "application/json")
-              .POST(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(batch))));
+              .POST(BodyPublishers.ofByteArray(body)));
     }
+    return true;
   }
 
   /** Its URL, without the password. */
   @Override
   public String toString() {
     return base;
+  }
+
+  private Stream<String> matchers() {
+    return labels.entrySet().stream().map(label -> label.getKey() + "=" + quote(label.getValue()));
   }
 
   private HttpRequest.Builder request(String parameters) {

@@ -1,8 +1,8 @@
 package io.leeway.server.alerting;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.coordinator.CoordinatorApi;
-import io.leeway.server.alerting.PageVerdicts.Overlooked;
 import io.leeway.server.series.LabelOrder;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,12 +14,12 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,20 +34,51 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   /** Without news too, since Alertmanager may have restarted and forgotten its alerts. */
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
 
+  /** No more is waited for the catalog, so that what is firing is not held up. */
+  private static final Duration CONFIRMATION_WAIT = Duration.ofSeconds(2);
+
   /** What must reach Alertmanager at once when it changes. Values can wait for the next resend. */
   private record Summary(
-      Map<Map<String, String>, Set<String>> serversOfFiring,
+      Map<Map<String, String>, Set<String>> serversOfPages,
       Map<String, QueryAlerts.Doubts> doubts) {
     static Summary of(AlertStates states) {
       Map<Map<String, String>, Set<String>> servers = LabelOrder.newMap();
-      for (AlertmanagerAlert alert : states.firing()) {
-        servers.put(alert.labels(), Set.copyOf(AlertMessages.serversOf(alert)));
+      for (List<AlertmanagerAlert> pages : List.of(states.firing(), states.undecidedPages())) {
+        for (AlertmanagerAlert page : pages) {
+          Set<String> named = new HashSet<>(AlertMessages.serversOf(page));
+          named.add("waiting for " + page.annotations().get(AlertMessages.WAITING_FOR));
+          servers.put(page.labels(), named);
+        }
       }
       return new Summary(servers, states.doubts());
     }
   }
 
-  private final AlertingOptions options;
+  /** The coordinator, as this thread may use it. */
+  private record Coordinator(CoordinatorApi api, Executor thread) {
+    AlertSnapshot snapshot() throws ExecutionException, InterruptedException {
+      return CompletableFuture.supplyAsync(() -> AlertSnapshot.take(api), thread).get();
+    }
+
+    boolean confirmCatalog() throws ExecutionException, InterruptedException {
+      CompletableFuture<Boolean> confirmed = new CompletableFuture<>();
+      thread.execute(() -> api.whenCurrent(confirmed::complete));
+      return confirmed
+          .completeOnTimeout(false, CONFIRMATION_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+          .get();
+    }
+
+    void submit(Command command) {
+      thread.execute(
+          () -> {
+            if (!ServerRankings.harmsUser(command, api.catalog().queries())) {
+              api.submit(UUID.randomUUID().toString(), command, outcome -> {});
+            }
+          });
+    }
+  }
+
+  private final AlertStates states;
   private final AlertmanagerClient alertmanager;
   private final ServerRankings rankings = new ServerRankings();
   private @Nullable Thread thread;
@@ -55,12 +86,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   private Instant resendAt = Instant.MIN;
   private volatile boolean failing;
 
-  /** By the labels of the page that showed them. */
-  private Map<Map<String, String>, Set<Overlooked>> recalled = LabelOrder.newMap();
-
   public Notifier(URI alertmanager, AlertingOptions options) {
-    this.options = options;
-    this.alertmanager = new AlertmanagerClient(alertmanager);
+    this.states = new AlertStates(options);
+    this.alertmanager = new AlertmanagerClient(alertmanager, options.labels());
   }
 
   /**
@@ -69,7 +97,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
    * @param coordinatorThread runs a task as an event of the coordinator's
    */
   public void start(CoordinatorApi api, Executor coordinatorThread) {
-    thread = new Thread(() -> run(api, coordinatorThread), "alerting");
+    thread = new Thread(() -> run(new Coordinator(api, coordinatorThread)), "alerting");
     thread.setDaemon(true);
     thread.start();
   }
@@ -89,25 +117,17 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     }
   }
 
-  private void run(CoordinatorApi api, Executor coordinatorThread) {
-    AlertStates states = new AlertStates(options);
+  private void run(Coordinator coordinator) {
     try {
       while (true) {
         Thread.sleep(LOOK_INTERVAL.toMillis());
         try {
-          AlertSnapshot snapshot =
-              CompletableFuture.supplyAsync(() -> AlertSnapshot.take(api), coordinatorThread).get();
-          for (Command change : rankings.changes(snapshot)) {
-            coordinatorThread.execute(
-                () -> {
-                  if (!ServerRankings.harmsUser(change, api.catalog().queries())) {
-                    api.submit(UUID.randomUUID().toString(), change, outcome -> {});
-                  }
-                });
-          }
+          AlertSnapshot snapshot = coordinator.snapshot();
+          rankings.changes(snapshot).forEach(coordinator::submit);
           states.update(snapshot);
-          sendIfDue(states, snapshot.now())
-              .ifPresent(active -> recallWitnesses(states, active, api, coordinatorThread));
+          if (!Summary.of(states).equals(sent) || !snapshot.now().isBefore(resendAt)) {
+            send(coordinator);
+          }
         } catch (IOException | ExecutionException | RuntimeException e) {
           onFailure(e);
         }
@@ -117,44 +137,46 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     }
   }
 
-  /** Tells the coordinator whom the pages show that it has overlooked, and when those pages end. */
-  private void recallWitnesses(
-      AlertStates states,
-      List<AlertmanagerAlert> active,
-      CoordinatorApi api,
-      Executor coordinator) {
-    Map<Map<String, String>, Set<Overlooked>> ended = recalled;
-    recalled = LabelOrder.newMap();
-    for (AlertmanagerAlert page : active) {
-      Set<Overlooked> earlier = ended.remove(page.labels());
-      Set<Overlooked> all = earlier == null ? new HashSet<>() : earlier;
-      for (Overlooked one : states.overlookedIn(page).toList()) {
-        all.add(one);
-        coordinator.execute(() -> api.recallWitnesses(one.query(), one.group(), one.servers()));
-      }
-      recalled.put(page.labels(), all);
+  /** Reads Alertmanager's alerts before the answers, since the read may take many seconds. */
+  private void send(Coordinator coordinator)
+      throws IOException, ExecutionException, InterruptedException {
+    List<AlertmanagerAlert> active = List.of();
+    Exception unread = null;
+    try {
+      active = alertmanager.active();
+    } catch (IOException | RuntimeException e) {
+      // What is firing or open can still be posted. Only the ends must wait.
+      unread = e;
     }
-    for (Overlooked one : ended.values().stream().flatMap(Set::stream).toList()) {
-      coordinator.execute(() -> api.releaseWitnesses(one.query(), one.group(), one.servers()));
-    }
-  }
+    boolean isConfirmed = lacksAnUndecidedPage(active) && coordinator.confirmCatalog();
 
-  /** Returns the alerts that were active, if it has looked. */
-  private Optional<List<AlertmanagerAlert>> sendIfDue(AlertStates states, Instant now)
-      throws IOException, InterruptedException {
-    Summary summary = Summary.of(states);
-    if (summary.equals(sent) && now.isBefore(resendAt)) {
-      return Optional.empty();
+    long askedAtNs = System.nanoTime();
+    AlertSnapshot snapshot = coordinator.snapshot();
+    long lifetimeNs = snapshot.lifetime().toNanos();
+    states.update(snapshot);
+    states.endsByOperator(active).stream()
+        .map(end -> new RecordEpisodes(List.of(end)))
+        .forEach(coordinator::submit);
+    boolean sentAll =
+        alertmanager.post(
+            Reconciler.changes(states, active, isConfirmed, snapshot.now()),
+            () -> System.nanoTime() - askedAtNs < lifetimeNs);
+
+    if (unread != null) {
+      throw new IOException("its alerts cannot be read: " + unread, unread);
     }
-    List<AlertmanagerAlert> active = alertmanager.active(options.labels());
-    alertmanager.post(Reconciler.changes(states, active, now));
-    sent = summary;
-    resendAt = now.plus(RESEND_INTERVAL);
+    sent = sentAll && (isConfirmed || !lacksAnUndecidedPage(active)) ? Summary.of(states) : null;
+    resendAt = snapshot.now().plus(RESEND_INTERVAL);
     if (failing) {
       failing = false;
       LOG.info("Alerts reach {} again", alertmanager);
     }
-    return Optional.of(active);
+  }
+
+  private boolean lacksAnUndecidedPage(List<AlertmanagerAlert> active) {
+    Map<Map<String, String>, AlertmanagerAlert> byLabels = LabelOrder.newMap();
+    active.forEach(alert -> byLabels.put(alert.labels(), alert));
+    return states.undecidedPages().stream().anyMatch(page -> !byLabels.containsKey(page.labels()));
   }
 
   private void onFailure(Exception failure) {

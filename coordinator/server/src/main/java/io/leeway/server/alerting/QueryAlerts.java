@@ -1,5 +1,7 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -9,6 +11,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Schema;
 import io.leeway.server.alerting.AlertStates.Verdict;
 import io.leeway.server.series.LabelOrder;
@@ -20,10 +23,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One query's alerts by its latest answer: one for each group, and one for being unknown. */
 final class QueryAlerts {
+  private final AlertSnapshot.Entry entry;
   private final StandingQuery query;
   private final Answer answer;
   private final AlertSnapshot snapshot;
@@ -42,11 +49,15 @@ final class QueryAlerts {
   /** Worked out only for a query that has active alerts. */
   private @Nullable PageVerdicts verdicts;
 
+  /** Of the listed groups and those that have gone, worked out only if there are episodes. */
+  private final Map<Labels, Result> results = new TreeMap<>();
+
   QueryAlerts(
       @Nullable QueryAlerts earlier,
       AlertSnapshot.Entry entry,
       AlertSnapshot snapshot,
       AlertMessages messages) {
+    this.entry = entry;
     this.query = entry.query();
     this.answer = entry.answer();
     this.snapshot = snapshot;
@@ -75,11 +86,12 @@ final class QueryAlerts {
   }
 
   /** What must be looked at again in Alertmanager when it changes, besides what is firing. */
-  record Doubts(AlertState state, @Nullable Basis basis, int groupsNotClear) {}
+  record Doubts(AlertState state, @Nullable Basis basis, int groupsNotClear, int openEpisodes) {}
 
   Doubts doubts() {
     AlertDecision whole = Objects.requireNonNull(answer.result().alertDecision());
-    return new Doubts(whole.state(), whole.basis(), AlertOnsets.groupsNotClear(answer).size());
+    int groupsNotClear = AlertOnsets.groupsNotClear(answer).size();
+    return new Doubts(whole.state(), whole.basis(), groupsNotClear, entry.episodes().open().size());
   }
 
   /** Takes the alerts that are active in Alertmanager, by their labels. */
@@ -87,25 +99,78 @@ final class QueryAlerts {
       Map<Map<String, String>, AlertmanagerAlert> active, Instant until) {
     List<AlertmanagerAlert> firing = new ArrayList<>();
     for (Answer.Group group : groupsThatAre(AlertState.FIRING)) {
+      Episode episode = entry.episodes().get(Labels.of(group.labels()));
+      if (episode != null && hasEndedSinceTheAnswer(episode)) {
+        continue;
+      }
       AlertmanagerAlert page = active.get(messages.labels(query, group.labels()));
-      List<String> named = page == null ? List.of() : suspectsOf(page, group);
+      List<String> named =
+          page == null || AlertMessages.isOfAnotherQuestion(page, query)
+              ? List.of()
+              : namedBy(page);
       List<String> servers = ServerRankings.serversOf(query, group, snapshot, named);
-      firing.add(messages.firingAlert(query, group, servers, answeredAt(), until));
+      AlertmanagerAlert alert = messages.firingAlert(query, group, servers, answeredAt(), until);
+      firing.add(episode != null && episode.isOpen() ? withHolders(alert, episode) : alert);
     }
     return firing;
   }
 
-  /**
-   * The servers that a page names. If one member is enough to make it fire and no ranking shows
-   * which did, any that has gone missing may be at fault too, and a coordinator that starts later
-   * can learn that only from here.
-   */
-  private List<String> suspectsOf(AlertmanagerAlert page, Answer.Group group) {
-    List<String> suspects = new ArrayList<>(namedBy(page));
-    if (query.query().isMetByOneMember() && !ServerRankings.hasRanking(query, snapshot)) {
-      suspects.addAll(AlertMessages.missingSince(page, query, group.result()));
+  /** A coordinator that has a later answer has ended it. A time to come is a wrong clock's. */
+  private boolean hasEndedSinceTheAnswer(Episode episode) {
+    return !episode.isOpen()
+        && episode.endedUs() > answer.timestampUs()
+        && episode.endedUs() < answer.expiresUs();
+  }
+
+  /** The pages of the open episodes whose groups are unknown, if this coordinator can tell. */
+  Stream<AlertmanagerAlert> undecided(Instant until) {
+    if (!canJudge()) {
+      return Stream.empty();
     }
-    return suspects;
+    return entry.episodes().open().values().stream()
+        .filter(this::isUnknown)
+        .map(episode -> withHolders(messages.openAlert(query, episode, until), episode));
+  }
+
+  /** The same page, and whom it waits for now if this coordinator can tell. */
+  AlertmanagerAlert withHolders(AlertmanagerAlert page) {
+    Episode episode = canJudge() ? verdicts().openEpisodeOf(page) : null;
+    return episode == null ? page : withHolders(page, episode);
+  }
+
+  private AlertmanagerAlert withHolders(AlertmanagerAlert page, Episode episode) {
+    return resultOf(episode).members() == 0
+        ? page
+        : AlertMessages.waitingFor(page, holdersOf(episode));
+  }
+
+  private Stream<String> holdersOf(Episode episode) {
+    MissingMembers missing = resultOf(episode).coverage().missing();
+    String server = episode.labels().get(Schema.INSTANCE);
+    return missing.sources().contains(server) && namesMembers()
+        ? Stream.of(server)
+        : missing.besides(episode.excused());
+  }
+
+  private boolean canJudge() {
+    return entry.isCurrent() && snapshot.problem() == null;
+  }
+
+  private boolean isUnknown(Episode episode) {
+    return resultOf(episode).alert() == AlertState.UNKNOWN;
+  }
+
+  /** The whole answer stands in for a group that it hides. */
+  private Result resultOf(Episode episode) {
+    if (results.isEmpty()) {
+      Stream.concat(answer.unlisted().gone().stream(), groups().stream())
+          .forEach(group -> results.put(Labels.of(group.labels()), group.result()));
+    }
+    return results.getOrDefault(episode.labels(), answer.result());
+  }
+
+  private boolean namesMembers() {
+    return !query.query().expression().replacedLabels().contains(Schema.INSTANCE);
   }
 
   private List<String> namedBy(AlertmanagerAlert page) {
@@ -141,36 +206,53 @@ final class QueryAlerts {
     if (AlertMessages.isLeewaysOwn(page)) {
       return unknownSince == null || !page.labels().equals(messages.unknownLabels(query));
     }
-    boolean hasNoData =
-        answer.status() == Status.UNAVAILABLE
-            && (answer.reason() == Reason.NO_MEMBERS || answer.reason() == Reason.NO_SERIES);
-    return hasNoData ? isEndedByOperator(page) : verdicts().hasEnded(page);
+    if (!entry.isCurrent() || verdicts().openEpisodeOf(page) != null) {
+      return false;
+    }
+    return verdicts().hasEpisodeEnded(page)
+        || (hasNoData() ? isEndedByOperator(page, null) : verdicts().hasEnded(page));
+  }
+
+  /** The end of a page's episode, if only the page shows that an operator has ended it. */
+  Optional<RecordEpisodes.Change> endByOperator(AlertmanagerAlert page) {
+    Episode episode = hasNoData() ? verdicts().openEpisodeOf(page) : null;
+    return episode != null && isEndedByOperator(page, episode)
+        ? Optional.of(RecordEpisodes.Change.of(query, episode.endedAt(answer.timestampUs())))
+        : Optional.empty();
+  }
+
+  private boolean hasNoData() {
+    return answer.status() == Status.UNAVAILABLE
+        && (answer.reason() == Reason.NO_MEMBERS || answer.reason() == Reason.NO_SERIES);
   }
 
   /**
    * An exporter that serves an empty page leaves a query without data too, so that ends a page only
    * if the query has been changed, or the page's servers are no longer members.
    */
-  private boolean isEndedByOperator(AlertmanagerAlert page) {
-    if (answer.members() == 0 || AlertMessages.isOfAnotherText(page, query)) {
+  private boolean isEndedByOperator(AlertmanagerAlert page, @Nullable Episode episode) {
+    if (answer.members() == 0
+        || (episode == null && AlertMessages.isOfAnotherQuestion(page, query))) {
       return true;
     }
-    boolean namesMembers = !query.query().expression().replacedLabels().contains(Schema.INSTANCE);
-    List<String> named = namesMembers ? namedBy(page) : List.of();
+    List<String> named = namesMembers() ? namedBy(page) : List.of();
     if (named.stream().anyMatch(snapshot::isMember)) {
       return false;
     }
     MissingMembers missing = answer.result().coverage().missing();
     boolean overlooksNobody =
-        missing.areAllListed() && AlertMessages.missingOf(page).containsAll(missing.sources());
+        missing.areAllListed()
+            && (episode == null
+                ? AlertMessages.missingOf(page).containsAll(missing.sources())
+                : missing.besides(episode.excused()).findAny().isEmpty());
     return named.isEmpty()
         ? overlooksNobody && answer.members() < membersWithData
         : overlooksNobody || named.contains(page.labels().getOrDefault(Schema.INSTANCE, ""));
   }
 
-  PageVerdicts verdicts() {
+  private PageVerdicts verdicts() {
     if (verdicts == null) {
-      verdicts = new PageVerdicts(query, answer, groups(), messages);
+      verdicts = new PageVerdicts(entry, groups(), messages);
     }
     return verdicts;
   }

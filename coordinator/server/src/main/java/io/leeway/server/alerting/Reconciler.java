@@ -6,17 +6,20 @@ import io.leeway.server.series.LabelOrder;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Works out what to post so that an Alertmanager agrees with what this coordinator knows. An alert
- * starts when it certainly fires, and ends when it is certainly clear. While it is unknown it stays
- * as it is. So coordinators that know less never undo the work of those that know more.
+ * starts when it certainly fires, and ends with its episode. While it is unknown it stays as it is,
+ * and is posted again if Alertmanager lacks it. So coordinators that know less never undo the work
+ * of those that know more.
  */
 final class Reconciler {
   /** One of Leeway's own alerts that no coordinator renews ends after this long. */
@@ -41,8 +44,14 @@ final class Reconciler {
 
   private Reconciler() {}
 
+  /**
+   * Returns the most urgent first, since an answer may expire before all are posted.
+   *
+   * @param isConfirmed whether the catalog was confirmed after the active alerts were read. If not,
+   *     a page that is absent may be one that another coordinator has just ended
+   */
   static List<AlertmanagerAlert> changes(
-      AlertStates known, List<AlertmanagerAlert> active, Instant now) {
+      AlertStates known, List<AlertmanagerAlert> active, boolean isConfirmed, Instant now) {
     Map<Map<String, String>, AlertmanagerAlert> activeByLabels = LabelOrder.newMap();
     active.forEach(alert -> activeByLabels.put(alert.labels(), alert));
     Map<Map<String, String>, AlertmanagerAlert> firing = LabelOrder.newMap();
@@ -64,8 +73,18 @@ final class Reconciler {
       // Another coordinator may have started it by a later answer than this one has yet.
       if (verdict.state() == AlertState.CLEAR && verdict.at().isAfter(alert.startsAt())) {
         changes.add(alert.endingAt(verdict.at()));
-      } else if (alert.endsAt().isBefore(now.plus(validity.dividedBy(2)))) {
-        changes.add(alert.endingAt(now.plus(validity)));
+        continue;
+      }
+      AlertmanagerAlert current = known.withHolders(alert);
+      if (!current.equals(alert) || alert.endsAt().isBefore(now.plus(validity.dividedBy(2)))) {
+        changes.add(current.endingAt(now.plus(validity)));
+      }
+    }
+    for (AlertmanagerAlert page :
+        isConfirmed ? known.undecidedPages() : List.<AlertmanagerAlert>of()) {
+      if (!activeByLabels.containsKey(page.labels())
+          && undecided.merge(originOf(page), 1, Integer::sum) <= MANY_UNDECIDED) {
+        changes.add(page);
       }
     }
     int withheld = 0;
@@ -83,7 +102,15 @@ final class Reconciler {
       LOG.warn(
           "{} alerts are not sent, as their queries have too many that are undecided", withheld);
     }
+    changes.sort(Comparator.comparing(alert -> dueAt(alert, activeByLabels.get(alert.labels()))));
     return changes;
+  }
+
+  /** Starts and ends come first, and then the alerts that were renewed the longest ago. */
+  private static Instant dueAt(AlertmanagerAlert change, @Nullable AlertmanagerAlert active) {
+    return active == null || change.endsAt().isBefore(active.endsAt())
+        ? Instant.MIN
+        : active.endsAt();
   }
 
   /** The labels that say which alert this is, and about which server if it is about one. */

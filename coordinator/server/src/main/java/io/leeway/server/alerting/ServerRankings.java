@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the servers behind a firing alert. An aggregate does not say who they are, so a ranking of
@@ -48,8 +49,18 @@ final class ServerRankings {
     return old != null && !old.isAlertRanking();
   }
 
-  static boolean hasRanking(StandingQuery alert, AlertSnapshot snapshot) {
-    return snapshot.rankings().containsKey(idOf(alert));
+  /** Null unless it has one. One that was put for a former question ranks other servers. */
+  private static AlertSnapshot.@Nullable Entry rankingOf(
+      StandingQuery alert, AlertSnapshot snapshot) {
+    AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
+    if (ranking == null || ranking.query().revision() > alert.revision()) {
+      return ranking;
+    }
+    return ServerRanking.of(alert.query())
+            .filter(wanted -> wanted.toString().equals(ranking.query().query().toString()))
+            .isPresent()
+        ? ranking
+        : null;
   }
 
   /** The writes that give each firing alert its ranking, and remove those no longer needed. */
@@ -61,7 +72,9 @@ final class ServerRankings {
     for (AlertSnapshot.Entry alert : snapshot.alerts().values()) {
       if (alert.answer().result().alert() == AlertState.FIRING) {
         String id = idOf(alert.query());
-        neededAt.put(id, now);
+        if (rankingOf(alert.query(), snapshot) != null) {
+          neededAt.put(id, now);
+        }
         putIfNeeded(id, alert.query(), snapshot).ifPresent(changes::add);
       }
     }
@@ -85,7 +98,7 @@ final class ServerRankings {
     if (server != null) {
       return List.of(server);
     }
-    AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
+    AlertSnapshot.Entry ranking = rankingOf(alert, snapshot);
     Optional<Result> ranked =
         ranking == null ? Optional.empty() : resultFor(group, ranking.answer());
     List<Ranked> leaders =

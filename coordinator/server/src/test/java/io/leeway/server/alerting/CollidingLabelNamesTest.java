@@ -46,7 +46,7 @@ class CollidingLabelNamesTest {
     String time = "2026-01-01T00:00:00Z";
     URI url = serve(List.of(Map.of("labels", LABELS, "startsAt", time, "endsAt", time)));
 
-    assertThat(new AlertmanagerClient(url).active(Map.of()).get(0).labels()).isEqualTo(LABELS);
+    assertThat(new AlertmanagerClient(url, Map.of()).active().get(0).labels()).isEqualTo(LABELS);
   }
 
   @Test

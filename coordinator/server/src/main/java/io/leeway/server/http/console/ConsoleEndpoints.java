@@ -63,8 +63,8 @@ public final class ConsoleEndpoints {
     if (search.length() > MAX_SEARCH_LENGTH) {
       throw ApiException.badRequest("a search may have " + MAX_SEARCH_LENGTH + " characters");
     }
-    return gateway
-        .askCostly(request, AlertSnapshot::take)
+    return whenLoaded()
+        .compose(loaded -> gateway.askCostly(request, AlertSnapshot::take))
         .compose(
             snapshot ->
                 routes.offLoop(
@@ -72,9 +72,18 @@ public final class ConsoleEndpoints {
   }
 
   private Future<Reply> unbounded(ApiRequest request, Routes routes) {
-    return gateway
-        .snapshot(Set.of())
+    return whenLoaded()
+        .compose(loaded -> gateway.snapshot(Set.of()))
         .compose(all -> routes.offLoop(request, () -> Reply.json(Unbounded.among(all.answers()))));
+  }
+
+  /** A copy of the catalog that has not been loaded would pass for one in which all is well. */
+  private Future<Long> whenLoaded() {
+    return gateway
+        .ask(coordinatorApi -> coordinatorApi.catalog().revision())
+        .compose(
+            revision ->
+                revision > 0 ? Future.succeededFuture(revision) : gateway.read(Catalog::revision));
   }
 
   private static List<String> idsOf(List<Answer> answers, Status status) {

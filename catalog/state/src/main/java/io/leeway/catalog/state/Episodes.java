@@ -1,0 +1,169 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.formula.Labels;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest {@link Episode} of each group of each alert, as far as there is room. One that has
+ * ended is kept too, so that a coordinator which missed its end can still end its page.
+ */
+public final class Episodes {
+  static final int MAX_OPEN_PER_QUERY = 2_000;
+  private static final long MAX_BYTES_PER_EPISODE = 100_000;
+  private static final long MAX_OPEN_BYTES_PER_QUERY = 1_000_000;
+  private static final long MAX_OPEN_BYTES_PER_OWNER = 3_000_000;
+  private static final long MAX_OPEN_BYTES = 8_000_000;
+  private static final long MAX_ENDED_BYTES = 1_000_000;
+
+  /** One query's episodes, by their labels. The maps are read on any thread, and never change. */
+  public record OfQuery(SortedMap<Labels, Episode> open, SortedMap<Labels, Episode> ended) {
+    public static final OfQuery NONE =
+        new OfQuery(Collections.emptySortedMap(), Collections.emptySortedMap());
+
+    public @Nullable Episode get(Labels labels) {
+      Episode episode = open.get(labels);
+      return episode == null ? ended.get(labels) : episode;
+    }
+  }
+
+  private static final class Entry {
+    /** The query's owner when its first episode began. */
+    final String owner;
+
+    final SortedMap<Labels, Episode> open = new TreeMap<>();
+    final SortedMap<Labels, Episode> ended = new TreeMap<>();
+    long openBytes;
+
+    /** Null if it has changed since a copy was last asked for. */
+    @Nullable OfQuery copy;
+
+    Entry(String owner) {
+      this.owner = owner;
+    }
+
+    List<Episode> all() {
+      return Stream.concat(open.values().stream(), ended.values().stream()).toList();
+    }
+  }
+
+  private final SortedMap<String, Entry> byQuery = new TreeMap<>();
+  private final Map<String, Long> openBytesByOwner = new HashMap<>();
+  private long openBytes;
+  private long endedBytes;
+
+  public OfQuery of(String query) {
+    Entry entry = byQuery.get(query);
+    if (entry == null) {
+      return OfQuery.NONE;
+    } else if (entry.copy == null) {
+      entry.copy = new OfQuery(new TreeMap<>(entry.open), new TreeMap<>(entry.ended));
+    }
+    return entry.copy;
+  }
+
+  /** Whether a new episode of the query would be kept. */
+  public boolean hasRoomFor(StandingQuery query, Episode episode) {
+    Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
+    long size = episode.size();
+    return size <= MAX_BYTES_PER_EPISODE
+        && entry.open.size() < MAX_OPEN_PER_QUERY
+        && entry.openBytes + size <= MAX_OPEN_BYTES_PER_QUERY
+        && openBytesByOwner.getOrDefault(entry.owner, 0L) + size <= MAX_OPEN_BYTES_PER_OWNER
+        && openBytes + size <= MAX_OPEN_BYTES;
+  }
+
+  void record(RecordEpisodes command, Map<String, StandingQuery> queries) {
+    for (RecordEpisodes.Change change : command.changes()) {
+      StandingQuery query = queries.get(change.query());
+      if (query != null && query.sinceUs() == change.sinceUs()) {
+        record(query, change.episode());
+      }
+    }
+    if (endedBytes > MAX_ENDED_BYTES) {
+      forgetOlderHalfOfEnded();
+    }
+  }
+
+  /** The query has been deleted, or now asks something else. */
+  void forget(String query) {
+    Entry entry = byQuery.remove(query);
+    if (entry != null) {
+      entry.all().forEach(episode -> remove(entry, episode));
+    }
+  }
+
+  void write(WireWriter out) {
+    out.list(
+        byQuery.entrySet(),
+        (query, o) ->
+            o.text(query.getKey())
+                .text(query.getValue().owner)
+                .list(query.getValue().all(), Episode::write));
+  }
+
+  void read(WireReader in) {
+    for (int left = in.length(); left > 0; left--) {
+      String query = in.text();
+      Entry entry = new Entry(in.text());
+      byQuery.put(query, entry);
+      in.list(Episode::read).forEach(episode -> add(entry, episode));
+    }
+  }
+
+  private void record(StandingQuery query, Episode next) {
+    Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
+    Episode old = entry.open.getOrDefault(next.labels(), entry.ended.get(next.labels()));
+    boolean follows = next.version() == (old == null ? 1 : old.version() + 1);
+    if (follows && ((old != null && old.isOpen()) || hasRoomFor(query, next))) {
+      byQuery.put(query.id(), entry);
+      if (old != null) {
+        remove(entry, old);
+      }
+      add(entry, next);
+    }
+  }
+
+  private void forgetOlderHalfOfEnded() {
+    long[] endsUs =
+        byQuery.values().stream()
+            .flatMap(entry -> entry.ended.values().stream())
+            .mapToLong(Episode::endedUs)
+            .sorted()
+            .toArray();
+    for (Entry entry : byQuery.values()) {
+      List.copyOf(entry.ended.values()).stream()
+          .filter(episode -> episode.endedUs() <= endsUs[endsUs.length / 2])
+          .forEach(episode -> remove(entry, episode));
+    }
+  }
+
+  private void add(Entry entry, Episode episode) {
+    (episode.isOpen() ? entry.open : entry.ended).put(episode.labels(), episode);
+    count(entry, episode, episode.size());
+  }
+
+  private void remove(Entry entry, Episode episode) {
+    (episode.isOpen() ? entry.open : entry.ended).remove(episode.labels());
+    count(entry, episode, -episode.size());
+  }
+
+  private void count(Entry entry, Episode episode, long bytes) {
+    entry.copy = null;
+    if (episode.isOpen()) {
+      entry.openBytes += bytes;
+      openBytes += bytes;
+      openBytesByOwner.merge(entry.owner, bytes, (a, b) -> a + b == 0 ? null : a + b);
+    } else {
+      endedBytes += bytes;
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.leeway.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.DeclareMetric;
+import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.catalog.state.RecordEpisodes.Change;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.RosterScanner;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EpisodesTest {
+  private final RosterScanner scanner = new RosterScanner(() -> {});
+  private final Catalog catalog = new Catalog(scanner);
+  private long nowUs;
+
+  @BeforeEach
+  void putAlerts() {
+    apply(new Announce("c1", "c1:1", "c1:2"));
+    apply(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
+    apply(new PutQuery("Hot", Query.parse("max(load) > 9")));
+    apply(new PutQuery("Other", Query.parse("max(load) > 8")));
+  }
+
+  @Test
+  void anEndThatWasDecidedOnAnOlderVersionIsIgnored() {
+    Episode first = episode("ams");
+    record("Hot", first, first.excusing(Map.of()), first.endedAt(200));
+
+    assertThat(open("Hot")).containsExactly(first.excusing(Map.of()));
+  }
+
+  @Test
+  void aSnapshotHasTheOpenAndTheEnded() {
+    record("Hot", episode("ams"), episode(""), episode("").endedAt(200));
+
+    Catalog copy = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+
+    assertThat(copy.episodes().of("Hot")).isEqualTo(catalog.episodes().of("Hot"));
+    assertThat(copy.episodes().of("Hot").ended()).hasSize(1);
+    assertThat(open("Hot")).hasSize(1);
+  }
+
+  @Test
+  void anEpisodeOutlastsANewBoundButNotANewConditionOrItsQuery() {
+    record("Hot", episode("ams"));
+    record("Other", episode("ams"));
+    Change late = change("Hot", episode("fra"));
+
+    apply(new PutQuery("Hot", Query.parse("max(load) > 9 within 1%")));
+    assertThat(open("Hot")).hasSize(1);
+
+    apply(new PutQuery("Hot", Query.parse("max(load) > 50")));
+    apply(new RecordEpisodes(List.of(late)));
+    apply(new DeleteQuery("Other"));
+    assertThat(open("Hot")).isEmpty();
+    assertThat(open("Other")).isEmpty();
+  }
+
+  @Test
+  void aFloodTakesNoRoomFromAnotherQueryAndItsOldestEndsAreForgotten() {
+    IntStream.range(0, 10_000)
+        .forEach(site -> record("Hot", episode("e" + site), episode("e" + site).endedAt(site)));
+    IntStream.range(0, 3_000).forEach(site -> record("Hot", episode("s" + site)));
+    record("Other", episode("ams"));
+
+    assertThat(open("Hot")).hasSize(Episodes.MAX_OPEN_PER_QUERY);
+    assertThat(open("Other")).hasSize(1);
+    assertThat(catalog.episodes().of("Hot").ended())
+        .hasSizeLessThan(5_000)
+        .containsKey(episode("e9999").labels());
+  }
+
+  private static Episode episode(String site) {
+    Map<String, Set<String>> excused = Map.of("load", Set.of("dead"));
+    return Episode.after(null, new TreeMap<>(Map.of("site", site)), 100, excused);
+  }
+
+  private Collection<Episode> open(String query) {
+    return catalog.episodes().of(query).open().values();
+  }
+
+  private void record(String query, Episode... episodes) {
+    for (Episode episode : episodes) {
+      apply(new RecordEpisodes(List.of(change(query, episode))));
+    }
+  }
+
+  private Change change(String query, Episode episode) {
+    return Change.of(Objects.requireNonNull(catalog.queries().get(query)), episode);
+  }
+
+  private void apply(Command command) {
+    catalog.apply(new Request("", command), ++nowUs);
+  }
+}

@@ -1,0 +1,244 @@
+package io.leeway.coordinator.episode;
+
+import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.Episodes;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Query;
+import io.leeway.protocol.time.CatalogTimes;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out how each answer changes the episodes of one alert's groups.
+ *
+ * <pre>
+ * the episode   the answer's group        the episode becomes
+ * none, ended   firing                    open, and excuses the members that are missing
+ * none, ended   clear or unknown          the same
+ * open          firing or unknown         open, and no longer excuses those that reported
+ * open          clear                     ended. No group is clear while a member holds its episode
+ * open          has no members left       ended
+ * any           hidden, or not answered   the same
+ * </pre>
+ */
+final class QueryEpisodes {
+  /** With more missing than this, an episode would be too large to keep, and it excuses nobody. */
+  private static final int MAX_EXCUSED = 3_000;
+
+  /**
+   * This coordinator has seen a group fire, and not yet seen it clear. That is remembered because a
+   * write may be lost, and because another coordinator may end the episode by an earlier instant.
+   *
+   * @param firedUs the latest instant at which it fired
+   * @param wasRecorded whether the catalog has been seen to have an episode of the group
+   */
+  private record Sighting(
+      SortedMap<String, String> group,
+      long firedUs,
+      Map<String, Set<String>> excused,
+      boolean wasRecorded) {}
+
+  private final long sinceUs;
+  private final Map<Labels, Sighting> sightings = new TreeMap<>();
+
+  QueryEpisodes(long sinceUs) {
+    this.sinceUs = sinceUs;
+  }
+
+  long sinceUs() {
+    return sinceUs;
+  }
+
+  /** Returns the episodes that should replace the recorded ones. */
+  List<Episode> changes(Query query, Answer answer, Episodes.OfQuery recorded) {
+    if (sightings.isEmpty()
+        && recorded.open().isEmpty()
+        && answer.result().alert() == AlertState.CLEAR) {
+      return List.of();
+    }
+    long instantUs = answer.timestampUs();
+    Map<Labels, Answer.Group> groups = groupsOf(query, answer);
+    Set<Labels> concerned = new HashSet<>(sightings.keySet());
+    concerned.addAll(recorded.open().keySet());
+    groups.forEach(
+        (labels, group) -> {
+          if (group.result().alert() == AlertState.FIRING) {
+            concerned.add(labels);
+          }
+        });
+
+    List<Episode> changes = new ArrayList<>();
+    for (Labels labels : concerned) {
+      Episode episode = recorded.get(labels);
+      Answer.Group group = groups.get(labels);
+      sightings.computeIfPresent(labels, (same, seen) -> unlessEnded(seen, episode, instantUs));
+      Episode next;
+      if (group == null
+          ? hasNoMembers(labels, answer)
+          : group.result().alert() == AlertState.CLEAR) {
+        sightings.remove(labels);
+        next = end(episode, group == null ? null : group.result().alertDecision(), instantUs);
+      } else {
+        if (group != null) {
+          see(query, group, episode, instantUs);
+        }
+        next = keepOpen(episode, sightings.get(labels), group, instantUs);
+      }
+      if (next != null) {
+        changes.add(next);
+      }
+    }
+    // The shared history of unlisted groups keeps no group apart, so these would never be cleared.
+    if (!hidesGroups(answer)) {
+      sightings.keySet().retainAll(groups.keySet());
+    }
+    return changes;
+  }
+
+  /** Null if the episode in which the group fired is over, which another coordinator has seen. */
+  private static @Nullable Sighting unlessEnded(
+      Sighting seen, @Nullable Episode episode, long nowUs) {
+    if (episode == null) {
+      return seen.wasRecorded() ? null : seen;
+    }
+    return isBefore(episode.lastEndUs(), seen.firedUs(), nowUs)
+        ? new Sighting(seen.group(), seen.firedUs(), seen.excused(), true)
+        : null;
+  }
+
+  private void see(Query query, Answer.Group group, @Nullable Episode episode, long instantUs) {
+    Labels labels = Labels.of(group.labels());
+    Result result = group.result();
+    Sighting seen = sightings.get(labels);
+    boolean fires = result.alert() == AlertState.FIRING;
+    Episode open = episode != null && episode.isOpen() ? episode : null;
+    // Once the catalog has all that was seen, only the latest firing can still be news.
+    if (fires && (seen == null || (open != null && isWithin(open.excused(), seen.excused())))) {
+      MissingMembers missing = result.coverage().missing();
+      boolean excuses = !query.tolerance().isNone() && missing.count() <= MAX_EXCUSED;
+      sightings.put(
+          labels,
+          new Sighting(
+              group.labels(), instantUs, excuses ? missing.byValue() : Map.of(), episode != null));
+    } else if (seen != null) {
+      long firedUs = fires ? instantUs : seen.firedUs();
+      sightings.put(
+          labels,
+          new Sighting(
+              seen.group(), firedUs, stillMissing(seen.excused(), result), seen.wasRecorded()));
+    }
+  }
+
+  private static @Nullable Episode keepOpen(
+      @Nullable Episode episode,
+      @Nullable Sighting seen,
+      Answer.@Nullable Group group,
+      long instantUs) {
+    if (episode == null || !episode.isOpen()) {
+      if (seen == null
+          || (episode != null && !isBefore(episode.endedUs(), seen.firedUs(), instantUs))) {
+        return null;
+      }
+      return Episode.after(episode, seen.group(), seen.firedUs(), seen.excused());
+    }
+    Map<String, Set<String>> excused = episode.excused();
+    if (group != null && isBefore(episode.firedUs(), instantUs + 1, instantUs)) {
+      excused = stillMissing(excused, group.result());
+    }
+    if (seen != null) {
+      excused = inBoth(excused, seen.excused());
+    }
+    return excused.equals(episode.excused()) ? null : episode.excusing(excused);
+  }
+
+  /** Takes no decision for a group that has no members left. */
+  private static @Nullable Episode end(
+      @Nullable Episode episode, @Nullable AlertDecision decision, long instantUs) {
+    AlertDecision.Failure failure = decision == null ? null : decision.failure();
+    if (episode == null
+        || !episode.isOpen()
+        || (failure != null && failure.episodeVersion() != episode.version())) {
+      return null;
+    }
+    long endedUs = failure == null ? instantUs : failure.atUs();
+    return isBefore(episode.firedUs(), endedUs, instantUs) ? episode.endedAt(endedUs) : null;
+  }
+
+  /** A time that a wrong clock has recorded must not stop an alert from starting or ending. */
+  private static boolean isBefore(long recordedUs, long instantUs, long nowUs) {
+    return recordedUs < instantUs || recordedUs > nowUs + CatalogTimes.WRONG_EPISODE_US;
+  }
+
+  private static Map<Labels, Answer.Group> groupsOf(Query query, Answer answer) {
+    Map<Labels, Answer.Group> groups = new TreeMap<>();
+    if (!query.expression().hasLabels() && answer.members() > 0) {
+      groups.put(Labels.NONE, new Answer.Group(Collections.emptySortedMap(), answer.result()));
+    }
+    answer.unlisted().gone().forEach(group -> groups.put(Labels.of(group.labels()), group));
+    answer.groups().forEach(group -> groups.put(Labels.of(group.labels()), group));
+    return groups;
+  }
+
+  private static boolean hidesGroups(Answer answer) {
+    return answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED;
+  }
+
+  /** Of a group that the answer does not have. */
+  private static boolean hasNoMembers(Labels labels, Answer answer) {
+    if (hidesGroups(answer)) {
+      return answer.members() == 0
+          && (answer.reason() == Reason.NO_MEMBERS || answer.reason() == Reason.NO_SERIES);
+    }
+    return answer.unlisted().others().stream()
+        .noneMatch(
+            members ->
+                members.labels().entrySet().stream()
+                    .allMatch(label -> labels.get(label.getKey()).equals(label.getValue())));
+  }
+
+  /** A result without members, as of a suspended query, says nothing of who has reported. */
+  private static Map<String, Set<String>> stillMissing(
+      Map<String, Set<String>> excused, Result result) {
+    return excused.isEmpty() || result.members() == 0
+        ? excused
+        : inBoth(excused, result.coverage().missing().byValue());
+  }
+
+  private static boolean isWithin(Map<String, Set<String>> some, Map<String, Set<String>> others) {
+    return some.entrySet().stream()
+        .allMatch(
+            lacking ->
+                others.getOrDefault(lacking.getKey(), Set.of()).containsAll(lacking.getValue()));
+  }
+
+  private static Map<String, Set<String>> inBoth(
+      Map<String, Set<String>> some, Map<String, Set<String>> others) {
+    if (isWithin(some, others)) {
+      return some;
+    }
+    Map<String, Set<String>> both = new TreeMap<>();
+    some.forEach(
+        (value, members) -> {
+          Set<String> common = new HashSet<>(members);
+          common.retainAll(others.getOrDefault(value, Set.of()));
+          if (!common.isEmpty()) {
+            both.put(value, common);
+          }
+        });
+    return both;
+  }
+}

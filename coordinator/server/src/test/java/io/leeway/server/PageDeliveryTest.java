@@ -1,0 +1,134 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.Agent;
+import io.leeway.client.Alert;
+import io.leeway.client.LeewayClient;
+import io.leeway.relay.host.RelayHost;
+import io.leeway.server.alerting.AlertingOptions;
+import java.net.HttpURLConnection;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pages go from real agents to an Alertmanager that is down, unreadable, slow or shared. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PageDeliveryTest {
+  private static final String HOT = "Hot";
+  private static final String TOLERANT = "max(load) > 900 tolerate 1 missing";
+
+  private final FakeAlertmanager alertmanager = new FakeAlertmanager();
+  private final Path dir;
+  private final Cluster cluster;
+
+  PageDeliveryTest(@TempDir Path dir) throws Exception {
+    this.dir = dir;
+    cluster = new Cluster(dir.resolve("production"), options(Map.of()));
+  }
+
+  /** A cluster's client, and its server that is at fault. */
+  private record Incident(LeewayClient client, Agent hot) {
+    void setLoad(double load, Alert expected) throws Exception {
+      hot.gauge(Cluster.LOAD.name()).set(load);
+      await(() -> client.answer(HOT).alert(), expected::equals);
+    }
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    alertmanager.close();
+    cluster.close();
+  }
+
+  @Test
+  void aPageWhoseServerFellSilentWhileAlertmanagerWasDownIsSentAndEnds() throws Exception {
+    alertmanager.isDown = true;
+    Incident incident = fire(cluster);
+    incident.setLoad(Double.NaN, Alert.UNKNOWN);
+
+    alertmanager.isDown = false;
+
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    assertThat(alertmanager.active(HOT).get(0).at("/annotations/waiting_for").asText())
+        .isEqualTo("hot");
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+  }
+
+  @Test
+  void whatIsFiringIsSentAlthoughAlertmanagerCannotBeRead() throws Exception {
+    alertmanager.isUnreadable = true;
+
+    fire(cluster);
+
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+  }
+
+  @Test
+  void aReadThatStallsStartsNoPageFromAnAnswerThatHasExpired() throws Exception {
+    Incident incident = fire(cluster);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    alertmanager.readsResume = new CompletableFuture<>();
+    incident.client().putQuery("Other", "max(load) > 1");
+    await(() -> alertmanager.isStalled, stalled -> stalled);
+    incident.setLoad(100, Alert.CLEAR);
+    long starts = alertmanager.starts(HOT);
+
+    alertmanager.readsResume.complete(null);
+
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    assertThat(alertmanager.starts(HOT)).isEqualTo(starts);
+  }
+
+  @Test
+  void aClusterEndsNoPageOfOneThatHasItsLabelsAndMore() throws Exception {
+    Map<String, String> labels = Map.of("monitor", "leeway", "env", "staging");
+    Incident production = fire(cluster);
+    try (Cluster staging = new Cluster(dir.resolve("staging"), options(labels))) {
+      fire(staging);
+      await(() -> alertmanager.active(HOT), active -> active.size() == 2);
+    }
+
+    production.setLoad(100, Alert.CLEAR);
+
+    await(() -> alertmanager.active(HOT), active -> active.size() < 2);
+    assertThat(alertmanager.active(HOT))
+        .extracting(page -> page.at("/labels/env").asText())
+        .containsExactly("staging");
+  }
+
+  @Test
+  void aCoordinatorThatCannotLoadTheCatalogDoesNotSayThatAllIsClear() throws Exception {
+    CoordinatorHost host = cluster.coordinator("c1", "127.0.0.1:1");
+
+    for (String path : List.of("/v1/alerts", "/v1/unbounded")) {
+      var request = (HttpURLConnection) host.httpAddress().resolve(path).toURL().openConnection();
+      assertThat(request.getResponseCode()).as(path).isEqualTo(503);
+    }
+    await(() -> alertmanager.active("LeewayCoordinatorCannotDecide"), all -> !all.isEmpty());
+  }
+
+  private static Incident fire(Cluster in) throws Exception {
+    CoordinatorHost host = in.coordinator("c1");
+    RelayHost relay = in.relay("ams", host);
+    LeewayClient client = in.client(host);
+    client.putMetric(Cluster.LOAD);
+    in.agent("cool", relay.address(), 100);
+    Agent hot = in.agent("hot", relay.address(), 950);
+    client.putQuery(HOT, TOLERANT);
+    await(() -> client.answer(HOT), now -> now.members() == 2 && now.alert() == Alert.FIRING);
+    return new Incident(client, hot);
+  }
+
+  private AlertingOptions options(Map<String, String> labels) {
+    return new AlertingOptions(List.of(alertmanager.url()), labels, Duration.ofSeconds(1));
+  }
+}

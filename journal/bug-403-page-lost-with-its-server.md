@@ -1,0 +1,13 @@
+# Bug 403: a page was lost with its server
+
+**How it showed.** A server made an alert fire and then died. If Alertmanager restarted, or was down or slow at that moment, the page never came, or never came back.
+
+**The cause.** A coordinator posted only what was firing in its latest answer, and only after it had read Alertmanager's alerts.
+
+**The fix.** A healthy coordinator with a current answer posts each open [episode](bug-402-silence-resolves-a-page.md) that Alertmanager lacks. It confirms the catalog after its read of Alertmanager,
+so it never starts a page that another has just ended. Episodes are recorded from every answer, whatever the sender is waiting for. If the read fails, what is firing or open is posted all the same.
+
+**The tests.** `PageDeliveryTest`, `ReconcilerTest`, and `AlertmanagerTest` with a real Alertmanager that restarts.
+
+**The cost.** One more confirmation of the catalog before such a post. A page that is sent again has no `value`, and names its servers only in `waiting_for`.
+An episode that starts and ends while Alertmanager is out of reach is still not sent.

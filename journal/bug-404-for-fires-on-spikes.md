@@ -1,0 +1,14 @@
+# Bug 404: `for` fired on single spikes
+
+**How it showed.** A server was over the threshold at one beat in four, and was always heard. Bystanders took turns to lose a report, and `for 10s tolerate 1 missing` fired at the seventh spike.
+
+**The cause.** Every member that had reported was a witness, and any beat that lacked a witness was left out of the window, without limit. The window was also shifted in place,
+so a failure that was learnt late could make the alert fire a beat early.
+
+**The fix.** A failure over the members that reported starts the wait again. A beat is left out only if every server that can be at fault is silent, and a wait may leave out one window in all.
+`AlertHistory` keeps the verdicts of the latest beats, and works the state out from them.
+
+**The tests.** `alerts-for-spikes.test` and `AlertHistoryTest`. Two parts of `alerts-end.test` asserted the old rule, and were replaced.
+
+**The cost.** If the server at fault of an aggregate is silent for a beat, the wait starts again. So an exporter that fails once a minute keeps `max(...) > x for 5m` from firing.
+An alert on each series does not have that cost.

@@ -1,0 +1,11 @@
+# Bug 405: a coordinator posted verdicts that had expired
+
+**How it showed.** After a coordinator's path to Alertmanager had stalled for some seconds, a resolved page fired again for a moment, and a firing one was resolved.
+
+**The cause.** The sender took its answers, waited up to 10 s to read Alertmanager's alerts, and posted without looking at the time.
+
+**The fix.** It reads first and takes the answers afterwards. It posts the most urgent changes first, and stops when an answer expires. An answer from before the end of its episode starts no page.
+
+**The tests.** `PageDeliveryTest` and `ReconcilerTest`.
+
+**The cost.** One more look at the answers for each send. Alertmanager has no conditional write, so a request that is itself delayed on its way can still arrive late. The next send corrects it, within 15 s.
