@@ -171,10 +171,7 @@ def _lacks_a_witness(r, told, coordinators):
         and each.said.get("alert") == "firing"
         and each.answer["data"]["revision"] == r.answer["data"]["revision"]
     ]
-    # Each firing at a beat replaces the witnesses of the coordinator that told of it.
-    own = (each for each in firings if each.answer.get("to") == r.answer.get("to", ""))
-    latest_us = max((each.at_us for each in own if each.at_us % BEAT_US == 0), default=0)
-    return any(r.named - each.named for each in firings if each.at_us >= latest_us)
+    return any(r.named - each.named for each in firings)
 
 
 def no_witness_is_overlooked(record):

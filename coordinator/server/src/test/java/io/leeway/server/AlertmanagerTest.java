@@ -134,7 +134,7 @@ class AlertmanagerTest {
   }
 
   @Test
-  void aCoordinatorStopsWaitingForWhatAPageShowedOnceThePageIsGone() throws Exception {
+  void aPageThatIsUnknownComesBackWhenAlertmanagerHasForgottenIt() throws Exception {
     CoordinatorHost first = cluster.coordinator("c1");
     LeewayClient client = cluster.client(first);
     fireAndFallSilent(first, client);
@@ -143,7 +143,8 @@ class AlertmanagerTest {
 
     alertmanager.restart();
 
-    await(() -> ofSecond.answer(HOT), answer -> answer.alert() == Alert.CLEAR);
+    await(() -> annotations(HOT, "waiting_for"), List.of("hot")::equals);
+    assertThat(ofSecond.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
     assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
   }
 

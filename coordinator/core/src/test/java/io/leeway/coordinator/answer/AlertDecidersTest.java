@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Episode;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -87,17 +87,16 @@ class AlertDecidersTest {
   }
 
   @Test
-  void aRecalledWitnessIsAwaitedUntilItIsReleased() {
+  void aMemberThatIsNotExcusedIsAwaitedUntilTheEpisodeEnds() {
     Condition fails = new Condition(Truth.UNKNOWN, Truth.FALSE, Truth.FALSE);
     Value value = new Value(holding("x").labels(), lacking("b"), fails);
-    Map<String, String> shared = Map.of("site", "ams");
-    Map<String, String> group = Map.of("site", "ams", "app", "x");
+    Episode episode = Episode.after(null, value.labels().toMap(), 0, Map.of());
     decide(0, List.of(value));
 
-    deciders.recall(shared, group, Set.of("b"));
+    deciders.follow(Map.of(value.labels(), episode));
     assertThat(decide(1, List.of(value)).result().alert()).isEqualTo(AlertState.UNKNOWN);
 
-    deciders.release(shared, group, Set.of("b"));
+    deciders.follow(Map.of());
     assertThat(decide(2, List.of(value)).result().alert()).isEqualTo(AlertState.CLEAR);
   }
 

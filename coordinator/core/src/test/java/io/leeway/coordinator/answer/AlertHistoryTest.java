@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.AlertHistory.Verdict;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;
@@ -65,12 +66,12 @@ class AlertHistoryTest {
   void aSkippedBeatBreaksTheWaitIfItStaysUndecidedWithEveryReportIn() {
     AlertHistory history = new AlertHistory();
     history.observe(BEAT_US, HOLDS, 0, Timetable.DEFAULT);
-    history.skip(false, BEAT_US, Timetable.DEFAULT);
+    history.observe(BEAT_US, Verdict.PAUSED, BEAT_US, Timetable.DEFAULT);
     assertThat(history.observe(BEAT_US, HOLDS, 2 * BEAT_US, Timetable.DEFAULT))
         .isEqualTo(AlertState.FIRING);
 
-    history.skip(false, 3 * BEAT_US, Timetable.DEFAULT);
-    history.keep(3 * BEAT_US);
+    history.observe(BEAT_US, Verdict.PAUSED, 3 * BEAT_US, Timetable.DEFAULT);
+    history.observe(BEAT_US, EITHER, 3 * BEAT_US, Timetable.DEFAULT);
 
     assertThat(history.observe(BEAT_US, HOLDS, 4 * BEAT_US, Timetable.DEFAULT))
         .isEqualTo(AlertState.UNKNOWN);
@@ -81,16 +82,36 @@ class AlertHistoryTest {
     AlertHistory history = new AlertHistory();
     history.observe(2 * BEAT_US, HOLDS, 0, Timetable.DEFAULT);
     history.observe(2 * BEAT_US, HOLDS, BEAT_US, Timetable.DEFAULT);
-    history.skip(false, 2 * BEAT_US, Timetable.DEFAULT);
+    history.observe(2 * BEAT_US, Verdict.PAUSED, 2 * BEAT_US, Timetable.DEFAULT);
     history.observe(2 * BEAT_US, HOLDS, 3 * BEAT_US, Timetable.DEFAULT);
-    history.skip(false, 4 * BEAT_US, Timetable.DEFAULT);
+    history.observe(2 * BEAT_US, Verdict.PAUSED, 4 * BEAT_US, Timetable.DEFAULT);
 
-    history.keep(2 * BEAT_US);
+    history.observe(2 * BEAT_US, EITHER, 2 * BEAT_US, Timetable.DEFAULT);
 
     assertThat(history.observe(2 * BEAT_US, HOLDS, 5 * BEAT_US, Timetable.DEFAULT))
         .isEqualTo(AlertState.UNKNOWN);
     assertThat(history.observe(2 * BEAT_US, HOLDS, 6 * BEAT_US, Timetable.DEFAULT))
         .isEqualTo(AlertState.FIRING);
+  }
+
+  @Test
+  void aFailureThatIsLearntAfterTheNextBeatWasSkippedStartsTheWaitAgain() {
+    AlertHistory history = new AlertHistory();
+    observe(history, 0, Verdict.HELD, Verdict.HELD, Verdict.PAUSED, Verdict.PAUSED);
+    observe(history, 2, Verdict.FAILED);
+
+    assertThat(observe(history, 4, Verdict.HELD, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
+    assertThat(observe(history, 6, Verdict.HELD)).isEqualTo(AlertState.FIRING);
+  }
+
+  @Test
+  void aWaitIsPausedForOneWindowInAll() {
+    AlertHistory history = new AlertHistory();
+    observe(history, 0, Verdict.HELD, Verdict.PAUSED, Verdict.HELD, Verdict.PAUSED);
+    AlertHistory longer = history.copy();
+
+    assertThat(observe(history, 4, Verdict.HELD)).isEqualTo(AlertState.FIRING);
+    assertThat(observe(longer, 4, Verdict.PAUSED, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
   }
 
   @Test
@@ -102,5 +123,15 @@ class AlertHistoryTest {
     Timetable slower = new Timetable(3_800_000);
     assertThat(history.observe(forUs, HOLDS, slower.beatUs(), slower))
         .isEqualTo(AlertState.UNKNOWN);
+  }
+
+  /** Takes the verdicts of beats in a row, for an alert whose window is three beats. */
+  private static AlertState observe(AlertHistory history, int firstBeat, Verdict... verdicts) {
+    AlertState state = AlertState.UNKNOWN;
+    for (int index = 0; index < verdicts.length; index++) {
+      long instantUs = (firstBeat + index) * BEAT_US;
+      state = history.observe(2 * BEAT_US, verdicts[index], instantUs, Timetable.DEFAULT);
+    }
+    return state;
   }
 }

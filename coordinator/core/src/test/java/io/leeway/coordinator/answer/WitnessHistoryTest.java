@@ -27,11 +27,12 @@ class WitnessHistoryTest {
   private Query query = Query.parse("sum(balance) > 5 tolerate 2 missing");
 
   @Test
-  void firingAtABeatWithoutAWitnessReleasesIt() {
-    holds(1);
-    holds(2, "a");
+  void firingWithoutAWitnessDoesNotReleaseIt() {
+    holds(1, "b");
+    holds(2, "a", "b");
 
-    assertThat(fails(3, "a")).isEqualTo(CLEAR);
+    assertThat(fails(3, "a")).isEqualTo(UNKNOWN);
+    assertThat(fails(4, "b")).isEqualTo(CLEAR);
   }
 
   @Test

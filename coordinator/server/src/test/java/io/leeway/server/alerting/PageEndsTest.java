@@ -2,6 +2,9 @@ package io.leeway.server.alerting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -15,6 +18,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.answer.UnlistedAlerts;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
@@ -27,6 +31,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +50,7 @@ class PageEndsTest {
   private final AlertStates states =
       new AlertStates(new AlertingOptions(List.of(), Map.of(), Duration.ofDays(1)));
   private Map<String, AlertSnapshot.Entry> rankings = Map.of();
+  private Episodes.OfQuery episodes = Episodes.OfQuery.NONE;
   private Roster roster = rosterOf("a", "b", "c");
   private int now = 110;
 
@@ -72,18 +78,53 @@ class PageEndsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"max(load) > 90, false, b", "max(load) > 90, true, a", "sum(load) > 90, true, a"})
-  void aServerThatGoesMissingWhileAMaxFiresIsNamedUnlessARankingShowsWhoIsAtFault(
-      String text, boolean isRanked, String named) {
+  @CsvSource({"max(load) > 90, false,", "max(load) > 90, true, a", "sum(load) > 90, true, a"})
+  void aServerThatGoesMissingWhileAnAlertFiresIsNamedWhateverTheRankingShows(
+      String text, boolean isRanked, @Nullable String atFault) {
     StandingQuery query = query(text, Map.of());
     if (isRanked) {
       rank(new Ranked("a", Map.of(), Range.exactly(900), null, 1, 1));
     }
+    openEpisode();
     see(query, result(FIRING, "b", "c"), List.of(), List.of());
 
-    assertThat(changes(page(query, Map.of(), Map.of("missing", "1 of 3: c"))))
-        .singleElement()
-        .satisfies(renewed -> assertThat(renewed.annotations()).containsEntry("servers", named));
+    Map<String, String> renewed = changes(page(query, Map.of(), Map.of())).get(0).annotations();
+
+    assertThat(renewed).containsEntry("waiting_for", "b");
+    assertThat(renewed.get("servers")).isEqualTo(atFault);
+  }
+
+  /** The ranking is of load, and older than the query. */
+  @ParameterizedTest
+  @CsvSource({"max(heat) > 90,", "max(load) > 80, a"})
+  void aRankingOfAFormerExpressionBlamesNobodyAndIsDeleted(String text, @Nullable String named) {
+    rank(new Ranked("a", Map.of(), Range.exactly(900), null, 1, 1));
+    StandingQuery query = new StandingQuery("Hot", Query.parse(text), 3, 0, "", Metadata.NONE);
+    AlertSnapshot snapshot = see(query, result(FIRING), List.of(), List.of());
+
+    assertThat(changes().get(0).annotations().get("servers")).isEqualTo(named);
+
+    ServerRankings registered = new ServerRankings();
+    registered.changes(snapshot);
+    now += 61;
+    List<Command> later = registered.changes(see(query, result(FIRING), List.of(), List.of()));
+    assertThat(later.contains(new Command.DeleteQuery("servers-of:Hot"))).isEqualTo(named == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"c, 1", "b, 0"})
+  void anEpisodeWithNoSeriesLeftEndsWhenItsServerIsRetiredUnlessAnotherHoldsIt(
+      String missing, int ends) {
+    StandingQuery query = ofSeries("max(lag) > 30");
+    AlertmanagerAlert page = page(query, Map.of(), Map.of("servers", "a", "missing", "1 of 3: b"));
+    openEpisode();
+    see(query, noSeries(missing), List.of(), List.of());
+    assertThat(states.endsByOperator(List.of(page))).isEmpty();
+
+    roster = rosterOf("b", "c");
+    see(query, noSeries(missing), List.of(), List.of());
+
+    assertThat(states.endsByOperator(List.of(page))).hasSize(ends);
   }
 
   @ParameterizedTest
@@ -177,15 +218,25 @@ class PageEndsTest {
     assertThat(changes(flood)).hasSize(1);
   }
 
-  private void see(
+  /** It excuses server c. */
+  private void openEpisode() {
+    Map<String, Set<String>> excused = Map.of("load", Set.of("c"));
+    Episode episode = Episode.after(null, new TreeMap<>(), 100_000_000, excused);
+    episodes = new Episodes.OfQuery(new TreeMap<>(Map.of(Labels.NONE, episode)), new TreeMap<>());
+  }
+
+  private AlertSnapshot see(
       StandingQuery query,
       Result whole,
       List<Answer.Group> groups,
       List<UnlistedAlerts.Others> others) {
     UnlistedAlerts unlisted = new UnlistedAlerts(List.of(), others);
     Answer answer = new Answer("Hot", 1, now * 1_000_000L, Long.MAX_VALUE, whole, groups, unlisted);
-    Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(query, answer));
-    states.update(new AlertSnapshot("c1", null, at(now), alerts, rankings, roster));
+    Map<String, AlertSnapshot.Entry> alerts =
+        Map.of("Hot", new AlertSnapshot.Entry(query, answer, episodes));
+    AlertSnapshot snapshot = new AlertSnapshot("c1", null, at(now), alerts, rankings, roster);
+    states.update(snapshot);
+    return snapshot;
   }
 
   private void rank(Ranked... leaders) {
@@ -194,11 +245,14 @@ class PageEndsTest {
     rankings =
         Map.of(
             "servers-of:Hot",
-            new AlertSnapshot.Entry(query("topk(10, load) within 5%", Map.of()), answer));
+            new AlertSnapshot.Entry(
+                new StandingQuery(
+                    "servers-of:Hot", Query.parse("topk(10, load) within 5%"), 2, 0, ""),
+                answer));
   }
 
   private List<AlertmanagerAlert> changes(AlertmanagerAlert... active) {
-    return Reconciler.changes(states, List.of(active), at(now));
+    return Reconciler.changes(states, List.of(active), true, at(now));
   }
 
   private AlertmanagerAlert page(

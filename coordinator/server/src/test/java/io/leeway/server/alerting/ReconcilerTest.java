@@ -2,6 +2,8 @@ package io.leeway.server.alerting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertDecision.Failure;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,11 @@ class ReconcilerTest {
   private static final AlertmanagerAlert ACTIVE =
       new AlertmanagerAlert(LABELS, Map.of(), at(100), at(100).plus(Duration.ofDays(1)));
 
+  private static final Episode OPEN =
+      Episode.after(
+          null, new TreeMap<>(Map.of("site", "ams")), 100_000_000, Map.of("load", Set.of("dead")));
+
+  private Episodes.OfQuery episodes = Episodes.OfQuery.NONE;
   private final AlertStates states =
       new AlertStates(new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)));
 
@@ -124,54 +132,107 @@ class ReconcilerTest {
     AlertmanagerAlert page = new AlertmanagerAlert(old, Map.of(), at(100), at(100_000));
 
     see(102, answer(102, "ams", AlertState.UNKNOWN), null);
-    assertThat(Reconciler.changes(states, List.of(page), at(102))).isEmpty();
+    assertThat(Reconciler.changes(states, List.of(page), true, at(102))).isEmpty();
 
     see(104, answer(104, "ams", AlertState.FIRING), null);
-    assertThat(Reconciler.changes(states, List.of(page), at(104))).contains(page.endingAt(at(104)));
+    assertThat(Reconciler.changes(states, List.of(page), true, at(104)))
+        .contains(page.endingAt(at(104)));
   }
 
-  /** The page began at 100 s, and server b is missing when the condition fails over the others. */
+  /** The page began at 100 s, and the condition fails over the servers that report. */
   @ParameterizedTest
   @CsvSource({
-    // failed at, last seen to hold, the page's servers, the page's missing, whether it ends
-    "110, 108, a,      '',        true",
-    "110, 108, 'a, b', '',        false",
-    "110, 0,   '',     '',        false",
-    "110, 90,  '',     1 of 3: c, false",
-    "110, 0,   a,      1 of 3: b, true",
-    "99,  0,   a,      1 of 3: b, false"
+    // failed at, seen to fire from, last seen to hold, its episode, whether it ends
+    "110, 100, 108, none,  true",
+    "110, 102, 108, none,  false",
+    "110,    , 108, none,  false",
+    "110,    , 0,   none,  false",
+    "110, 80,  90,  none,  false",
+    "99,  80,  98,  none,  false",
+    "110, 100, 108, open,  false",
+    "110,    , 0,   108,   true",
+    "110,    , 0,   98,    false"
   })
   void aToleranceEndsAPageOnlyIfTheMissingDidNotMakeItFire(
-      int failedAt, int heldUntil, String servers, String missing, boolean ends) {
-    Failure failure = new Failure(failedAt * 1_000_000L, heldUntil * 1_000_000L, lacking("b"));
+      int failedAt, @Nullable Integer firedFrom, int heldUntil, String episode, boolean ends) {
+    long firedFromUs = firedFrom == null ? Long.MIN_VALUE : firedFrom * 1_000_000L;
+    Failure failure = new Failure(failedAt * 1_000_000L, firedFromUs, heldUntil * 1_000_000L, 0);
+    if (episode.equals("open")) {
+      record(OPEN);
+    } else if (!episode.equals("none")) {
+      record(OPEN.endedAt(Long.parseLong(episode) * 1_000_000));
+    }
     see(
         110,
         answer(110, "ams", new AlertDecision(AlertState.CLEAR, Basis.REPORTED, failure)),
         null);
-    AlertmanagerAlert page =
-        new AlertmanagerAlert(
-            LABELS, Map.of("servers", servers, "missing", missing), at(100), at(100_000));
 
-    assertThat(Reconciler.changes(states, List.of(page), at(110)))
-        .isEqualTo(ends ? List.of(page.endingAt(at(110))) : List.of());
+    assertThat(changes(110)).isEqualTo(ends ? List.of(ACTIVE.endingAt(at(110))) : List.of());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // the coordinator's problem, whether its answer is current, and the catalog confirmed
+    ",              true,  true,  1",
+    "it is cut off, true,  true,  0",
+    ",              false, true,  0",
+    ",              true,  false, 0"
+  })
+  void anOpenEpisodeIsPostedAgainOnlyByACoordinatorThatWouldKnowOfItsEnd(
+      @Nullable String problem, boolean isCurrent, boolean isConfirmed, int posted) {
+    record(OPEN);
+    see(
+        110,
+        isCurrent ? answer(110, "ams", AlertDecision.UNKNOWN, lacking("b")) : noAnswer(110),
+        problem);
+
+    assertThat(Reconciler.changes(states, List.of(), isConfirmed, at(110)))
+        .hasSize(posted)
+        .allSatisfy(
+            page -> {
+              assertThat(page.labels()).isEqualTo(LABELS);
+              assertThat(page.startsAt()).isEqualTo(at(100));
+              assertThat(page.annotations()).containsEntry("waiting_for", "b");
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIRING, b, b", "UNKNOWN, b, b", "FIRING, dead,"})
+  void aPageNamesTheMissingThatHoldItsEpisode(
+      AlertState state, String missing, @Nullable String named) {
+    record(OPEN);
+    AlertDecision decision =
+        new AlertDecision(state, state == AlertState.FIRING ? Basis.ALL : null);
+    see(110, answer(110, "ams", decision, lacking(missing)), null);
+
+    assertThat(changes(110))
+        .singleElement()
+        .satisfies(page -> assertThat(page.annotations().get("waiting_for")).isEqualTo(named));
   }
 
   @Test
-  void changingTheQueryEndsTheWaitForItsSilentServers() {
-    Failure failure = new Failure(110_000_000, 0, lacking("b"));
+  void anAnswerFromBeforeTheEndOfItsEpisodeStartsNoPage() {
+    record(OPEN.endedAt(102_000_000));
+    see(102, answer(101, "ams", AlertState.FIRING), null);
+
+    assertThat(Reconciler.changes(states, List.of(), true, at(102))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"max(load) by (site) > 1, true", "max(load) by (site) > 9 within 1%, false"})
+  void changingTheQueryEndsTheWaitForItsSilentServersUnlessOnlyTheBoundChanged(
+      String formerText, boolean ends) {
+    Failure failure = new Failure(110_000_000, Long.MIN_VALUE, 0, 0);
     see(
         110,
         answer(110, "ams", new AlertDecision(AlertState.CLEAR, Basis.REPORTED, failure)),
         null);
     AlertmanagerAlert page =
         new AlertmanagerAlert(
-            LABELS,
-            Map.of("servers", "b", "expression", "max(load) by (site) > 1"),
-            at(100),
-            at(340));
+            LABELS, Map.of("servers", "b", "expression", formerText), at(100), at(100_000));
 
-    assertThat(Reconciler.changes(states, List.of(page), at(110)))
-        .containsExactly(page.endingAt(at(110)));
+    assertThat(Reconciler.changes(states, List.of(page), true, at(110)))
+        .isEqualTo(ends ? List.of(page.endingAt(at(110))) : List.of());
   }
 
   @Test
@@ -182,7 +243,7 @@ class ReconcilerTest {
         new AlertmanagerAlert(
             LABELS, Map.of("servers", "b", "missing", "1 of 3: b"), at(100), at(100_000));
 
-    assertThat(Reconciler.changes(states, List.of(page), at(102)))
+    assertThat(Reconciler.changes(states, List.of(page), true, at(102)))
         .singleElement()
         .satisfies(renewed -> assertThat(renewed.annotations()).containsEntry("servers", "b"));
   }
@@ -217,7 +278,7 @@ class ReconcilerTest {
     groups.add(new Answer.Group(new TreeMap<>(Map.of("instance", server)), firing));
     see(102, new Answer("Hot", 1, 102_000_000, Long.MAX_VALUE, firing, groups), null);
 
-    assertThat(Reconciler.changes(states, active, at(102))).hasSize(starts ? 1 : 0);
+    assertThat(Reconciler.changes(states, active, true, at(102))).hasSize(starts ? 1 : 0);
   }
 
   @Test
@@ -230,7 +291,7 @@ class ReconcilerTest {
     alerts.put("Other", firingIn(600, "Other", "alice"));
     states.update(new AlertSnapshot("c1", null, at(102), alerts, Map.of(), Roster.EMPTY));
 
-    List<String> names = namesIn(Reconciler.changes(states, List.of(), at(102)));
+    List<String> names = namesIn(Reconciler.changes(states, List.of(), true, at(102)));
 
     assertThat(names).containsOnlyOnce("Small", "LeewayAlertsWithheld");
     assertThat(names).filteredOn("Other"::equals).hasSize(600);
@@ -242,14 +303,14 @@ class ReconcilerTest {
     AlertSnapshot.Entry hot = firingIn(1_000, "Hot", "mallory");
     Map<String, AlertSnapshot.Entry> alerts = new TreeMap<>(Map.of("Hot", hot));
     states.update(new AlertSnapshot("c1", null, at(100), alerts, Map.of(), Roster.EMPTY));
-    List<AlertmanagerAlert> active = Reconciler.changes(states, List.of(), at(100));
+    List<AlertmanagerAlert> active = Reconciler.changes(states, List.of(), true, at(100));
     for (int query = 0; query < 20; query++) {
       alerts.put("Flood" + query, firingIn(500, "Flood" + query, "mallory"));
     }
     states.update(new AlertSnapshot("c1", null, at(102), alerts, Map.of(), Roster.EMPTY));
 
     assertThat(active).hasSize(1_000);
-    assertThat(namesIn(Reconciler.changes(states, active, at(102)))).doesNotContain("Hot");
+    assertThat(namesIn(Reconciler.changes(states, active, true, at(102)))).doesNotContain("Hot");
   }
 
   private static AlertSnapshot.Entry firingIn(int sites, String id, String owner) {
@@ -273,13 +334,19 @@ class ReconcilerTest {
         List.of(new MissingMembers.Part(zone, Positions.only(0), Reason.SOURCE_SILENT, assumed)));
   }
 
+  private void record(Episode episode) {
+    episodes = new Episodes.OfQuery(new TreeMap<>(), new TreeMap<>());
+    (episode.isOpen() ? episodes.open() : episodes.ended()).put(episode.labels(), episode);
+  }
+
   private void see(int second, Answer answer, @Nullable String problem) {
-    Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer));
+    Map<String, AlertSnapshot.Entry> alerts =
+        Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer, episodes));
     states.update(new AlertSnapshot("c1", problem, at(second), alerts, Map.of(), Roster.EMPTY));
   }
 
   private List<AlertmanagerAlert> changes(int second) {
-    return Reconciler.changes(states, List.of(ACTIVE), at(second));
+    return Reconciler.changes(states, List.of(ACTIVE), true, at(second));
   }
 
   private static List<String> namesIn(List<AlertmanagerAlert> alerts) {

@@ -369,9 +369,9 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
     THE_DEATH_OF_THE_SERVER_AT_FAULT_ENDS_AN_ALERT(
         "AlertsEndOnEvidence",
         new Patch(
-            "coordinator.answer.Witnesses",
-            "if (state == State.NONE) {",
-            "if (missing != null) {")),
+            "coordinator.answer.AlertDecider",
+            "(after.areAwaited() || isHeld)",
+            "(after.areAwaited() && isHeld && episode == null)")),
 
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),
