@@ -43,6 +43,7 @@ final class Facts {
       case "bounded", "widened", "unavailable" -> is(result.status(), words[0]);
       case "firing", "clear", "unknown" -> is(result.alert(), words[0]);
       case "usable" -> is(result.actOn(), words[2]);
+      case "unreported" -> result.reported() == null;
       case "unusable" -> result.actOn() == null;
       case "within" -> result.withinBound();
       case "beyond" -> !result.withinBound();

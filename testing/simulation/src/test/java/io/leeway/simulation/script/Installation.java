@@ -47,6 +47,7 @@ final class Installation {
   private static final int BEATS_TO_JOIN = 5;
 
   private static final String LIMIT = ".limit";
+  private static final String WITHOUT = "without";
 
   private record Server(SourceHost host, Values.Series series, Map<String, Double> values) {}
 
@@ -73,7 +74,8 @@ final class Installation {
 
   /**
    * Each pair gives a label or, if it names a metric, a first value or a limit. Each site is a
-   * zone.
+   * zone. The agent has every declared metric as a gauge, but for those that "without" lists. If
+   * the server is running, its agent is restarted.
    */
   void enrol(String id, Map<String, String> pairs) {
     String site = requireNonNull(pairs.get("site"), "a source needs a site");
@@ -82,13 +84,19 @@ final class Installation {
     }
     SourceConfig.Builder config =
         SourceConfig.builder(id).relay(world.relaysOf(site).get(0).address());
-    metrics.forEach(config::gauges);
+    List<String> lacking = List.of(pairs.getOrDefault(WITHOUT, "").split(",", -1));
+    metrics.stream().filter(name -> !lacking.contains(name)).forEach(config::gauges);
     pairs.keySet().stream()
-        .filter(name -> !metrics.contains(name) && !name.endsWith(LIMIT))
+        .filter(name -> !metrics.contains(name) && !name.endsWith(LIMIT) && !name.equals(WITHOUT))
         .forEach(name -> config.label(name, requireNonNull(pairs.get(name))));
     metrics.stream()
         .filter(name -> pairs.containsKey(name + LIMIT))
         .forEach(name -> config.limit(name, Double.parseDouble(pairs.get(name + LIMIT))));
+    Server earlier = servers.get(id);
+    if (earlier != null) {
+      earlier.host().kill();
+      earlier.series().end(nowUs());
+    }
     SourceHost host = world.addSource(id, config.build());
     servers.put(id, new Server(host, truth.values().open(id, nowUs()), new HashMap<>()));
     if (pages.containsKey(id)) {
@@ -108,14 +116,21 @@ final class Installation {
   }
 
   private void publish(String id) {
-    server(id).host().publish(new Page(id, Map.of(), requireNonNull(pages.get(id)), true));
+    Server server = server(id);
+    List<Page.Line> lines = requireNonNull(pages.get(id));
+    server.host().publish(new Page(id, Map.of(), lines, true));
+    // A metric that is a gauge on other servers has this value here.
+    lines.stream()
+        .filter(line -> line.labelValue().isEmpty())
+        .filter(line -> !server.host().config().gauges().contains(line.metric()))
+        .forEach(line -> server.series().add(line.metric(), nowUs(), line.value()));
   }
 
   void set(String id, String metric, double value) {
     Server server = server(id);
     server.values().put(metric, value);
     server.series().add(metric, nowUs(), value);
-    server.host().set(metrics.indexOf(metric), value);
+    server.host().set(server.host().config().gauges().indexOf(metric), value);
   }
 
   /** The value comes and goes between two beats. */
