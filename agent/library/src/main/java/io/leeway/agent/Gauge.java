@@ -24,6 +24,11 @@ public final class Gauge {
     set(Double.NaN);
   }
 
+  /** Returns the value that a number in a gauge's history stands for. */
+  static double valueOf(double kept) {
+    return Math.abs(kept) == Double.MAX_VALUE ? kept * Double.POSITIVE_INFINITY : kept;
+  }
+
   History history() {
     return history;
   }

@@ -92,7 +92,7 @@ final class GaugeSeries {
       if (Double.isNaN(value)) {
         scrape.unknown(config.gauges().get(i), Unknown.INPUT_FAILED);
       } else {
-        scrape.add(config.gauges().get(i), Labels.NONE, value);
+        scrape.add(config.gauges().get(i), Labels.NONE, Gauge.valueOf(value));
       }
     }
     return scrape.build();

@@ -59,7 +59,7 @@ final class GaugesAtInstant {
           config.gauges().get(i),
           hull == null
               ? Family.unknown(Unknown.INPUT_FAILED)
-              : Family.within(hull.lo(), hull.hi()));
+              : Family.within(Gauge.valueOf(hull.lo()), Gauge.valueOf(hull.hi())));
     }
     clock.nowUs += StepClock.STEP_US;
     feed.publish(new Scrape(metrics), clock.nowUs);
