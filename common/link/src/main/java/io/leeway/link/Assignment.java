@@ -4,6 +4,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -24,10 +25,30 @@ public record Assignment(
     List<Enrolled> sources)
     implements Frame {
 
-  /** A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels. */
-  public record Enrolled(String id, long fingerprint, Limits limits) {
+  /**
+   * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
+   *
+   * @param lostGauges the declared metrics that only its earlier agents had as gauges
+   */
+  public record Enrolled(String id, long fingerprint, Limits limits, List<String> lostGauges) {
+    /** Of a source that has lost no gauge. */
+    public Enrolled(String id, long fingerprint, Limits limits) {
+      this(id, fingerprint, limits, List.of());
+    }
+
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
+      if (out.version() >= Versions.V6) {
+        out.texts(lostGauges);
+      }
+    }
+
+    static Enrolled read(WireReader in) {
+      return new Enrolled(
+          in.text(),
+          in.unsigned(),
+          Limits.read(in),
+          in.version() >= Versions.V6 ? in.texts() : List.of());
     }
   }
 
@@ -52,6 +73,6 @@ public record Assignment(
         new Timetable(in.unsigned()),
         Math.max(ReportTimes.SPREAD_US, Math.min(ReportTimes.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
-        in.list(i -> new Enrolled(i.text(), i.unsigned(), Limits.read(i))));
+        in.list(Enrolled::read));
   }
 }

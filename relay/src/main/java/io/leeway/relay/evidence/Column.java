@@ -18,6 +18,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +75,12 @@ final class Column {
     if (gauge != null) {
       return ofGauge(said.gauge(gauge));
     }
+    if (namesAnyOf(enrolled.lostGauges())) {
+      // The agent would say that it has no such series, and so shrink a sum.
+      return ExpressionReading.unknown(Unknown.INPUT_FAILED);
+    }
     ExpressionReading reading = evaluated.get(encoded.id());
-    return reading == null || hasValidKeys(reading.values(), said, enrolled)
+    return reading == null || isAsEnrolled(reading.values(), said, enrolled)
         ? reading
         : ExpressionReading.unknown(Unknown.INVALID_KEY);
   }
@@ -105,13 +110,19 @@ final class Column {
     return new ExpressionReading(null, List.of(KeyedValue.of(Key.NONE, value.lo(), value.hi())));
   }
 
-  /** A relay knows the roster's labels of a source only while its agent states the same. */
-  private boolean hasValidKeys(List<KeyedValue> values, SourceReport said, Enrolled enrolled) {
-    if (said.fingerprint() != enrolled.fingerprint()
-        && values.stream().anyMatch(value -> value.key().length() > 0)) {
-      return false;
-    }
-    return validator == null || validator.accepts(values, said.member());
+  /** An expression that this build cannot read may name any metric. */
+  private boolean namesAnyOf(List<String> metrics) {
+    return !metrics.isEmpty()
+        && (expression == null || !Collections.disjoint(expression.metrics(), metrics));
+  }
+
+  /**
+   * An agent's series have the labels and the gauges that it states. The roster chose it as a
+   * member by its own copy of those, so the values count only while the two are the same.
+   */
+  private boolean isAsEnrolled(List<KeyedValue> values, SourceReport said, Enrolled enrolled) {
+    return said.fingerprint() == enrolled.fingerprint()
+        && (validator == null || validator.accepts(values, said.member()));
   }
 
   /** Returns null unless the expression is a gauge, or a gauge that is compared with a constant. */

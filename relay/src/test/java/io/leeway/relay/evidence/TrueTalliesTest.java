@@ -112,6 +112,23 @@ class TrueTalliesTest {
   }
 
   @Test
+  void aSourceWhoseLabelsTheRosterLacksIsLeftOutEvenIfItsValueHasNoKey() {
+    Question total = questionOf("sum(rate(requests[1m]))");
+    addSubject(total, 0, 1);
+    KeyedValue value = KeyedValue.of(Key.NONE, 7, 7);
+    Map<Long, ExpressionReading> evaluated =
+        Map.of(total.expression().id(), ExpressionReading.of(List.of(value)));
+    report(0, member(0), Reading.UNKNOWN, evaluated);
+    report(1, member(1).withLabels(Map.of("site", "b")), Reading.UNKNOWN, evaluated);
+
+    Tally tally = tally().of(0);
+
+    assertThat(tally.summary().listed()).containsExactly(value);
+    assertThat(tally.unknown())
+        .containsExactly(new Tally.UnknownSources(Unknown.INVALID_KEY, Positions.only(1)));
+  }
+
+  @Test
   void aSourceIsJudgedByTheRostersLimitEvenIfItsAgentDeclaresAHigherOne() {
     report(0, member(0), exactly(400), Map.of());
     report(1, member(1), exactly(401), Map.of());

@@ -2,6 +2,7 @@ package io.leeway.coordinator.zone;
 
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.evidence.Claims;
@@ -232,9 +233,16 @@ public final class OwnedZone {
   }
 
   private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
+    Set<String> declared = metrics.stream().map(Metric::name).collect(toSet());
     List<Enrolled> sources =
         zone.members().stream()
-            .map(member -> new Enrolled(member.id(), member.fingerprint(), member.limits()))
+            .map(
+                member ->
+                    new Enrolled(
+                        member.id(),
+                        member.fingerprint(),
+                        member.limits(),
+                        member.metrics().former().stream().filter(declared::contains).toList()))
             .toList();
     return new Assignment(
         requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);

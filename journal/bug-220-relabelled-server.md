@@ -1,0 +1,21 @@
+# Bug 220: a relabelled server counted under its old labels
+
+## How it showed
+
+A server moved to site b, which its zone's pins refused. `sum(x{site="a"})` stayed bounded, and included it.
+
+## The cause
+
+The relay compared an agent's labels with the roster's only if a value had a key.
+
+## The fix
+
+`Column` compares them for every expression that agents evaluate.
+
+## The test
+
+`TrueTalliesTest` has an agent whose labels differ from the roster's.
+
+## What it cost
+
+An agent that restarts with other labels, gauges or limits is missing from all queries of series until the roster has them, which takes about two beats.
