@@ -53,7 +53,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [groups-and-alerts](groups-and-alerts.md) | One answer holds all of a query's groups, and an alert is unknown if a beat was not seen. |
 | [unknown-labels](unknown-labels.md) | A selector that matches nothing is accepted with a warning. |
 | [formulas](formulas.md) | A query is terms and one formula of intervals over them, with three-valued presence of groups. |
-| [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. |
+| [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. Partly replaced by [bug 202](bug-202-meaning-of-labels.md). |
 | [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
 
 ## Time and long links
@@ -224,3 +224,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-409-former-ranking.md](bug-409-former-ranking.md) | 409: a page blamed servers by its former expression |
 | [bug-218-unconfirmed-leaders.md](bug-218-unconfirmed-leaders.md) | 218: a ranking's leaders kept closed intervals without the catalog |
 | [bug-222-notice-of-a-replaced-query.md](bug-222-notice-of-a-replaced-query.md) | 222: a notice could be about a replaced query |
+| [201](bug-201-lost-gauge.md) | A server that lost a gauge dropped out of bounded sums and rankings. |
+| [202](bug-202-meaning-of-labels.md) | Other servers' labels decided what a query's labels meant. |
+| [203](bug-203-gauge-hides-series.md) | One server's gauge hid everyone's series of the same name. |
+| [204](bug-204-put-before-the-servers.md) | A query that was put before any agent enrolled dropped its tests of labels. |
+| [206](bug-206-ratio-of-different-servers.md) | An average or a ratio divided over different servers, and was usable. |
+| [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
+| [220](bug-220-relabelled-server.md) | A relabelled server counted under its old labels in queries of series. |

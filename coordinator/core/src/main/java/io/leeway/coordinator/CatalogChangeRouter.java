@@ -42,6 +42,7 @@ record CatalogChangeRouter(
     Failover failover,
     RelayManager relayManager) {
   void onApplied(Command command) {
+    replica.catalog().lastCorrected().forEach(this::syncQuery);
     if (command instanceof PutQuery put) {
       syncQuery(put.id());
     } else if (command instanceof RestoreQueries backup) {

@@ -25,6 +25,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.SchemaChecker;
 import io.leeway.model.roster.Schemas;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
@@ -56,6 +57,7 @@ public final class Catalog {
   static final long MAX_MATCHING_COST = 2_400_000;
 
   private final RosterScanner scanner;
+  private final SchemaChecker schemas;
   private final Queries queries;
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
   private final WriteOrder writeOrder = new WriteOrder();
@@ -66,6 +68,7 @@ public final class Catalog {
   private final Placement placement;
   private final KnownRelays knownRelays = new KnownRelays();
   private final Episodes episodes = new Episodes();
+  private List<String> lastCorrected = List.of();
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
@@ -82,7 +85,8 @@ public final class Catalog {
       Placement placement,
       RosterScanner scanner) {
     this.scanner = scanner;
-    this.queries = new Queries(new PollingBudget(scanner));
+    this.schemas = new SchemaChecker(scanner);
+    this.queries = new Queries(new PollingBudget(scanner), schemas);
     this.revision = revision;
     this.settings = settings;
     this.rosters = rosters;
@@ -110,9 +114,22 @@ public final class Catalog {
     return writeOrder.sequence();
   }
 
-  /** By id. */
+  /**
+   * By id, each with its schema corrected for the latest roster. A correction follows from the log,
+   * so it is never written, and it leaves the query's revision as it is.
+   */
   public SortedMap<String, StandingQuery> queries() {
-    return queries.byId();
+    return queries.corrected();
+  }
+
+  /** The ids of the queries whose schemas the last command changed, by changing the roster. */
+  public List<String> lastCorrected() {
+    return lastCorrected;
+  }
+
+  /** Whether the expression's terms give what its text asks of a roster's servers. */
+  public boolean isExact(Expression expression, Roster roster) {
+    return schemas.isExact(expression, roster);
   }
 
   /** No query has a later {@link StandingQuery#sinceUs} than this. */
@@ -197,6 +214,7 @@ public final class Catalog {
     if (version >= Versions.V6 && !request.key().isEmpty()) {
       writeOrder.record(request, outcome);
     }
+    lastCorrected = queries.correctFor(rosters.latest());
     int readByAll =
         placement.coordinators().stream()
             .mapToInt(CoordinatorEntry::newestVersion)
@@ -241,7 +259,7 @@ public final class Catalog {
       episodes.forget(delete.id());
       return Outcome.done(revision);
     } else if (command instanceof RecordEpisodes changes) {
-      episodes.record(changes, queries());
+      episodes.record(changes, queries.byId());
       return Outcome.done(revision);
     } else if (command instanceof Configure configure) {
       return configure(configure.settings());
@@ -269,7 +287,7 @@ public final class Catalog {
 
   private Outcome deleteMetric(String name, Effect effect) {
     List<String> users =
-        queries().values().stream()
+        queries.byId().values().stream()
             .filter(
                 standing ->
                     standing.query().expression().terms().stream()
@@ -306,7 +324,7 @@ public final class Catalog {
 
   private Outcome put(PutQuery put, long stampUs) {
     Query query = put.query();
-    StandingQuery old = queries().get(put.id());
+    StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
@@ -333,7 +351,7 @@ public final class Catalog {
     long sinceUs = Math.max(stampUs, rosters.latestStartUs());
     revision = Math.max(revision, backup.revision());
     for (StandingQuery saved : backup.queries()) {
-      if (!queries().containsKey(saved.id())) {
+      if (!queries.byId().containsKey(saved.id())) {
         queries.put(
             new StandingQuery(
                 saved.id(),
@@ -358,7 +376,7 @@ public final class Catalog {
     settings.write(out);
     rosters.write(out, scanner);
     placement.write(out);
-    out.list(queries().values(), StandingQuery::write);
+    out.list(queries.byId().values(), StandingQuery::write);
     out.list(outcomes.entrySet(), (entry, o) -> entry.getValue().write(o.text(entry.getKey())));
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
@@ -388,6 +406,7 @@ public final class Catalog {
             RosterHistory.read(in, scanner),
             Placement.read(in),
             scanner);
+    catalog.queries.correctFor(catalog.rosters.latest());
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());

@@ -1,11 +1,16 @@
 package io.leeway.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.SchemaChecker;
 import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,15 +22,49 @@ final class Queries {
   private static final int MAX_IN_ALL = 200_000;
 
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
+
+  /** The same queries, with their schemas corrected for {@link #correctedFor}. */
+  private final SortedMap<String, StandingQuery> corrected = new TreeMap<>();
+
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
   private long latestSinceUs = Long.MIN_VALUE;
 
-  Queries(PollingBudget polling) {
+  private final SchemaChecker schemas;
+  private Roster correctedFor = Roster.EMPTY;
+
+  Queries(PollingBudget polling, SchemaChecker schemas) {
     this.polling = polling;
+    this.schemas = schemas;
   }
 
+  /** As they are answered. No command's outcome may depend on these. */
+  SortedMap<String, StandingQuery> corrected() {
+    return Collections.unmodifiableSortedMap(corrected);
+  }
+
+  /**
+   * Corrects every query for a roster, and returns the ids of those that are now read otherwise.
+   */
+  List<String> correctFor(Roster roster) {
+    if (roster == correctedFor) {
+      return List.of();
+    }
+    correctedFor = roster;
+    List<String> changed = new ArrayList<>();
+    for (StandingQuery stored : byId.values()) {
+      Query current = requireNonNull(corrected.get(stored.id())).query();
+      Query right = schemas.correct(stored.query(), current, roster);
+      if (right != current) {
+        corrected.put(stored.id(), stored.withQuery(right));
+        changed.add(stored.id());
+      }
+    }
+    return changed;
+  }
+
+  /** As they were put. */
   SortedMap<String, StandingQuery> byId() {
     return Collections.unmodifiableSortedMap(byId);
   }
@@ -53,6 +92,8 @@ final class Queries {
     remove(query.id());
     byId.put(query.id(), query);
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
+    corrected.put(
+        query.id(), query.withQuery(schemas.correct(query.query(), query.query(), correctedFor)));
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(query.id(), query.query());
@@ -71,12 +112,14 @@ final class Queries {
       StandingQuery query = entry.getValue();
       if (query.revision() <= revision && query.sinceUs() > sinceUs) {
         entry.setValue(query.withSince(sinceUs));
+        corrected.computeIfPresent(query.id(), (id, read) -> read.withSince(sinceUs));
       }
       latestSinceUs = Math.max(latestSinceUs, entry.getValue().sinceUs());
     }
   }
 
   void remove(String id) {
+    corrected.remove(id);
     StandingQuery old = byId.remove(id);
     if (old != null) {
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);

@@ -37,6 +37,10 @@ public record StandingQuery(
     return owner.equals(RANKING_OWNER);
   }
 
+  public StandingQuery withQuery(Query other) {
+    return new StandingQuery(id, other, revision, sinceUs, owner, metadata);
+  }
+
   void write(WireWriter out) {
     out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
     metadata.write(out);

@@ -39,6 +39,7 @@ public final class Matcher {
   private final String label;
   private final Operator operator;
   private final String value;
+  private final boolean passesAbsent;
 
   /**
    * A compiled pattern can take hundreds of times the memory of its text. The catalog holds every
@@ -49,6 +50,11 @@ public final class Matcher {
 
   /** A regular expression is not checked until it is used. */
   public Matcher(String label, Operator operator, String value) {
+    this(label, operator, value, false);
+  }
+
+  private Matcher(String label, Operator operator, String value, boolean passesAbsent) {
+    this.passesAbsent = passesAbsent;
     this.label = label;
     this.operator = operator;
     this.value = value;
@@ -58,9 +64,21 @@ public final class Matcher {
     return label;
   }
 
+  /** The same test, which a server without the label passes too, since its series may have it. */
+  public Matcher orAbsent() {
+    Matcher wider = new Matcher(label, operator, value, true);
+    wider.compiled = compiled;
+    return wider;
+  }
+
+  /** Whether it was made by {@link #orAbsent}, and so only says which servers need be asked. */
+  public boolean passesAbsent() {
+    return passesAbsent;
+  }
+
   /** The one value that passes, if the test is plain equality. */
   public @Nullable String onlyValue() {
-    return operator == Operator.EQUALS ? value : null;
+    return operator == Operator.EQUALS && !passesAbsent ? value : null;
   }
 
   /**
@@ -90,7 +108,8 @@ public final class Matcher {
   }
 
   public boolean accepts(String candidate) {
-    return matches(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+    return (passesAbsent && candidate.isEmpty())
+        || matches(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
   }
 
   /** Like {@link #accepts(String)}, but it first charges for the most that it can take. */
@@ -105,7 +124,8 @@ public final class Matcher {
     return other instanceof Matcher that
         && label.equals(that.label)
         && operator == that.operator
-        && value.equals(that.value);
+        && value.equals(that.value)
+        && passesAbsent == that.passesAbsent;
   }
 
   @Override
@@ -115,7 +135,7 @@ public final class Matcher {
 
   @Override
   public String toString() {
-    return label + operator.symbol + quoted(value);
+    return label + operator.symbol + quoted(value) + (passesAbsent ? " or absent" : "");
   }
 
   /** The same test for an agent, which may know the label by another name. */

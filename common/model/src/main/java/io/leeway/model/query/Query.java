@@ -48,17 +48,23 @@ public record Query(
 
   /** The constructors of server expressions refuse some names, and know no column. */
   private static Query parseOnce(String text, boolean wasAccepted, boolean wasStored) {
-    return QuerySyntaxException.at(1, () -> new QueryParser(text, wasAccepted).query(wasStored));
+    return QuerySyntaxException.at(
+        1, () -> new QueryParser(text, wasAccepted).query(wasStored, null));
   }
 
   /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */
   public Query withSchema(Schema schema) {
     return schema.equals(expression.schema())
         ? this
-        : parseOnce(this + schema.clause(), true, false);
+        : QuerySyntaxException.at(1, () -> new QueryParser(toString(), true).query(false, schema));
   }
 
-  /** The canonical text, and the schema. */
+  /** The query as it was put, without any correction of its schema. */
+  public Query asStored() {
+    return expression.schema().stored() == null ? this : parseStored(storedText());
+  }
+
+  /** The canonical text, and the schema with which it was put. */
   public String storedText() {
     return this + expression.schema().clause();
   }

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a query: PromQL, and then Leeway's clauses. Only an alert may leave out its bound.
@@ -54,8 +55,9 @@ final class QueryParser {
    * Reads the whole text.
    *
    * @param wasStored whether an expression that cannot be split is to be unknown, and not refused
+   * @param given the schema to use, or null for the one that the text has
    */
-  Query query(boolean wasStored) {
+  Query query(boolean wasStored, @Nullable Schema given) {
     Syntax syntax = expressions.expression();
     long forUs = forUs(syntax);
     Bound bound = bound(syntax);
@@ -65,7 +67,7 @@ final class QueryParser {
     if (withoutEstimates && !cursor.takeKeyword("estimates")) {
       throw cursor.expected("\"estimates\"");
     }
-    Schema schema = schema();
+    Schema schema = given == null ? schema() : given;
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }

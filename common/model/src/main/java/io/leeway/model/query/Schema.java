@@ -3,15 +3,18 @@ package io.leeway.model.query;
 import io.leeway.protocol.expression.LabelChoice;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a query's names referred to when it was put. It is kept with the query, so that servers
- * which join later cannot change what the query means.
+ * How a query's names are read. To read a metric as a gauge, or a label from the roster, is only a
+ * saving. The schema that is stored with a query has the savings that were hoped for when it was
+ * put, and it is {@linkplain #corrected corrected} while some server makes one of them wrong.
  *
  * @param ofGauges whether all its metrics are declared gauges, whose labels are all their servers'
  * @param seriesLabels the labels that agents must look at. The roster has the others
+ * @param stored the schema that this one corrects, or null if it is the stored one itself
  */
-public record Schema(boolean ofGauges, List<String> seriesLabels) {
+public record Schema(boolean ofGauges, List<String> seriesLabels, @Nullable Schema stored) {
   public static final Schema GAUGES = new Schema(true, List.of());
 
   /** The label whose value is a server's id, as in Prometheus. */
@@ -20,13 +23,32 @@ public record Schema(boolean ofGauges, List<String> seriesLabels) {
   /** A second name for that, unless it is a series label. Agents do not know it. */
   public static final String ID = "id";
 
+  public Schema(boolean ofGauges, List<String> seriesLabels) {
+    this(ofGauges, seriesLabels, null);
+  }
+
   public static Schema ofSeries(Collection<String> seriesLabels) {
     return new Schema(false, seriesLabels.stream().distinct().sorted().toList());
   }
 
-  /** How it is written after a query. */
+  /** A schema of series with these labels, which stands in for this one. */
+  public Schema corrected(Collection<String> labels) {
+    return new Schema(false, ofSeries(labels).seriesLabels(), asStored());
+  }
+
+  public Schema asStored() {
+    return stored == null ? this : stored;
+  }
+
+  /** How it is written after a query. A correction is never written. */
   String clause() {
-    return ofGauges ? "" : " series (" + String.join(" ", seriesLabels) + ")";
+    Schema written = asStored();
+    return written.ofGauges ? "" : " series (" + String.join(" ", written.seriesLabels) + ")";
+  }
+
+  /** Whether agents must look at the label only because some servers lack it. */
+  boolean isOfSomeServers(String label) {
+    return !label.equals(ID) && !isServerLabel(label) && asStored().isServerLabel(label);
   }
 
   boolean isServerLabel(String label) {

@@ -106,9 +106,13 @@ final class ServerPart {
   private Set<Matcher> requiredOfServers(Syntax part) {
     Set<Matcher> required = new HashSet<>();
     if (part instanceof Series series) {
-      series.selector().matchers().stream()
-          .filter(matcher -> schema.isServerLabel(matcher.label()))
-          .forEach(required::add);
+      for (Matcher matcher : series.selector().matchers()) {
+        if (schema.isServerLabel(matcher.label())) {
+          required.add(matcher);
+        } else if (schema.isOfSomeServers(matcher.label())) {
+          required.add(matcher.orAbsent());
+        }
+      }
     } else if (part instanceof Infix infix && infix.operator() == Operator.OR) {
       required.addAll(requiredOfServers(infix.left()));
       required.retainAll(requiredOfServers(infix.right()));

@@ -56,7 +56,9 @@ public final class LabelWarnings {
         counts.moveTo(roster);
         for (Term term : expression.terms()) {
           for (Matcher matcher : term.selector().matchers()) {
-            warnings.addAll(byMatcher.computeIfAbsent(matcher, this::ofMatcher));
+            if (!matcher.passesAbsent()) {
+              warnings.addAll(byMatcher.computeIfAbsent(matcher, this::ofMatcher));
+            }
           }
         }
         expression.by().forEach(label -> warnings.addAll(ofLabel(label)));
@@ -72,7 +74,7 @@ public final class LabelWarnings {
     public boolean isOutdated(Expression expression) {
       synchronized (counts) {
         counts.moveTo(roster);
-        return !schemaNow(expression).equals(expression.schema());
+        return !schemaNow(expression).equals(expression.schema().asStored());
       }
     }
 
@@ -96,15 +98,18 @@ public final class LabelWarnings {
       if (roster.metricIndex(metric) < 0) {
         return ofUndeclared(metric);
       }
-      if (!expression.schema().ofGauges() && schemaNow(expression).ofGauges()) {
+      if (!expression.schema().asStored().ofGauges() && schemaNow(expression).ofGauges()) {
         return List.of(
             "%s is now a gauge, but is read as series; put the query again".formatted(metric));
       }
-      return expression.isOfGauges() && !isAnyonesGauge(metric)
-          ? List.of(
-              "no source has the gauge %s; if it comes from an exporter, put the query again"
-                  .formatted(metric))
-          : List.of();
+      if (!expression.schema().asStored().ofGauges()) {
+        return List.of();
+      } else if (!isAnyonesGauge(metric)) {
+        return List.of("no source has the gauge " + metric);
+      }
+      return expression.schema().ofGauges() || roster.commonNames().hasGauges(List.of(metric))
+          ? List.of()
+          : List.of("some sources lack the gauge %s, so it is read as series".formatted(metric));
     }
 
     private List<String> ofUndeclared(String metric) {
@@ -123,11 +128,11 @@ public final class LabelWarnings {
       int having = sourcesWith(label);
       int lacking = sourcesWith(Schema.ID) - having;
       if (!expression.schema().seriesLabels().contains(label)) {
-        return having == 0 || lacking == 0
-            ? List.of()
-            : List.of(
-                "%s is read from servers, and is empty for the %d that lack it"
-                    .formatted(label, lacking));
+        return List.of();
+      } else if (having > 0 && !expression.schema().asStored().seriesLabels().contains(label)) {
+        return List.of(
+            "%d sources lack the label %s, so it is read from series, which costs more"
+                .formatted(lacking, label));
       } else if (having > lacking
           && !label.equals(Schema.ID)
           && !expression.replacedLabels().contains(label)) {

@@ -45,6 +45,8 @@ public final class Roster {
   /** Built on demand. Two threads that race build equal sets. */
   private volatile @Nullable Set<String> labelNames;
 
+  private volatile @Nullable CommonNames commonNames;
+
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
     this.metrics = metrics;
@@ -93,6 +95,15 @@ public final class Roster {
       labelNames = names;
     }
     return !names.isEmpty() && !names.contains(label);
+  }
+
+  CommonNames commonNames() {
+    CommonNames names = commonNames;
+    if (names == null) {
+      names = CommonNames.ofAll(zones.stream().map(Zone::commonNames));
+      commonNames = names;
+    }
+    return names;
   }
 
   /** Negative if there is no such metric. */

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Decides from a roster what the names in a query refer to. For the coordinator's thread. */
+/**
+ * Chooses from a roster the savings that a new query is likely to allow. The choice cannot change a
+ * result, since {@link SchemaChecker} withdraws any that is wrong. For the coordinator's thread.
+ */
 public final class Schemas {
   private Schemas() {}
 
-  /**
-   * A label that most servers have is a server label. Agents judge any other, each with its own
-   * labels taking precedence, so a few servers cannot change what a query means for the rest.
-   */
+  /** A label that most servers have is to be read from the roster, and any other by agents. */
   public static Schema of(Expression expression, Roster roster) {
     return of(
         expression, roster, metric -> isGauge(metric, roster), label -> mostHave(label, roster));
@@ -27,19 +27,29 @@ public final class Schemas {
     if (expression.replacedLabels().isEmpty()
         && expression.metrics().stream().allMatch(isGauge)
         && expression.labels().stream()
-            .allMatch(label -> !roster.lacksLabel(label) || waitsFor(label, expression))) {
+            .noneMatch(label -> isOnlyOfSeries(label, expression, roster))) {
       return Schema.GAUGES;
     }
     List<String> seriesLabels = new ArrayList<>(expression.replacedLabels());
     seriesLabels.retainAll(expression.labels());
     for (String label : expression.labels()) {
-      // Exporters use "id" for other things, but it has always named the server of a declared
-      // metric.
-      if (label.equals(Schema.ID) ? !areDeclared(expression, roster) : !mostHave.test(label)) {
+      if (label.equals(Schema.ID) ? !isIdOfServers(expression, roster) : !mostHave.test(label)) {
         seriesLabels.add(label);
       }
     }
     return Schema.ofSeries(seriesLabels);
+  }
+
+  /** Whether no source has the label, so that the query can only mean a label of series. */
+  static boolean isOnlyOfSeries(String label, Expression expression, Roster roster) {
+    return roster.lacksLabel(label) && !waitsFor(label, expression);
+  }
+
+  /**
+   * Exporters use "id" for other things, but it has always named the server of a declared metric.
+   */
+  static boolean isIdOfServers(Expression expression, Roster roster) {
+    return areDeclared(expression, roster) && !expression.replacedLabels().contains(Schema.ID);
   }
 
   /**

@@ -67,6 +67,7 @@ public final class Zone {
   private final Map<Metric, AssumedRanges> assumedRanges = new WeakHashMap<>();
 
   private @Nullable Set<String> labelNames;
+  private @Nullable CommonNames commonNames;
 
   /**
    * Sorts the members.
@@ -188,6 +189,13 @@ public final class Zone {
       }
     }
     return labelNames;
+  }
+
+  synchronized CommonNames commonNames() {
+    if (commonNames == null) {
+      commonNames = CommonNames.ofAll(members.stream().map(CommonNames::of));
+    }
+    return commonNames;
   }
 
   /** Selectors that pick the same members here share one slice, and so the work done on it. */

@@ -188,9 +188,10 @@ public final class Admission {
     if (put.metadata().characters() > old.metadata().characters()) {
       return false;
     }
-    return put.query().equals(old.query())
+    Query stored = old.query().asStored();
+    return put.query().equals(stored)
         || (put.owner().equals(old.owner())
-            && put.query().expression().equals(old.query().expression())
+            && put.query().expression().equals(stored.expression())
             && put.query().everyUs() >= old.query().everyUs());
   }
 

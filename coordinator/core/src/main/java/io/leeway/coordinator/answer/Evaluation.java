@@ -44,15 +44,17 @@ public final class Evaluation {
    * Evaluates a query's formula over the results of its terms.
    *
    * @param members how many sources are members of any of the terms
+   * @param termsAgree whether the terms lack the same ones of the members that they share
    */
-  public static Evaluation of(Query query, List<TermResult> terms, int members, WorkMeter meter) {
+  public static Evaluation of(
+      Query query, List<TermResult> terms, int members, boolean termsAgree, WorkMeter meter) {
     List<Operand> operands = new ArrayList<>(terms.size());
     for (int index = 0; index < terms.size(); index++) {
       KeyedSummary keys = terms.get(index).overAll();
       meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
       operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
-    return new FormulaResult(query, operands, members, terms.get(0).instantUs(), meter)
+    return new FormulaResult(query, operands, members, termsAgree, terms.get(0).instantUs(), meter)
         .evaluation();
   }
 

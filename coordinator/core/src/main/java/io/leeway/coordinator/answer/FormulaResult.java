@@ -48,6 +48,12 @@ final class FormulaResult {
   private final Vector overAll;
   private final Vector overReported;
 
+  /**
+   * Whether the terms lack the same ones of the members that they share. If not, {@link
+   * #overReported} is the value of no set of servers, and only chooses the groups to list.
+   */
+  private final boolean termsAgree;
+
   /** The values over all members with each histogram's quantile anywhere in its bucket. */
   private final Vector buckets;
 
@@ -56,10 +62,17 @@ final class FormulaResult {
    *
    * @param members how many sources are members of any of the terms
    */
-  FormulaResult(Query query, List<Operand> operands, int members, long instantUs, WorkMeter meter) {
+  FormulaResult(
+      Query query,
+      List<Operand> operands,
+      int members,
+      boolean termsAgree,
+      long instantUs,
+      WorkMeter meter) {
     this.query = query;
     this.expression = query.expression();
     this.operands = operands;
+    this.termsAgree = termsAgree;
     this.instantUs = instantUs;
     this.meter = meter;
     this.parts =
@@ -156,7 +169,8 @@ final class FormulaResult {
       return new Value(labels, result, null);
     }
     Sample reported = overReported.get(labels);
-    Truth ofReported = isAnyBlank() && reported == null ? Truth.UNKNOWN : alert.holdsOf(reported);
+    Truth ofReported =
+        !termsAgree || (isAnyBlank() && reported == null) ? Truth.UNKNOWN : alert.holdsOf(reported);
     Condition condition = Condition.of(alert.holdsOf(overAll.get(labels)), ofReported, coverage);
     if (result.range() != null) {
       return new Value(labels, result, condition);
@@ -180,7 +194,7 @@ final class FormulaResult {
     if (reported == null || (range == null && ofReported == null)) {
       return Result.unavailable(whyNoValue(reported), coverage);
     }
-    return measure(range == null ? Range.ALL : range, ofReported, List.of());
+    return measure(range == null ? Range.ALL : range, hasReported() ? ofReported : null, List.of());
   }
 
   /** Null unless it certainly has a value. An alert shows its value whether it passes or not. */
@@ -207,17 +221,17 @@ final class FormulaResult {
           Ranked.ofGroup(
               leader.toMap(),
               Objects.requireNonNullElse(rangeOf(overAll.get(leader)), Range.ALL),
-              coverage.isComplete() ? null : rangeOf(overReported.get(leader)),
+              hasReported() ? rangeOf(overReported.get(leader)) : null,
               ranking.bestRank(contenders, leader),
               worstRank(ranking, contenders, leader));
       ranked.add(ranksOneGauge ? group.withoutLabels() : group);
     }
     if (mayLackLeaders(ranking, leaders.size())) {
       // The last place is not among those listed, and an open interval has it probed for.
-      Result open = measure(Range.ALL, coverage.isComplete() ? null : Range.ALL, ranked);
+      Result open = measure(Range.ALL, hasReported() ? Range.ALL : null, ranked);
       return coverage.isComplete() ? open.withReason(Reason.TOO_WIDE) : open;
     }
-    Range reported = coverage.isComplete() ? null : ranking.cutOff(overReported, leaders);
+    Range reported = hasReported() ? ranking.cutOff(overReported, leaders) : null;
     return measure(ranking.cutOff(overAll, leaders), reported, ranked);
   }
 
@@ -279,6 +293,11 @@ final class FormulaResult {
     return Sample.presenceOf(reported) == Truth.FALSE ? Reason.NO_SERIES : Reason.TOO_WIDE;
   }
 
+  /** Whether an answer is to give a value over the members that reported, beside that over all. */
+  private boolean hasReported() {
+    return termsAgree && !coverage.isComplete();
+  }
+
   private boolean isAnyBlank() {
     return operands.stream().anyMatch(Operand::isBlank);
   }
@@ -288,16 +307,17 @@ final class FormulaResult {
     boolean hasAll = expression.formula() instanceof Ranking && !listed.isEmpty();
     List<Sample> others = hasAll ? List.of() : overAll.samplesBesides(listed);
     List<Sample> reported = hasAll ? List.of() : overReported.samplesBesides(listed);
+    boolean isUnknown = isAnyBlank() || !termsAgree;
     Result result =
         Result.ofUnlisted(
             anyOf(others, Sample::presence),
-            isAnyBlank() ? Truth.UNKNOWN : anyOf(reported, Sample::presence),
+            isUnknown ? Truth.UNKNOWN : anyOf(reported, Sample::presence),
             coverage);
     Alert alert = query.alert();
     if (alert == null) {
       return new Value(Labels.NONE, result, null);
     }
-    Truth ofReported = isAnyBlank() ? Truth.UNKNOWN : anyOf(reported, alert::holdsOf);
+    Truth ofReported = isUnknown ? Truth.UNKNOWN : anyOf(reported, alert::holdsOf);
     return new Value(
         Labels.NONE, result, Condition.of(anyOf(others, alert::holdsOf), ofReported, coverage));
   }

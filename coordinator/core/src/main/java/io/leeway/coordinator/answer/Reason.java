@@ -23,7 +23,10 @@ public enum Reason {
   /** A window is shorter than the time between a member's samples. */
   WINDOW_TOO_SHORT,
 
-  /** On a member, several series stand where the expression needs one. */
+  /**
+   * On a member, several series stand where the expression needs one. Or a member lacks a label by
+   * which a quantile or a ranking is grouped, and its series may have it.
+   */
   AMBIGUOUS_SERIES,
 
   /** A member has more series, groups or expressions than an agent may. */

@@ -56,9 +56,11 @@ record Shortfall(Kind kind, double share) {
                         && batch.resultOf(term).overReported().unlisted() != null)) {
       found = either(found, new Shortfall(Kind.TOO_WIDE, 0));
     }
-    boolean isBlank =
-        found != null && group.terms().stream().map(batch::resultOf).anyMatch(TermResult::isBlank);
-    return isBlank ? null : found;
+    boolean isPastHelp =
+        found != null
+            && (group.terms().stream().map(batch::resultOf).anyMatch(TermResult::isBlank)
+                || !batch.termsAgree(query, group));
+    return isPastHelp ? null : found;
   }
 
   /** Returns what it asks of the probes of one of the group's terms. */

@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -136,6 +137,17 @@ public final class Certifier {
       if (!confirmed && (groups.isEmpty() || isRosterOutOfDate())) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED);
       }
+      Expression expression = standing.query().expression();
+      Catalog catalog = view.catalog();
+      if (!catalog.isExact(expression, answeredBy)) {
+        // Queries are corrected for the latest roster, which this instant may not have yet.
+        boolean willPass = catalog.isExact(expression, catalog.rosters().latest());
+        return Answer.unavailable(
+            standing,
+            instantUs,
+            expiresUs(),
+            willPass ? Reason.WARMING_UP : Reason.AMBIGUOUS_SERIES);
+      }
       List<AnswerAssembler.Part> parts = new ArrayList<>(groups.size());
       for (Group group : groups) {
         int excluded = countExcluded(group);
@@ -154,6 +166,15 @@ public final class Certifier {
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
       return evaluations.computeIfAbsent(group, absent -> evaluate(query, group, meter));
+    }
+
+    /** Whether the terms of a group's formula lack the same ones of the members that they share. */
+    public boolean termsAgree(Query query, Group group) {
+      // A lone term may have others beside it that only show that there are series.
+      return query.expression().formula() instanceof Formula.Leaf
+          || Reporters.agree(
+              group.terms().stream().map(this::resultOf).toList(),
+              group.terms().stream().map(term -> term.resolveMembers(answeredBy)).toList());
     }
 
     public TermResult resultOf(ResolvedTerm term) {
@@ -200,7 +221,8 @@ public final class Certifier {
         return Evaluation.unavailable(Reason.NO_MEMBERS);
       }
       List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
-      return Evaluation.of(query, terms, MemberSet.countInAny(members), meter);
+      return Evaluation.of(
+          query, terms, MemberSet.countInAny(members), termsAgree(query, group), meter);
     }
   }
 }

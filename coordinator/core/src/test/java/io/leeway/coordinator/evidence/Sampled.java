@@ -108,7 +108,7 @@ final class Sampled {
   Result answer(Query query, Listing listing) {
     List<TermResult> terms =
         query.expression().terms().stream().map(term -> find(term, listing)).toList();
-    return Evaluation.of(query, terms, servers.size(), WorkMeter.unlimited()).result();
+    return Evaluation.of(query, terms, servers.size(), true, WorkMeter.unlimited()).result();
   }
 
   /** Deals the zones out to the coordinators, and merges what they send each other. */

@@ -180,6 +180,7 @@ class TermResultTest {
                 query,
                 List.of(top.find(sum, Listing.ALL), denominator),
                 top.servers.size() + bottom.servers.size(),
+                true,
                 WorkMeter.unlimited())
             .result();
 

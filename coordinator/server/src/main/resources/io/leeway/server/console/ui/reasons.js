@@ -36,8 +36,9 @@ const REASONS = {
   },
   ambiguous_series: {
     title: "Ambiguous series",
-    meaning: "On some server, several series stand where the expression needs one.",
-    advice: "Add matchers, or aggregate the series first.",
+    meaning:
+      "On some server, several series stand where the expression needs one, or a label that it is grouped by is lacking.",
+    advice: "Add matchers, aggregate the series first, or give the server the label.",
   },
   over_limit: {
     title: "Over a limit",

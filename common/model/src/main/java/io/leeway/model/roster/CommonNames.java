@@ -1,0 +1,52 @@
+package io.leeway.model.roster;
+
+import io.leeway.model.query.Schema;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The labels and the gauges that each of some servers has. A source whose agent has never been
+ * heard is left out, since it is missing however a query is read.
+ */
+final class CommonNames {
+  private final Set<String> labels = new HashSet<>();
+  private final Set<String> gauges = new HashSet<>();
+  private boolean hasServers;
+
+  static CommonNames of(Member member) {
+    CommonNames names = new CommonNames();
+    names.hasServers = !member.metrics().open();
+    names.gauges.addAll(member.metrics().names());
+    names.labels.addAll(member.labels().keySet());
+    names.labels.removeIf(label -> member.label(label).isEmpty());
+    names.labels.addAll(Set.of(Schema.ID, Schema.INSTANCE));
+    return names;
+  }
+
+  static CommonNames ofAll(Stream<CommonNames> parts) {
+    CommonNames common = new CommonNames();
+    parts.filter(part -> part.hasServers).forEachOrdered(common::narrowTo);
+    return common;
+  }
+
+  boolean hasLabel(String label) {
+    return !hasServers || labels.contains(label);
+  }
+
+  boolean hasGauges(Collection<String> metrics) {
+    return !hasServers || gauges.containsAll(metrics);
+  }
+
+  private void narrowTo(CommonNames other) {
+    if (hasServers) {
+      labels.retainAll(other.labels);
+      gauges.retainAll(other.gauges);
+    } else {
+      labels.addAll(other.labels);
+      gauges.addAll(other.gauges);
+      hasServers = true;
+    }
+  }
+}

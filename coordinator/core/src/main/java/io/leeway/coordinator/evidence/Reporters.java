@@ -1,0 +1,66 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.coordinator.answer.MissingMembers.Part;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSet.Slice;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Compares the members that the terms of one formula have heard from. */
+final class Reporters {
+  private Reporters() {}
+
+  /**
+   * Returns whether each server has certainly reported to all the terms that it is a member of, or
+   * to none. Only then are the terms' reported values those of one set of servers.
+   *
+   * @param members those of each term
+   */
+  static boolean agree(List<TermResult> terms, List<MemberSet> members) {
+    if (terms.size() == 1 || terms.stream().allMatch(term -> term.missing() == 0)) {
+      return true;
+    }
+    List<Map<Integer, BitSet>> missing = terms.stream().map(Reporters::missingByZone).toList();
+    Map<Integer, BitSet> fromAny = new HashMap<>();
+    for (int term = 0; term < terms.size(); term++) {
+      Map<Integer, BitSet> own = missing.get(term);
+      if (own.values().stream().mapToInt(BitSet::cardinality).sum() < terms.get(term).missing()) {
+        // Some are only counted, and could be any of its members.
+        return false;
+      }
+      own.forEach(
+          (zone, sources) -> fromAny.computeIfAbsent(zone, first -> new BitSet()).or(sources));
+    }
+    for (int term = 0; term < terms.size(); term++) {
+      if (countsAnyOf(fromAny, members.get(term), missing.get(term))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether any of some sources is a member of a term, and is not missing from it. */
+  private static boolean countsAnyOf(
+      Map<Integer, BitSet> sources, MemberSet members, Map<Integer, BitSet> missing) {
+    for (Map.Entry<Integer, BitSet> zone : sources.entrySet()) {
+      BitSet others = (BitSet) zone.getValue().clone();
+      others.andNot(missing.getOrDefault(zone.getKey(), new BitSet()));
+      Slice slice = others.isEmpty() ? null : members.slice(zone.getKey());
+      if (slice != null && slice.positions().anyIn(others)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Map<Integer, BitSet> missingByZone(TermResult term) {
+    Map<Integer, BitSet> byZone = new HashMap<>();
+    for (Part part : term.missingMembers().parts()) {
+      part.sources().addTo(byZone.computeIfAbsent(part.zone().number(), first -> new BitSet()));
+    }
+    return byZone;
+  }
+}
