@@ -32,7 +32,7 @@ final class Containment implements Invariant {
       require(
           claim
               .matching()
-              .flatMap(claim::overReported)
+              .map(claim::overReported)
               .anyMatch(rest -> couldBe(reported, rest, unnamed)),
           "the value of the members that reported is outside `reported`",
           claim);

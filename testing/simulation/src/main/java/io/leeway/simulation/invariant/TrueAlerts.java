@@ -183,10 +183,7 @@ final class TrueAlerts implements Invariant {
     Answer answer = claim.answer();
     if (alert.forUs() == 0 && claim.namesAllMissing()) {
       return answer.missing() <= claim.mostTolerated(answer.members())
-          && claim
-              .matching()
-              .flatMap(claim::overReported)
-              .anyMatch(rest -> rest.isCertainly(agrees));
+          && claim.matching().map(claim::overReported).anyMatch(rest -> rest.isCertainly(agrees));
     }
     return truth.moments(claim.query(), instantUs).stream()
         .flatMap(moment -> moment.leavingOutUpTo(claim.mostTolerated(moment.members().size())))

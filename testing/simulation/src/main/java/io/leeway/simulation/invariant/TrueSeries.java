@@ -80,7 +80,7 @@ final class TrueSeries {
           if (!hasBucket(result, buckets.get(labels))) {
             complaints.add("the bucket of " + labels + " is not " + buckets.get(labels));
           }
-          if (hasOneListOfMissing(query, result)) {
+          if (namesAllMissing(result)) {
             Map<Map<String, String>, Double> overReported =
                 byMissing.computeIfAbsent(
                     result.missingSources(),
@@ -120,9 +120,8 @@ final class TrueSeries {
     return pages.stream().filter(page -> !servers.contains(page.server())).toList();
   }
 
-  private static boolean hasOneListOfMissing(Query query, Result result) {
-    return query.expression().terms().size() == 1
-        && result.missingSources().size() == result.missing();
+  private static boolean namesAllMissing(Result result) {
+    return result.missingSources().size() == result.missing();
   }
 
   private static boolean holds(
