@@ -53,7 +53,6 @@ class SchemasTest {
           """
       sum(laod)               => laod is not declared; did you mean load?
       sum(bytes{regoin="x"})  => no source has the label regoin, so it is read from series; did you mean region?
-      sum(bytes) by (region)  => region is read from servers, and is empty for the 1 that lack it
       sum(job:bytes:rate5m)   => job:bytes:rate5m looks like a recording rule; if so, write its expression instead
       """)
   void aDoubtfulNameIsWarnedOf(String text, String warning) {
@@ -65,8 +64,7 @@ class SchemasTest {
     Roster empty = roster.withZone(4, 0, "ams", List.of());
 
     assertThat(warningsOf(resolved("sum(free)", empty)))
-        .containsExactly(
-            "no source has the gauge free; if it comes from an exporter, put the query again");
+        .containsExactly("no source has the gauge free");
     assertThat(warningsOf(resolved("sum(bytes) by (region)", empty)))
         .containsExactly(
             "most sources now have the label region; put the query again, and it will cost less");
@@ -85,6 +83,28 @@ class SchemasTest {
     }
     assertThat(warningsOf(resolved("sum(load)", early)))
         .containsExactly("load is now a gauge, but is read as series; put the query again");
+  }
+
+  @Test
+  void aCorrectedQueryIsStoredAsItWasPutAndSaysWhyItCostsMore() {
+    Member bare = new Member("d", new TreeMap<>()).withMetrics(MemberMetrics.of(List.of()));
+    Roster mixed = roster.withZone(4, 1, "fra", List.of(bare));
+    Query stored = Query.parse("sum(load{region='x'}) within 1");
+    SchemaChecker checker = new SchemaChecker(new RosterScanner(() -> {}));
+    Query corrected = checker.correct(stored, stored, mixed);
+    LabelWarnings.Check check = new LabelWarnings().against(mixed);
+
+    assertThat(checker.correct(stored, stored, roster)).isSameAs(stored);
+    assertThat(checker.isExact(stored.expression(), mixed)).isFalse();
+    assertThat(checker.isExact(corrected.expression(), mixed)).isTrue();
+    assertThat(corrected.expression().terms().get(0))
+        .hasToString("sum(sum(load{region=\"x\"}){region=\"x\" or absent})");
+    assertThat(corrected.storedText()).isEqualTo(stored.storedText());
+    assertThat(check.isOutdated(corrected.expression())).isFalse();
+    assertThat(check.of(corrected.expression()))
+        .containsExactly(
+            "2 sources lack the label region, so it is read from series, which costs more",
+            "some sources lack the gauge load, so it is read as series");
   }
 
   private Expression resolved(String text) {

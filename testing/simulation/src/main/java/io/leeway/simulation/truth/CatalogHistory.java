@@ -187,7 +187,8 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   private void noteQuery(String id) {
-    StandingQuery standing = catalog().queries().get(id);
+    StandingQuery read = catalog().queries().get(id);
+    StandingQuery standing = read == null ? null : read.withQuery(read.query().asStored());
     List<Revision> history = revisions.computeIfAbsent(id, query -> new ArrayList<>());
     Revision last = history.isEmpty() ? null : history.get(history.size() - 1);
     if (last != null && last.untilUs() == Long.MAX_VALUE) {

@@ -65,13 +65,18 @@ final class ScenarioCluster {
 
   /** The same, in a world whose network is laid out first. */
   ScenarioCluster(Consumer<World> layOut) {
+    this(layOut, "");
+  }
+
+  /** The same, with queries that select only the servers which pass a further test. */
+  ScenarioCluster(Consumer<World> layOut, String matcher) {
     layOut.accept(world);
     IntStream.range(0, 3).forEach(unused -> addCoordinator());
     submit(new Command.DeclareMetric(LOAD));
     SITES.forEach(this::addSite);
     run(3 * BEAT_US);
-    put("all", "sum(load) within 1%");
-    SITES.forEach(site -> put(site, "max(load{site=\"" + site + "\"}) within 1"));
+    put("all", "sum(load{" + matcher + "}) within 1%");
+    SITES.forEach(site -> put(site, "max(load{site=\"" + site + "\", " + matcher + "}) within 1"));
     run(5 * BEAT_US + SECOND_US);
   }
 
