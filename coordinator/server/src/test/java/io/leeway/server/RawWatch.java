@@ -26,7 +26,7 @@ final class RawWatch implements AutoCloseable {
     socket.setReceiveBufferSize(RECEIVE_BUFFER_BYTES);
     socket.setSoTimeout(30_000);
     socket.connect(new InetSocketAddress(coordinator.getHost(), coordinator.getPort()));
-    String request = "GET /v1/watch%s HTTP/1.0\r\nHost: leeway\r\nLast-Event-ID: %d\r\n\r\n";
+    String request = "GET /v1/watch%s HTTP/1.0\r\nHost: localhost\r\nLast-Event-ID: %d\r\n\r\n";
     socket.getOutputStream().write(request.formatted(parameters, lastEventId).getBytes(UTF_8));
     lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
   }

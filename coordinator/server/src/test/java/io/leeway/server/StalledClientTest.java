@@ -31,7 +31,7 @@ class StalledClientTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 1})
   void oneThatAsksAndNeverReadsIsCutOff(int burst) throws Exception {
-    byte[] request = "GET /v1/openapi.yaml HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII);
+    byte[] request = "GET /v1/openapi.yaml HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII);
     try (Cluster cluster = new Cluster(dir)) {
       URI address = cluster.coordinator("c1").httpAddress();
       Http bystander = new Http(address);
@@ -56,7 +56,8 @@ class StalledClientTest {
 
   @Test
   void ofThoseThatNeverFinishABodyTheFirstIsCutOff() throws Exception {
-    String head = "POST /v1/watch HTTP/1.1\r\nHost: a\r\nContent-Length: " + 6 * MIB + "\r\n\r\n";
+    String head =
+        "POST /v1/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: " + 6 * MIB + "\r\n\r\n";
     List<Socket> stalled = new ArrayList<>();
     try (Cluster cluster = new Cluster(dir)) {
       URI address = cluster.coordinator("c1").httpAddress();
@@ -79,7 +80,7 @@ class StalledClientTest {
   @Test
   void ofWatchersThatNeverReadSomeAreCutOff() throws Exception {
     int watchers = 200;
-    byte[] request = "GET /v1/watch HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(US_ASCII);
+    byte[] request = "GET /v1/watch HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII);
     List<Socket> stalled = new ArrayList<>();
     try (Cluster cluster = new Cluster(dir)) {
       CoordinatorHost host = cluster.coordinator("c1");
