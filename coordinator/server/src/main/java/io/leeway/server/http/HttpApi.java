@@ -31,6 +31,7 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.Authorizer;
 import io.leeway.server.http.request.Connections;
 import io.leeway.server.http.request.FairQueue;
+import io.leeway.server.http.request.LoopbackSites;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.http.request.WriteSequence;
@@ -112,6 +113,7 @@ public final class HttpApi implements AutoCloseable {
   private final AnswerFeed feed;
   private volatile @Nullable Routes routes;
   private @Nullable Authorizer authorizer;
+  private @Nullable LoopbackSites sites;
 
   /**
    * Starts the API's threads.
@@ -145,6 +147,8 @@ public final class HttpApi implements AutoCloseable {
       context.runOnContext(
           ignored -> vertx.setPeriodic(Authorizer.SWEEP_MS, timer -> guarded.sweep()));
       authorizer = guarded;
+    } else if (!address.isUnresolved() && address.getAddress().isLoopbackAddress()) {
+      sites = new LoopbackSites(address);
     }
     HttpServer server =
         vertx
@@ -210,6 +214,9 @@ public final class HttpApi implements AutoCloseable {
     new PrometheusEndpoints(gateway, history, clock).addTo(table);
     Reply description = description();
     table.add(HttpMethod.GET, "/v1/openapi.yaml", request -> Future.succeededFuture(description));
+    if (sites != null) {
+      table.admitOnly(sites);
+    }
     routes = table;
     Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);
     vertx.setPeriodic(Heartbeats.INTERVAL_MS, timer -> heartbeats.beat());

@@ -61,6 +61,7 @@ public final class Routes {
   private final FairQueue workers;
   private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
   private final RequestRates rates = new RequestRates(Clock.SYSTEM);
+  private @Nullable LoopbackSites sites;
 
   public Routes(
       Vertx vertx,
@@ -112,11 +113,19 @@ public final class Routes {
     return List.copyOf(endpoints);
   }
 
+  /** Call it before any request is handled. */
+  public void admitOnly(LoopbackSites local) {
+    sites = local;
+  }
+
   public void handle(HttpServerRequest request) {
     router.handle(request);
   }
 
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
+    if (sites != null) {
+      sites.check(context.request());
+    }
     String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
     connections.identify(context.request().connection(), owner);
     return new ApiRequest(
