@@ -34,11 +34,15 @@ public record JoinToken(Claims claims, SecretKey secret) {
       }
     }
 
-    /** One for each key of the zone. Revoking a source's key also ends the tokens for its id. */
+    /**
+     * One for each key of the zone. Revoking a source's key also ends the tokens for its id, but
+     * that key cannot make one.
+     */
     List<SecretKey> secrets(KeyRing zoneKeys) {
-      KeyRing parent = source == null ? zoneKeys : zoneKeys.forSource(source);
-      return parent.keys().stream()
-          .map(key -> key.derive("join " + expiresAtSeconds).secret())
+      String scope =
+          source == null ? "" : " " + zoneKeys.revocations().getOrDefault(source, 0) + " " + source;
+      return zoneKeys.keys().stream()
+          .map(key -> key.derive("join " + expiresAtSeconds + scope).secret())
           .toList();
     }
 

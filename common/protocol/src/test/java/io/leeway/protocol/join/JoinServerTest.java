@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What SECURITY.md says of join tokens and of renewal, under attack. */
 class JoinServerTest implements JoinServer.Zone, Clock {
@@ -85,6 +86,26 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     assertRefused("new", token, Verdict.STANDBY);
     linked = false;
     assertRefused("new", token, Verdict.NO_COORDINATOR);
+  }
+
+  /** Otherwise a key that was never enrolled could fetch its successor in a rotation. */
+  @Test
+  void aSourcesKeyCannotMakeATokenForItsId() {
+    long expiry = EXPIRY_US / 1_000_000;
+    KeyRing.Key homemade = zoneKeys.forSource("unseen").inUse().derive("join " + expiry);
+
+    assertRefused(
+        "unseen",
+        new Credential(homemade.secret(), new JoinToken.Claims(expiry, "unseen"), 0),
+        Verdict.WRONG_KEY);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 512: a join token fetches the key of a server that is yet to be added")
+  void aKeyThatAThiefFetchedEarlyIsNotTheOneThatTheServerGets() {
+    KeyRing stolen = ask("future", token).keys();
+
+    assertThat(ask("future", token(zoneKeys, "future")).keys()).isNotNull().isNotEqualTo(stolen);
   }
 
   @Test

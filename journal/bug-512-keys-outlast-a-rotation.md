@@ -1,0 +1,16 @@
+# Bug 512: a key that was never enrolled could be renewed through rotations
+
+This bug is mended in part.
+
+**How it showed.** A server that was not enrolled made itself a join token for 50 years, and fetched its new key during a rotation.
+
+**Cause.** A token for one id was derived from that id's own key.
+
+**Fix.** It is derived from the zone's key, the id and its count of revocations. A rotation now ends every key that is not enrolled.
+
+**Test.** `JoinServerTest.aSourcesKeyCannotMakeATokenForItsId`.
+
+**Cost.** Tokens that were made with `--id` before the change are refused, and relays from before it refuse the new ones.
+
+**What is left.** A token for any id still fetches the key of a server that is yet to be added, since a key depends only on its zone and its id. To end that, each first key needs a salt, which every packet
+carries and the roster records at enrolment. `aKeyThatAThiefFetchedEarlyIsNotTheOneThatTheServerGets` shows it.
