@@ -168,9 +168,19 @@ public final class Source implements StateMachine {
     return enrolled && answered;
   }
 
-  /** Gives the relays' present addresses, to which later hellos go. Any thread. */
+  /**
+   * Gives the relays' present addresses, to which later hellos go. One whose name was not found
+   * keeps its last address. Any thread.
+   */
   void useRelays(List<InetSocketAddress> addresses) {
-    relays = List.copyOf(addresses);
+    List<InetSocketAddress> next = new ArrayList<>(addresses);
+    List<InetSocketAddress> last = relays;
+    for (int index = 0; index < Math.min(next.size(), last.size()); index++) {
+      if (next.get(index).isUnresolved()) {
+        next.set(index, last.get(index));
+      }
+    }
+    relays = List.copyOf(next);
   }
 
   /** Where the beats fall, as of the last one. Any thread may ask. */

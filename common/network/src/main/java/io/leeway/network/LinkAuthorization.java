@@ -22,12 +22,10 @@ import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
-import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,7 @@ final class LinkAuthorization {
   private static final MessageCodec<Frame> RELAY_FRAMES = Frame.relayCodec();
 
   /** Null on a link without TLS, where nothing is checked. */
-  private final @Nullable Identity sender;
+  private @Nullable Identity sender;
 
   private final TcpLinks links;
   private long heldBytes;
@@ -56,16 +54,13 @@ final class LinkAuthorization {
 
   /** Null on a link without TLS. */
   static @Nullable Identity senderOn(Channel channel) {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    if (tls == null) {
-      return null;
-    }
-    try {
-      X509Certificate shown = (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-      return Identity.of(shown);
-    } catch (SSLPeerUnverifiedException e) {
-      throw new IllegalStateException("a link was read before its peer had shown a certificate", e);
-    }
+    boolean hasTls = channel.pipeline().get(SslHandler.class) != null;
+    return hasTls ? Identity.of(LinkTls.peersOn(channel)) : null;
+  }
+
+  /** Takes the identity in a newer certificate, which has the same role and zone. */
+  void update(Identity current) {
+    sender = current;
   }
 
   /** A relay's datagrams count against its zone's quota, as its frames on the stream do. */

@@ -2,6 +2,8 @@ package io.leeway.network;
 
 import io.leeway.link.transport.DatagramCipher;
 import io.leeway.link.transport.LinkAccepted;
+import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -20,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class LinkDatagrams {
   private static final Logger LOG = LoggerFactory.getLogger(LinkDatagrams.class);
   private static final SecureRandom SECRETS = new SecureRandom();
+  private static final double RETRIES_PER_SECOND = 0.2;
 
   /** One link's end. It throws {@link MalformedMessageException} for a forged datagram. */
   interface Receiver {
@@ -30,23 +33,32 @@ final class LinkDatagrams {
   private final MalformedInput malformedInput;
   private final Map<Long, Receiver> receivers = new HashMap<>();
   private @Nullable UdpSocket socket;
-  private boolean unavailable;
+
+  /** Where a socket that could not be opened is wanted. */
+  private @Nullable InetSocketAddress failedAt;
+
+  private final TokenBucket retries =
+      new TokenBucket(2, RETRIES_PER_SECOND, Clock.SYSTEM.monotonicUs());
+  private boolean closed;
 
   LinkDatagrams(MachineRunner runner, MalformedInput malformedInput) {
     this.runner = runner;
     this.malformedInput = malformedInput;
   }
 
-  /** If the port cannot be had, links work without datagrams. */
+  /** If the port cannot be had, links work without datagrams until it can. */
   void bind(InetSocketAddress address) {
     try {
       socket = new UdpSocket(address, runner);
+      failedAt = null;
     } catch (IOException e) {
-      unavailable = true;
-      LOG.warn(
-          "Cannot open UDP {}: {}. Links will use only TCP, so lost packets will delay answers.",
-          Addresses.format(address),
-          e.getMessage());
+      if (failedAt == null) {
+        LOG.warn(
+            "Cannot open UDP {}: {}. Meanwhile links use only TCP, so lost packets will delay answers.",
+            Addresses.format(address),
+            e.getMessage());
+      }
+      failedAt = address;
     }
   }
 
@@ -59,7 +71,8 @@ final class LinkDatagrams {
 
   /** The answer to a new link's first frame. */
   LinkAccepted newOffer() {
-    if (unavailable) {
+    maybeRetry();
+    if (closed || failedAt != null) {
       return LinkAccepted.STREAM_ONLY;
     }
     byte[] key = new byte[LinkAccepted.KEY_BYTES];
@@ -77,7 +90,8 @@ final class LinkDatagrams {
   }
 
   void send(InetSocketAddress to, ByteBuffer datagram) {
-    if (socket == null && !unavailable) {
+    maybeRetry();
+    if (socket == null && !closed && failedAt == null) {
       bind(new InetSocketAddress(0));
       start();
     }
@@ -87,9 +101,16 @@ final class LinkDatagrams {
   }
 
   void close() {
-    unavailable = true;
+    closed = true;
     if (socket != null) {
       socket.close();
+    }
+  }
+
+  private void maybeRetry() {
+    if (failedAt != null && !closed && retries.tryTake(Clock.SYSTEM.monotonicUs())) {
+      bind(failedAt);
+      start();
     }
   }
 

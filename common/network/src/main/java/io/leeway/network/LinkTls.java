@@ -7,20 +7,28 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AttributeKey;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 
 /**
  * Mutual TLS for links. Only a coordinator may accept a link. A coordinator or a relay may dial
  * one.
  */
 final class LinkTls {
+  private static final AttributeKey<X509Certificate> OWN_CERTIFICATE =
+      AttributeKey.valueOf(LinkTls.class, "own certificate");
+
   private final SslContext dialling;
   private final SslContext accepting;
   private final Executor handshakes;
+  private final Credentials credentials;
 
   LinkTls(Credentials credentials, Executor handshakes) {
     this.handshakes = handshakes;
+    this.credentials = credentials;
     this.dialling =
         build(
             SslContextBuilder.forClient()
@@ -35,8 +43,24 @@ final class LinkTls {
   }
 
   SslHandler handlerFor(Channel channel) {
+    channel.attr(OWN_CERTIFICATE).set(credentials.ownKey().certificate());
     boolean accepted = channel.parent() != null;
     return (accepted ? accepting : dialling).newHandler(channel.alloc(), handshakes);
+  }
+
+  /** Call it once the handshake is done. */
+  CertificateWatch watch(Channel channel) {
+    return new CertificateWatch(credentials, channel.attr(OWN_CERTIFICATE).get(), peersOn(channel));
+  }
+
+  /** Returns the certificate that the other end showed in the handshake, which must be done. */
+  static X509Certificate peersOn(Channel channel) {
+    try {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      return (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException("a link was read before its peer had shown a certificate", e);
+    }
   }
 
   private static SslContext build(SslContextBuilder builder) {

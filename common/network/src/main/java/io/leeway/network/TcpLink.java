@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.NewCertificate;
 import io.leeway.link.transport.DatagramCipher;
 import io.leeway.link.transport.LinkAccepted;
 import io.leeway.link.transport.LinkEndpoint;
@@ -48,6 +49,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
   // Known once the first message has arrived, and so after any TLS handshake.
   private @Nullable LinkAuthorization authorization;
   private @Nullable InetSocketAddress peerAddress;
+  private @Nullable CertificateWatch certificates;
 
   private @Nullable DatagramRoute datagrams;
   private boolean knownToListener;
@@ -116,6 +118,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
     if (authorization == null) {
       authorization = LinkAuthorization.of(channel, links);
       peerAddress = channel.remoteAddress();
+      LinkTls tls = links.tls();
+      if (tls != null) {
+        certificates = tls.watch(channel);
+        reviewCertificatesLater();
+      }
     }
     links.runner().deliver(() -> receive(() -> endpoint.onStream(bytes)));
   }
@@ -153,6 +160,24 @@ final class TcpLink implements Link, TcpConnection.Listener {
   @Override
   public String toString() {
     return peer;
+  }
+
+  private void reviewCertificatesLater() {
+    after(CertificateWatch.REVIEW_US, () -> handle(this::reviewCertificates));
+  }
+
+  private void reviewCertificates() {
+    CertificateWatch watch = requireNonNull(certificates);
+    if (!watch.reviewPeer()) {
+      LOG.warn("Breaking the link with {}, whose certificate is no longer trusted", peer);
+      onEnded("its certificate is no longer trusted");
+      return;
+    }
+    requireNonNull(authorization).update(watch.peer());
+    if (knownToListener) {
+      watch.takeNews().ifPresent(this::send);
+    }
+    reviewCertificatesLater();
   }
 
   private void endBurst() {
@@ -239,6 +264,10 @@ final class TcpLink implements Link, TcpConnection.Listener {
     @Override
     public void deliver(Frame frame) {
       if (closed || broken) {
+        return;
+      }
+      if (frame instanceof NewCertificate offer && certificates != null) {
+        certificates.onOffer(offer);
         return;
       }
       Frame authorized = requireNonNull(authorization).authorize(frame);

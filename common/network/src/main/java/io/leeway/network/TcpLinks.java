@@ -47,6 +47,7 @@ public final class TcpLinks implements Link.Dialer {
   /** By zone. A certificate names one zone, so a relay cannot add entries. */
   private final Map<String, RelayQuota> quotas = new HashMap<>();
 
+  private final Map<String, InetSocketAddress> lastKnown = new HashMap<>();
   private Link.@Nullable Listener listener;
   private @Nullable Channel server;
   private boolean closed;
@@ -134,6 +135,10 @@ public final class TcpLinks implements Link.Dialer {
     return traffic;
   }
 
+  @Nullable LinkTls tls() {
+    return tls;
+  }
+
   FrameEncoder encoder() {
     return encoder;
   }
@@ -159,7 +164,11 @@ public final class TcpLinks implements Link.Dialer {
     runner.execute(() -> connect(link, address));
   }
 
-  private void connect(TcpLink link, InetSocketAddress address) {
+  /** A name that is not found now is taken to have the address that it last had. */
+  void connect(TcpLink link, InetSocketAddress lookedUp) {
+    String name = lookedUp.getHostString() + ":" + lookedUp.getPort();
+    InetSocketAddress address =
+        lastKnown.merge(name, lookedUp, (last, now) -> now.isUnresolved() ? last : now);
     if (address.isUnresolved()) {
       link.onEnded("no such host");
     } else if (!closed && !link.isBroken()) {

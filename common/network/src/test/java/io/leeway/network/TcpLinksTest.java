@@ -226,6 +226,36 @@ class TcpLinksTest {
   }
 
   @Test
+  void dialsTheLastKnownAddressOfANameThatIsNotFound() throws Exception {
+    End server = new End((link, frame) -> {});
+    End client = new End((link, frame) -> {});
+    client.dial("localhost:" + server.port, link -> link.send(HELLO));
+    server.expect(HELLO);
+
+    client.runner.execute(
+        () -> {
+          TcpLink link = TcpLink.dialled(client.links, "localhost");
+          link.send(HELLO);
+          client.links.connect(link, InetSocketAddress.createUnresolved("localhost", server.port));
+        });
+
+    assertThat(server.heard.poll(10, SECONDS)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void datagramsAreOfferedOnceTheirPortCanBeHad() throws Exception {
+    MachineRunner runner = loops.newRunner();
+    LinkDatagrams datagrams = new LinkDatagrams(runner, loops.malformedInput());
+    try (DatagramSocket squatter = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0))) {
+      datagrams.bind((InetSocketAddress) squatter.getLocalSocketAddress());
+      assertThat(runner.call(datagrams::newOffer).offersDatagrams()).isFalse();
+    }
+
+    assertThat(runner.call(datagrams::newOffer).offersDatagrams()).isTrue();
+    runner.stop(datagrams::close);
+  }
+
+  @Test
   void namesAPortThatIsTaken() throws Exception {
     End first = new End((link, frame) -> {});
     TcpLinks second =

@@ -5,6 +5,7 @@ import io.leeway.protocol.seal.SecretFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.Set;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -66,6 +67,15 @@ public final class Credentials {
 
   public Identity identity() {
     return Identity.of(own.get().certificate());
+  }
+
+  public CertifiedKey ownKey() {
+    return own.get();
+  }
+
+  /** Follows a certificate that a handshake has accepted, for as long as its connection lasts. */
+  public PeerCertificate follow(X509Certificate shown) {
+    return new PeerCertificate(authority, shown);
   }
 
   public X509ExtendedKeyManager keyManager() {

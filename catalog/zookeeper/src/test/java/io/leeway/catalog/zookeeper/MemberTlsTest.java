@@ -10,6 +10,7 @@ import io.leeway.security.authority.Rotation;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test at a time, since the members in a process share their credentials. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -107,6 +109,32 @@ class MemberTlsTest {
       members.set(2, CatalogMember.start(configs.get(2)));
 
       assertThat(client.read()).contains("before");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 513: the catalog does not check an open connection's certificate again")
+  void aRotationEndsAThiefsOpenConnection() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
+    Path stolen = Files.createDirectory(dir.resolve("stolen"));
+    for (String file : List.of(Credentials.IDENTITY_FILE, Credentials.AUTHORITY_FILE)) {
+      Files.copy(keys.coordinator().resolve(file), stolen.resolve(file));
+    }
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    MemberConfig config =
+        new MemberConfig(1, Ports.forMembers(1), dir.resolve("member"), true, member);
+    members.add(CatalogMember.start(config));
+
+    try (Client thief =
+        new Client(config.connectString(), Credentials.open(stolen, Role.COORDINATOR))) {
+      thief.write("before");
+      for (Rotation step : Rotation.values()) {
+        authority.rotateCertificates(step);
+      }
+      Thread.sleep(2 * REREAD_MS);
+
+      assertThat(thief.tryWrite("after", Duration.ofSeconds(20))).isFalse();
     }
   }
 

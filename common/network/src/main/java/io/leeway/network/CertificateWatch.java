@@ -1,0 +1,63 @@
+package io.leeway.network;
+
+import static io.leeway.protocol.wire.WireReader.require;
+
+import io.leeway.link.NewCertificate;
+import io.leeway.security.CertifiedKey;
+import io.leeway.security.Credentials;
+import io.leeway.security.Identity;
+import io.leeway.security.PeerCertificate;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+
+/**
+ * Keeps one link's certificates current. Each end shows the other its new one, so new pins apply
+ * and a rotation breaks no link, except those of whoever has only the old key.
+ */
+final class CertificateWatch {
+  static final long REVIEW_US = 250_000;
+
+  /** Each process reads its files at its own moment, up to two seconds apart. */
+  private static final int REVIEWS_OF_GRACE = 8;
+
+  private final Credentials credentials;
+  private final PeerCertificate peer;
+  private X509Certificate shown;
+  private int reviewsUntrusted;
+
+  /** Takes this end's certificate from before the handshake, and the other end's. */
+  CertificateWatch(Credentials credentials, X509Certificate own, X509Certificate peers) {
+    this.credentials = credentials;
+    this.shown = own;
+    this.peer = credentials.follow(peers);
+  }
+
+  Identity peer() {
+    return peer.identity();
+  }
+
+  void onOffer(NewCertificate offer) {
+    require(peer.offer(offer.certificate(), offer.proof()), "its new certificate is not its own");
+  }
+
+  /** Returns whether the link may go on. Call it every {@link #REVIEW_US}. */
+  boolean reviewPeer() {
+    reviewsUntrusted = peer.review() ? 0 : reviewsUntrusted + 1;
+    return reviewsUntrusted <= REVIEWS_OF_GRACE;
+  }
+
+  /** Returns this end's certificate, if the peer has yet to be shown it. */
+  Optional<NewCertificate> takeNews() {
+    CertifiedKey own = credentials.ownKey();
+    if (own.certificate().equals(shown)) {
+      return Optional.empty();
+    }
+    shown = own.certificate();
+    try {
+      return Optional.of(new NewCertificate(shown.getEncoded(), PeerCertificate.proofOf(own)));
+    } catch (CertificateEncodingException e) {
+      throw new IllegalStateException("a certificate that was parsed cannot be encoded", e);
+    }
+  }
+}
