@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
@@ -24,6 +26,16 @@ public final class Fixtures {
 
   public static LiveTerm termOf(TermRegistry registry, String query) {
     return registry.put(new StandingQuery(query, Query.parse(query), 1, 0, "")).terms().get(0);
+  }
+
+  /** Returns a placement that has so many coordinators. The one named "b" owns no zone. */
+  public static Placement placementOf(int coordinators) {
+    CoordinatorFixture fixture = new CoordinatorFixture();
+    for (int more = 2; more < coordinators; more++) {
+      fixture.submit(new Announce("c" + more, "c" + more + ":1", "c" + more + ":2"));
+    }
+    fixture.run(200 * CoordinatorFixture.MS);
+    return fixture.coordinator.coordinatorApi().catalog().placement();
   }
 
   /** Returns the first term of an expression, which no registry knows of. */

@@ -71,6 +71,15 @@ public final class QueryBudget {
     return !searches.serves(id) || !time.serves(id);
   }
 
+  /** Whether a query would be served, but for the time that evaluating it and others takes here. */
+  public boolean maySummarise(String id) {
+    Entry entry = entries.get(id);
+    return entry != null
+        && hasMemory(id)
+        && searches.serves(id)
+        && !TimeBudget.isTooCostly(entry.standing().query(), entry.cost());
+  }
+
   public TimeBudget time() {
     return time;
   }

@@ -116,10 +116,15 @@ public final class TimeBudget {
             .collect(groupingBy(StandingQuery::owner));
     for (List<StandingQuery> waiting : byOwner.values()) {
       StandingQuery next = waiting.get(Math.floorMod(beatNumber / BEATS_PER_RETRY, waiting.size()));
-      measured.remove(next.id());
-      extraFiringGroups.remove(next.id());
-      shares.update(next, chargeOf(next));
+      forget(next);
     }
+  }
+
+  /** Forgets the measurements of a query that is no longer answered here. */
+  public void forget(StandingQuery standing) {
+    measured.remove(standing.id());
+    extraFiringGroups.remove(standing.id());
+    shares.update(standing, chargeOf(standing));
   }
 
   boolean serves(String id) {

@@ -121,6 +121,7 @@ public final class AnsweredQueries {
   /** Brings the subscription up to date, and returns the queries that are newly answered. */
   BitSet update(Roster roster, Placement placement, long nowUs) {
     boolean isSmall = placement.coordinators().size() <= LARGEST_SMALL_CLUSTER;
+    registry.setShared(!isSmall);
     if (!isSmall && nowUs >= mayReviewAtUs && areHomesStale(roster)) {
       mayReviewAtUs = nowUs + SharingTimes.reviewGapUs(registry.queries().size());
       placementChanged = false;
@@ -151,6 +152,11 @@ public final class AnsweredQueries {
     }
     reviewDue = false;
     requested.clear();
+    before.stream()
+        .filter(number -> !numbers().get(number))
+        .mapToObj(registry::withNumber)
+        .filter(Objects::nonNull)
+        .forEach(dropped -> registry.time().forget(dropped.standing()));
     BitSet added = (BitSet) numbers().clone();
     added.andNot(before);
     return added;

@@ -63,7 +63,7 @@ public final class LiveQuery {
    * many.
    */
   public Optional<List<LiveGroup>> groupsIn(Roster roster) {
-    if (suspended) {
+    if (suspended || registry.isOnlySummarised(this)) {
       return Optional.empty();
     }
     return ungrouped == null

@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,10 @@ public final class TermRegistry {
   private final QueryBudget budget;
   private final RosterScanner scanner;
   private long version;
+  private boolean isShared;
+
+  /** Those that are too slow to answer here, and keep their terms for the peers' sake. */
+  private final Set<String> onlySummarised = new LinkedHashSet<>();
 
   public TermRegistry(QueryBudget budget, RosterScanner scanner) {
     this.scanner = scanner;
@@ -95,6 +100,17 @@ public final class TermRegistry {
   /** Whether a query is suspended for its time. */
   public boolean isTooSlow(LiveQuery query) {
     return budget.isTooSlow(query.standing().id());
+  }
+
+  /**
+   * Says whether the coordinators share the queries. Each then measures only those that it answers,
+   * so a query that is too slow here must still be summarised for the others.
+   */
+  public void setShared(boolean shared) {
+    if (shared != isShared) {
+      isShared = shared;
+      queries.values().stream().filter(this::isTooSlow).forEach(this::followBudget);
+    }
   }
 
   /** Rises with every change. */
@@ -165,8 +181,13 @@ public final class TermRegistry {
     byNumber.set(query.number(), null);
     numbers.clear(query.number());
     frequent.remove(id);
+    onlySummarised.remove(id);
     version++;
     return true;
+  }
+
+  boolean isOnlySummarised(LiveQuery query) {
+    return !onlySummarised.isEmpty() && onlySummarised.contains(query.standing().id());
   }
 
   Grouping newGrouping(Expression expression) {
@@ -191,17 +212,26 @@ public final class TermRegistry {
 
   private void review() {
     budget.review(rosters.values()).forEach(id -> followBudget(requireNonNull(queries.get(id))));
+    onlySummarised.stream()
+        .filter(id -> !budget.maySummarise(id))
+        .toList()
+        .forEach(id -> followBudget(requireNonNull(queries.get(id))));
   }
 
   private void followBudget(LiveQuery query) {
     StandingQuery standing = query.standing();
-    if (!budget.serves(standing.id())) {
+    boolean isServed = budget.serves(standing.id());
+    onlySummarised.remove(standing.id());
+    if (!isServed && isShared && budget.maySummarise(standing.id())) {
+      onlySummarised.add(standing.id());
+    }
+    if (!isServed && !onlySummarised.contains(standing.id())) {
       query.suspend();
     } else if (query.isSuspended()) {
       query.resume(rosters.values());
     }
     frequent.remove(standing.id());
-    if (!query.isSuspended() && standing.query().everyUs() != Query.EVERY_BEAT) {
+    if (isServed && standing.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(standing.id(), standing);
     }
     version++;
