@@ -231,3 +231,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [206](bug-206-ratio-of-different-servers.md) | An average or a ratio divided over different servers, and was usable. |
 | [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
 | [220](bug-220-relabelled-server.md) | A relabelled server counted under its old labels in queries of series. |
+| [512](bug-512-keys-outlast-a-rotation.md) | A key that was never enrolled could be renewed through rotations. |
+| [513](bug-513-open-links-keep-old-certificates.md) | New pins and dropped keys did not apply to open links. |
+| [514](bug-514-foreign-sites.md) | Without security, the API obeyed any Host and Origin. |
+| [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
+| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. |
+| [521](bug-521-crowding-out.md) | A token or a key could crowd out others. |
+| [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |

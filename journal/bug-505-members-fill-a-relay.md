@@ -4,9 +4,9 @@
 
 **Cause.** `Columns` indexed every subject by every member, and built a second copy at each change. Nothing limited how many members a zone's subjects had together.
 
-**Fix.** The relay indexes 256 sources at a time, while it makes a digest (`SubjectsBySource`). `ZonePlan` gives a zone's subjects 12 million members in all, and a new subject may take a hundredth of what is left,
+**Fix.** The relay indexes 256 sources at a time, while it makes a digest (`SubjectsBySource`). `ZonePlan` gives a zone's subjects 12 million members in all, and one token half of that. A new subject may take a hundredth of what is left,
 so small ones still fit when large ones do not. A term that is left out is `over_limit` in that zone, and is added by itself once there is room.
 
-**Test.** `ZoneLimitTest.theNewestLargeTermsAreOverTheLimitUntilThereIsRoomAndASmallOneIsNot`.
+**Test.** `ZoneLimitTest.theNewestLargeTermsAreOverTheLimitUntilThereIsRoomAndASmallOneIsNot` and `oneTokenCannotTakeAllTheRoom`.
 
-**Cost.** A zone of 1,000 servers serves about 11,900 terms that select all of it, and one of 15,000 about 700. The limit does not follow the relay's heap, and is not shared out by token.
+**Cost.** A zone of 1,000 servers serves about 11,900 terms that select all of it, and one of 15,000 about 700. The limit does not follow the relay's heap, and a token that is not an admin's has half.

@@ -1,6 +1,7 @@
 package io.leeway.cli.client;
 
 import io.leeway.cli.Table;
+import io.leeway.cli.TerminalText;
 import io.leeway.client.Answer;
 import io.leeway.client.Basis;
 import io.leeway.client.Estimate;
@@ -203,6 +204,7 @@ final class AnswerText {
   private static String labels(Map<String, String> labels) {
     return labels.entrySet().stream()
         .map(label -> label.getKey() + "=\"" + label.getValue() + "\"")
+        .map(TerminalText::escape)
         .collect(Collectors.joining(", "));
   }
 

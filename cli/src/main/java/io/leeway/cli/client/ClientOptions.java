@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import io.leeway.cli.TerminalText;
 import io.leeway.client.Json;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
@@ -99,7 +100,10 @@ final class ClientOptions {
 
   /** Prints a result: the value itself for a program, or the text for a person. */
   void print(Object value, Supplier<String> text) {
-    command.commandLine().getOut().println(json ? Json.write(value) : text.get());
+    command
+        .commandLine()
+        .getOut()
+        .println(TerminalText.escapeLines(json ? Json.write(value) : text.get()));
   }
 
   void warnOf(Query query) {
@@ -109,7 +113,7 @@ final class ClientOptions {
   /** Tells the user something that is not part of the result. */
   void remark(String message) {
     PrintWriter err = command.commandLine().getErr();
-    err.println("leeway: " + message);
+    err.println("leeway: " + TerminalText.escapeLines(message));
     err.flush();
   }
 }

@@ -28,6 +28,14 @@ class AnswerTextTest {
     assertThat(spike(1_234_567.8, null)).isEqualTo("at least 1234567 on s1");
   }
 
+  @Test
+  void aServersLabelsCannotWriteEscapesToTheTerminal() {
+    Map<String, String> labels = Map.of("path", "\u001b[2J\u009b\nbounded");
+
+    assertThat(AnswerText.spike(new Notice("q", "s1", 0, 0, 1.0, null, labels, null, null)))
+        .isEqualTo("path=\"\\u001b[2J\\u009b\\u000abounded\" at least 1 on s1");
+  }
+
   @Property
   void thePrintedIntervalHoldsTheRealOne(
       @ForAll @DoubleRange(min = -1e9, max = 1e9) @Scale(9) double lo,

@@ -21,6 +21,9 @@ import java.util.stream.Stream;
  * names all the edges at which its remainder applies.
  */
 public final class HistogramCells {
+  /** A relay chooses the cells, so planning may take no longer than evaluating a query. */
+  private static final long MAX_PLANNING_STEPS = 1_000_000;
+
   private static final double INFINITY = Double.POSITIVE_INFINITY;
   private static final Range BEFORE_ALL = Range.exactly(-INFINITY);
 
@@ -114,15 +117,20 @@ public final class HistogramCells {
   public static Range reachOfQuantiles(
       KeyedSummary cells, List<String> labels, double q, ToDoubleFunction<Key> tolerances) {
     List<Range> reaches = new ArrayList<>();
-    byHistogram(cells, labels)
-        .forEach(
-            (key, sums) -> {
-              sums.replaceAll((cell, sum) -> sum.atMiddle());
-              Histogram histogram = add(q, sums, WorkMeter.unlimited());
-              if (histogram.isDefined() != Truth.FALSE) {
-                reaches.add(histogram.reach(tolerances.applyAsDouble(key)));
-              }
-            });
+    WorkMeter meter = new WorkMeter(MAX_PLANNING_STEPS);
+    try {
+      byHistogram(cells, labels)
+          .forEach(
+              (key, sums) -> {
+                sums.replaceAll((cell, sum) -> sum.atMiddle());
+                Histogram histogram = add(q, sums, meter);
+                if (histogram.isDefined() != Truth.FALSE) {
+                  reaches.add(histogram.reach(tolerances.applyAsDouble(key)));
+                }
+              });
+    } catch (WorkMeter.Overrun e) {
+      return Range.ALL;
+    }
     return reaches.stream().reduce(Range::hull).orElse(Range.ALL);
   }
 

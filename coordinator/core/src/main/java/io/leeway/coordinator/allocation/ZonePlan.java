@@ -3,6 +3,7 @@ package io.leeway.coordinator.allocation;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
+import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.MovePlan;
@@ -54,6 +55,11 @@ public final class ZonePlan {
   private final Map<LiveTerm, Positions> waiting = new LinkedHashMap<>();
 
   private long members;
+
+  /** A subject is charged to the token that first needed it. */
+  private final Map<PlannedSubject, String> owners = new HashMap<>();
+
+  private final Map<String, Long> membersByOwner = new HashMap<>();
   private BitSet removed = new BitSet();
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
@@ -128,12 +134,11 @@ public final class ZonePlan {
     Subject subject = new Subject(term.question(), sources);
     PlannedSubject planned = subjects.get(subject);
     int number = numbers.nextClearBit(0);
-    boolean hasRoom =
-        number < Layout.MAX_SUBJECTS
-            && sources.size() <= (MAX_MEMBERS - members) / PARTS_OF_THE_ROOM;
-    if (planned == null && sources.size() > 0 && hasRoom) {
-      members += sources.size();
+    String owner = planned == null ? ownerWithRoom(term, sources.size()) : null;
+    if (owner != null && sources.size() > 0 && number < Layout.MAX_SUBJECTS) {
       planned = new PlannedSubject(this, number, subject, metricOf(term));
+      owners.put(planned, owner);
+      charge(owner, sources.size());
       if (planned.metric() >= 0) {
         index(planned);
       }
@@ -159,7 +164,7 @@ public final class ZonePlan {
       PlannedSubject planned = byNumber.get(number);
       if (planned != null && !planned.dropUnusedTerms()) {
         subjects.remove(planned.subject());
-        members -= planned.subject().sources().size();
+        charge(requireNonNull(owners.remove(planned)), -planned.subject().sources().size());
         if (planned.metric() >= 0) {
           unindex(planned);
         }
@@ -226,6 +231,24 @@ public final class ZonePlan {
     hasSentAny = true;
     session.record(plan);
     return plan;
+  }
+
+  /** Returns null if no owner of the term's queries has room. A token may have half of it all. */
+  private @Nullable String ownerWithRoom(LiveTerm term, int size) {
+    for (LiveGroup group : term.groups()) {
+      String owner = group.query().standing().owner();
+      long limit = owner.isEmpty() ? MAX_MEMBERS : MAX_MEMBERS / 2;
+      long room = Math.min(MAX_MEMBERS - members, limit - membersByOwner.getOrDefault(owner, 0L));
+      if (size <= room / PARTS_OF_THE_ROOM) {
+        return owner;
+      }
+    }
+    return null;
+  }
+
+  private void charge(String owner, long more) {
+    members += more;
+    membersByOwner.merge(owner, more, Long::sum);
   }
 
   private void index(PlannedSubject planned) {

@@ -3,6 +3,7 @@ package io.leeway.coordinator.allocation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.Fixtures;
 import io.leeway.coordinator.ScriptedRelay;
 import io.leeway.coordinator.answer.Absence;
@@ -17,6 +18,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.evidence.Plan;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
@@ -72,6 +74,17 @@ class ZoneLimitTest {
   }
 
   @Test
+  void oneTokenCannotTakeAllTheRoom() {
+    Positions all = Positions.of(relay.everyone());
+    IntStream.range(0, QUERIES).forEach(level -> zone.add(countOf("greedy", level), all, null));
+    LiveTerm bystander = countOf("another", QUERIES);
+
+    zone.add(bystander, all, null);
+
+    assertThat(zone.subjectOf(bystander)).isNotNull();
+  }
+
+  @Test
   void aPlanOfManyLargeSelectionsIsSmall() {
     for (int n = 0; n < 500; n++) {
       BitSet allButARack = relay.everyone();
@@ -100,6 +113,11 @@ class ZoneLimitTest {
 
   private LiveTerm count(int level) {
     return Fixtures.termOf(registry, countQuery(level));
+  }
+
+  private LiveTerm countOf(String owner, int level) {
+    Query query = Query.parse(countQuery(level));
+    return registry.put(new StandingQuery("q" + level, query, 1, 0, owner)).terms().get(0);
   }
 
   private static String countQuery(int level) {

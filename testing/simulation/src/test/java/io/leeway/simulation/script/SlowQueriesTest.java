@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that take too long at each beat are suspended, and every coordinator says why. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -117,6 +118,23 @@ class SlowQueriesTest {
     assertThat(states("q169")).containsOnly(SLOW);
     assertThat(List.of("q100", "q150", "modest", "bystander"))
         .allSatisfy(id -> assertThat(states(id)).containsOnly(BOUNDED));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 521: one server's keys use up the time of the token that selects it")
+  void aServersKeysCostNoQueryThatDoesNotSelectIt() {
+    setKeys(500);
+    cluster.setPage(
+        "b", IntStream.range(0, 500).mapToObj(n -> new Page.Line("n", "k", "b-" + n, 1)).toList());
+    cluster.enrol("b", Map.of("site", "y"));
+    Query ofA = Query.parse("sum by (k) (m{site='x'}) > 0");
+    IntStream.range(100, 170)
+        .forEach(n -> cluster.submit(new Command.PutQuery("q" + n, ofA, "team")));
+    cluster.submit(
+        new Command.PutQuery("ofB", Query.parse("sum by (k) (n{site='y'}) > 0"), "team"));
+    cluster.runBeats(5);
+
+    assertThat(states("ofB")).containsOnly(BOUNDED);
   }
 
   private void setKeys(int keys) {
