@@ -5,8 +5,8 @@ import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,17 +47,48 @@ public final class ReadingsEncoder {
         || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES) {
       startAgain();
     }
-    Map<Long, ExpressionReading> fitting = new LinkedHashMap<>(readings);
-    EncodedReadings encoded = write(fitting);
-    while (encoded.size() > EncodedReadings.MAX_BYTES) {
-      Long largest =
-          Collections.max(fitting.keySet(), Comparator.comparingInt(id -> sizeOf(fitting, id)));
-      fitting.put(largest, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
+    // A value takes a byte or more, so some reports are not worth trying.
+    EncodedReadings encoded =
+        countValues(readings) > EncodedReadings.MAX_BYTES ? null : write(readings);
+    if (encoded == null || encoded.size() > EncodedReadings.MAX_BYTES) {
       startAgain();
-      encoded = write(fitting);
+      encoded = write(cutDown(readings));
     }
     bytesOfNames += encoded.bytesOfNames();
     return encoded;
+  }
+
+  /** Keeps as many of the smallest expressions as fit, which it finds by bisection. */
+  private static Map<Long, ExpressionReading> cutDown(Map<Long, ExpressionReading> readings) {
+    Map<Long, Integer> sizes = new HashMap<>();
+    readings.forEach((id, reading) -> sizes.put(id, sizeOf(reading)));
+    List<Long> smallestFirst =
+        readings.keySet().stream().sorted(Comparator.comparing(sizes::get)).toList();
+    int fitting = 0;
+    int tooMany = smallestFirst.size() + 1;
+    while (tooMany - fitting > 1) {
+      int tried = (fitting + tooMany) / 2;
+      if (fitsAlone(keeping(tried, smallestFirst, readings))) {
+        fitting = tried;
+      } else {
+        tooMany = tried;
+      }
+    }
+    return keeping(fitting, smallestFirst, readings);
+  }
+
+  private static Map<Long, ExpressionReading> keeping(
+      int count, List<Long> smallestFirst, Map<Long, ExpressionReading> readings) {
+    Map<Long, ExpressionReading> kept = new LinkedHashMap<>(readings);
+    smallestFirst.stream()
+        .skip(count)
+        .forEach(id -> kept.put(id, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS)));
+    return kept;
+  }
+
+  private static boolean fitsAlone(Map<Long, ExpressionReading> readings) {
+    return countValues(readings) <= EncodedReadings.MAX_BYTES
+        && new ReadingsEncoder().write(readings).size() <= EncodedReadings.MAX_BYTES;
   }
 
   private EncodedReadings write(Map<Long, ExpressionReading> readings) {
@@ -98,9 +129,7 @@ public final class ReadingsEncoder {
   }
 
   /** Roughly, with its keys spelt out. */
-  private static int sizeOf(Map<Long, ExpressionReading> readings, Long id) {
-    return readings.getOrDefault(id, ExpressionReading.of(List.of())).values().stream()
-        .mapToInt(value -> Integer.BYTES + value.key().length())
-        .sum();
+  private static int sizeOf(ExpressionReading reading) {
+    return reading.values().stream().mapToInt(value -> Integer.BYTES + value.key().length()).sum();
   }
 }

@@ -1,0 +1,11 @@
+# Bug 313: many grouped queries took a server out of every query
+
+**How it showed.** With 200 queries of 400 groups, an unrelated query of a gauge was bounded at 10% of beats.
+
+**Cause.** `ReadingsEncoder` encoded the whole report again for each expression that it dropped, on the thread that renews the lease.
+
+**Fix.** It sizes each expression once, and finds by bisection how many of the smallest fit. It never encodes more values than a report has bytes.
+
+**Test.** `ReadingsEncoderTest`.
+
+**Cost.** None.
