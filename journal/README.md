@@ -238,3 +238,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. |
 | [521](bug-521-crowding-out.md) | A token or a key could crowd out others. |
 | [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
+| [306](bug-306-wild-total.md) | One wild value spoiled a total's rate for good. |
+| [307](bug-307-nginx-own-requests.md) | `[nginx]` took clients' requests for its own. |
+| [308](bug-308-own-up-series.md) | An input's own `up` series were dropped. |
+| [309](bug-309-stale-values.md) | Dead or stale values stayed bounded. |
+| [311](bug-311-pages-and-offsets.md) | A slow exporter, a cut page, a page that was no page, many timers and an offset each gave a wrong value. |
+| [313](bug-313-large-reports.md) | Many grouped queries took a server out of every query. |
+| [314](bug-314-input-memory.md) | Inputs within the limits made the daemon run out of memory. |
+| [315](bug-315-host-troubles.md) | The library never recovered from a passing fault in its host. |
+| [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |

@@ -1,6 +1,7 @@
 package io.leeway.daemon;
 
 import io.leeway.agent.Agent;
+import io.leeway.agent.Repeater;
 import io.leeway.agent.SamplingScheduler;
 import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.InputSample;
@@ -73,30 +74,28 @@ final class Collector {
 
   private void run() {
     try (input) {
-      while (true) {
-        InputSample sample = takeSample();
-        scheduler().awaitClearOfBeat();
-        if (!publish(sample)) {
-          return;
-        }
-        scheduler().awaitSample();
-      }
-    } catch (InterruptedException e) {
-      LOG.debug("{} is stopped", input.name());
+      Repeater.untilInterrupted(this::collect);
     }
+  }
+
+  private void collect() throws InterruptedException {
+    InputSample sample = takeSample();
+    scheduler().awaitClearOfBeat();
+    publish(sample);
+    scheduler().awaitSample();
   }
 
   private SamplingScheduler scheduler() {
     return agent.get().samplingScheduler(sampling.interval());
   }
 
-  /** Returns false if it has been stopped, when the gauges may be another input's. */
-  private synchronized boolean publish(InputSample sample) {
-    if (!stopped) {
-      input.metrics().forEach(metric -> agent.get().gauge(metric).set(sample.get(metric)));
-      input.publish(sample);
+  /** Once it has been stopped, the gauges may be another input's. */
+  private synchronized void publish(InputSample sample) throws InterruptedException {
+    if (stopped) {
+      throw new InterruptedException();
     }
-    return !stopped;
+    input.metrics().forEach(metric -> agent.get().gauge(metric).set(sample.get(metric)));
+    input.publish(sample);
   }
 
   private InputSample takeSample() {

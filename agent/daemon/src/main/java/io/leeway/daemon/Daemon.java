@@ -2,6 +2,7 @@ package io.leeway.daemon;
 
 import io.leeway.agent.Agent;
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.config.DaemonConfig;
 import io.leeway.daemon.input.Input;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -131,6 +133,11 @@ public final class Daemon implements AutoCloseable {
   }
 
   private void collect(List<Input> inputs) {
+    List<Input> withSeries =
+        Stream.concat(collectors.stream().map(Collector::input), inputs.stream())
+            .filter(Input::hasSeries)
+            .toList();
+    withSeries.forEach(input -> input.limitBytes(SeriesLimits.INPUT_BYTES / withSeries.size()));
     for (Input input : inputs) {
       collectors.add(Collector.start(input, () -> agent, config.sampling()));
     }

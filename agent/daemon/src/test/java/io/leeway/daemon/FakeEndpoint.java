@@ -19,6 +19,8 @@ public final class FakeEndpoint implements AutoCloseable {
 
   private final HttpServer server;
   private volatile byte[] page = {};
+  private volatile Runnable onRequest = () -> {};
+  private volatile String lastTarget = "";
   private volatile Fault fault = Fault.NONE;
 
   public FakeEndpoint() {
@@ -32,6 +34,8 @@ public final class FakeEndpoint implements AutoCloseable {
     server.createContext(
         "/",
         exchange -> {
+          lastTarget = exchange.getRequestURI().toString();
+          onRequest.run();
           if (fault != Fault.HANG) {
             byte[] body = page;
             exchange.sendResponseHeaders(
@@ -55,6 +59,15 @@ public final class FakeEndpoint implements AutoCloseable {
   public void serve(byte[] bytes) {
     page = bytes;
     fault = Fault.NONE;
+  }
+
+  public void onRequest(Runnable action) {
+    onRequest = action;
+  }
+
+  /** Returns the path and the query of the last request. */
+  public String lastTarget() {
+    return lastTarget;
   }
 
   public void fail() {

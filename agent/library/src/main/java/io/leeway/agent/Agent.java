@@ -149,7 +149,8 @@ public final class Agent implements AutoCloseable {
   }
 
   public Statistics statistics() {
-    return new Statistics(source.isConnected(), loop.sent(), loop.bytesSent(), loop.refused());
+    return new Statistics(
+        source.isConnected() && loop.isWorking(), loop.sent(), loop.bytesSent(), loop.refused());
   }
 
   /**
@@ -161,10 +162,10 @@ public final class Agent implements AutoCloseable {
   public boolean retire(Duration timeout) throws InterruptedException {
     source.leave();
     long startNs = System.nanoTime();
-    while (source.isEnrolled() && System.nanoTime() - startNs < timeout.toNanos()) {
+    while (!source.isRetired() && System.nanoTime() - startNs < timeout.toNanos()) {
       Thread.sleep(RETIREMENT_CHECK_MS);
     }
-    return !source.isEnrolled();
+    return source.isRetired();
   }
 
   /** Stops reporting. Unless it was retired, the server will be reported as missing. */

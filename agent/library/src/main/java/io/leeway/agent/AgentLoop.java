@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.nio.channels.UnsupportedAddressTypeException;
 import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.Map;
@@ -66,6 +67,10 @@ public final class AgentLoop implements AutoCloseable {
   private final TokenBucket warnings =
       new TokenBucket(1, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
   private volatile boolean running = true;
+  private volatile boolean hasFailed;
+
+  /** The woken sources that have been taken off the stack and not yet polled. */
+  private @Nullable Hosted toPoll;
 
   private record Timer(long dueUs, Hosted hosted) {}
 
@@ -125,6 +130,11 @@ public final class AgentLoop implements AutoCloseable {
     hosted.computeIfPresent(source.id(), (id, entry) -> entry.source == source ? null : entry);
   }
 
+  /** Whether its last turn ran to its end. */
+  boolean isWorking() {
+    return !hasFailed && thread.isAlive();
+  }
+
   /** How many datagrams the sources have sent, whether or not they got through. */
   public long sent() {
     return sent.get();
@@ -154,16 +164,40 @@ public final class AgentLoop implements AutoCloseable {
   private void run() {
     try (channel;
         selector) {
-      while (running) {
-        receive();
-        pollWoken();
-        long waitUs = pollTimers();
-        if (waitUs > 0) {
-          selector.select(key -> {}, (waitUs + 999) / 1_000);
-        }
-      }
+      Repeater.untilInterrupted(this::takeTurn);
     } catch (IOException e) {
-      LOG.log(Level.ERROR, "the agent's socket failed; its sources are now silent", e);
+      LOG.log(Level.WARNING, "the agent's socket could not be closed", e);
+    }
+  }
+
+  private void takeTurn() throws IOException, InterruptedException {
+    if (!running) {
+      throw new InterruptedException();
+    }
+    try {
+      if (hasFailed) {
+        recover();
+      }
+      receive();
+      pollWoken();
+      long waitUs = pollTimers();
+      hasFailed = false;
+      if (waitUs > 0) {
+        selector.select(key -> {}, (waitUs + 999) / 1_000);
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      hasFailed = true;
+      throw e;
+    }
+  }
+
+  /** Makes anew what the turn that failed may have left half changed. */
+  private void recover() {
+    timers.clear();
+    for (Hosted entry : hosted.values()) {
+      entry.source.recover();
+      entry.dueUs = Long.MAX_VALUE;
+      entry.poll();
     }
   }
 
@@ -196,14 +230,16 @@ public final class AgentLoop implements AutoCloseable {
   }
 
   private void pollWoken() {
-    Hosted entry = woken.getAndSet(null);
-    while (entry != null) {
-      Hosted next = entry.nextWoken;
+    if (toPoll == null) {
+      toPoll = woken.getAndSet(null);
+    }
+    while (toPoll != null) {
+      Hosted entry = toPoll;
+      toPoll = entry.nextWoken;
       // Left in place, the link would keep a source in memory after it has been removed.
       entry.nextWoken = null;
       entry.isWoken.set(false);
       entry.poll();
-      entry = next;
     }
   }
 
@@ -294,7 +330,7 @@ public final class AgentLoop implements AutoCloseable {
       bytesSent.addAndGet(packet.length);
       try {
         channel.send(ByteBuffer.wrap(packet), to);
-      } catch (IOException e) {
+      } catch (IOException | UnsupportedAddressTypeException e) {
         LOG.log(Level.DEBUG, "a datagram to {0} was not sent: {1}", to, e.getMessage());
       }
     }

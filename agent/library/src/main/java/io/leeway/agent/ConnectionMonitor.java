@@ -45,19 +45,17 @@ final class ConnectionMonitor implements Runnable {
 
   @Override
   public void run() {
-    try {
-      while (true) {
-        long refused = loop.refused();
-        boolean healthy = askRelays();
-        Thread.sleep(retryTicks * TICK_MS);
-        retryTicks = Math.min(2 * retryTicks, LONGEST_RETRY_TICKS);
-        if (healthy) {
-          awaitTrouble(refused);
-          healthyAtUs = Clock.SYSTEM.monotonicUs();
-        }
-      }
-    } catch (InterruptedException e) {
-      LOG.log(Level.DEBUG, "the monitor of {0} is stopped", config.id());
+    Repeater.untilInterrupted(this::check);
+  }
+
+  private void check() throws InterruptedException {
+    long refused = loop.refused();
+    boolean healthy = askRelays();
+    Thread.sleep(retryTicks * TICK_MS);
+    retryTicks = Math.min(2 * retryTicks, LONGEST_RETRY_TICKS);
+    if (healthy) {
+      awaitTrouble(refused);
+      healthyAtUs = Clock.SYSTEM.monotonicUs();
     }
   }
 

@@ -41,6 +41,11 @@ final class ExpressionReporter {
     evaluateAll();
   }
 
+  void recover() {
+    encoder.startAgain();
+    evaluateAll();
+  }
+
   void takeOver(ExpressionReporter predecessor) {
     expressions.putAll(predecessor.expressions);
     evaluateAll();

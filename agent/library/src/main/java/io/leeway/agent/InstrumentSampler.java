@@ -21,14 +21,11 @@ record InstrumentSampler(Instrument instrument, Feed feed, SamplingScheduler sch
 
   @Override
   public void run() {
-    try {
-      while (true) {
-        scheduler.awaitSample();
-        sample();
-      }
-    } catch (InterruptedException e) {
-      LOG.log(Level.DEBUG, "the agent is closed");
-    }
+    Repeater.untilInterrupted(
+        () -> {
+          scheduler.awaitSample();
+          sample();
+        });
   }
 
   private void sample() throws InterruptedException {

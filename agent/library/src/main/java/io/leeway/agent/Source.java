@@ -71,7 +71,9 @@ public final class Source implements StateMachine {
   private long timeCheckAtUs;
   private long usualUncertaintyUs;
   private int unansweredBeats;
+  private long leftAtUs = NEVER;
   private volatile boolean leaving;
+  private volatile boolean retired;
   private volatile boolean enrolled;
   private volatile boolean answered;
   private volatile List<InetSocketAddress> relays;
@@ -194,6 +196,19 @@ public final class Source implements StateMachine {
     wakeUp.run();
   }
 
+  /**
+   * Whether a relay that knew of its leaving has said that it is not enrolled. Any thread may ask.
+   */
+  boolean isRetired() {
+    return retired;
+  }
+
+  /** Discards what a call that threw may have left half changed. */
+  void recover() {
+    orderId = 0;
+    expressions.recover();
+  }
+
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
     if (datagram instanceof ReportRequest request) {
       onReportRequest(from, request);
@@ -211,6 +226,9 @@ public final class Source implements StateMachine {
 
   @Override
   public long poll() {
+    if (leaving && leftAtUs == NEVER) {
+      leftAtUs = clock.monotonicUs();
+    }
     TimeFix now = time.read();
     if (now == null) {
       return pollHello();
@@ -259,6 +277,7 @@ public final class Source implements StateMachine {
     }
     timetable = order.timetable();
     enrolled = order.enrolled();
+    retired = !enrolled && order.echo().askedAtUs() >= leftAtUs;
     answered = true;
     offsetUs = order.offsetUs();
     if (order.id() != orderId && order.rules().size() == filters.size()) {

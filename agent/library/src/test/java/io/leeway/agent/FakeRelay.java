@@ -62,8 +62,11 @@ public final class FakeRelay implements AutoCloseable {
         }
       }
       reply(new ReportRequest(datagram.source(), Clock.SYSTEM.wallUs() + 100_000, false));
-      if (datagram instanceof Report report && report.expressions() != null) {
-        readings = requireNonNull(decoder.accept(report.expressions(), key -> key));
+      if (datagram instanceof Report report) {
+        readings =
+            report.expressions() == null
+                ? ReadingsDecoder.Readings.NONE
+                : requireNonNull(decoder.accept(report.expressions(), key -> key));
       }
       if (datagram instanceof Report report && wanted.test(report)) {
         return report;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.Agent;
 import io.leeway.agent.Rate;
+import io.leeway.agent.Repeater;
 import io.leeway.agent.SamplingScheduler;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.FeedConfig.NewCounters;
@@ -79,18 +80,15 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
 
   private void sampleUntilClosed() {
     SamplingScheduler scheduler = agent.samplingScheduler(INTERVAL);
-    try {
-      while (true) {
-        scheduler.awaitSample();
-        for (Selection selection : selections) {
-          double value = sample(selection);
-          scheduler.awaitClearOfBeat();
-          agent.gauge(selection.metric()).set(value);
-        }
-      }
-    } catch (InterruptedException e) {
-      LOG.log(Level.DEBUG, "the registry is closed");
-    }
+    Repeater.untilInterrupted(
+        () -> {
+          scheduler.awaitSample();
+          for (Selection selection : selections) {
+            double value = sample(selection);
+            scheduler.awaitClearOfBeat();
+            agent.gauge(selection.metric()).set(value);
+          }
+        });
   }
 
   private double sample(Selection selection) {

@@ -146,7 +146,8 @@ public final class ConfigFile {
         job(section),
         section.map("gauges", SeriesName::parse),
         section.map("rates", SeriesName::parse),
-        sampling);
+        sampling,
+        Clock.SYSTEM);
   }
 
   private Input statsd(Section section, Sampling sampling) {

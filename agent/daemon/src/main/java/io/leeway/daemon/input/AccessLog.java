@@ -13,6 +13,8 @@ final class AccessLog implements AutoCloseable {
   private final Rate failureRate;
   private final Rate responseRate;
   private final Rate recentResponseRate;
+  private final Rate unreadableRate;
+  private long unreadable;
   private long failures;
   private long responses;
 
@@ -21,6 +23,7 @@ final class AccessLog implements AutoCloseable {
     this.path = path;
     this.tail = new LogTail(path);
     this.ownRequest = "\"GET " + requestTarget(statusUrl) + " ";
+    this.unreadableRate = sampling.newRate();
     this.failureRate = sampling.newRate();
     this.responseRate = sampling.newRate();
     this.recentResponseRate = sampling.newRecentRate();
@@ -36,9 +39,10 @@ final class AccessLog implements AutoCloseable {
     tail.read(nowUs, this::count);
     double failed = failureRate.update(nowUs, failures);
     double all = responseRate.update(nowUs, responses);
-    if (recentResponseRate.update(nowUs, responses) == 0 && serving) {
+    boolean lacksSome = unreadableRate.update(nowUs, unreadable) > 0;
+    if ((recentResponseRate.update(nowUs, responses) == 0 && serving) || lacksSome) {
       throw new IOException(
-          "requests are not showing in "
+          "some requests are not showing in "
               + path
               + ": check that it is unbuffered and in the combined format");
     }
@@ -54,7 +58,9 @@ final class AccessLog implements AutoCloseable {
   void count(String line) {
     int opening = line.indexOf('"');
     int status = line.indexOf('"', opening + 1) + 2;
-    if (opening >= 0 && isStatusAt(line, status) && !line.startsWith(ownRequest, opening)) {
+    if (opening < 0 || !isStatusAt(line, status)) {
+      unreadable++;
+    } else if (!line.startsWith(ownRequest, opening)) {
       responses++;
       failures += line.charAt(status) == '5' ? 1 : 0;
     }

@@ -36,6 +36,9 @@ public interface Input extends AutoCloseable {
   /** Adds the feeds of those series. Called once, before it is read. */
   default void addFeeds(SeriesStore store) {}
 
+  /** Sets how much memory its series may take. Any thread may call. */
+  default void limitBytes(long most) {}
+
   /** Closes its feeds, once the daemon has been told to do without it. */
   default void removeFeeds() {}
 

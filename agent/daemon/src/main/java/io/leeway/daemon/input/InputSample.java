@@ -12,6 +12,7 @@ public final class InputSample {
   private final Map<String, Double> values = new HashMap<>();
   private @Nullable Scrape series;
   private long seriesAtUs;
+  private long doubtUs;
 
   public InputSample(long atUs) {
     this.atUs = atUs;
@@ -26,8 +27,12 @@ public final class InputSample {
     values.put(metric, value);
   }
 
-  /** The time is that of the values, which windows are measured by. */
-  void putSeries(Scrape scrape, long sampledAtUs) {
+  /**
+   * The values were taken at the time, or up to {@code lateByUs} after it. Windows are measured by
+   * that.
+   */
+  void putSeries(Scrape scrape, long sampledAtUs, long lateByUs) {
+    doubtUs = lateByUs;
     series = scrape;
     seriesAtUs = sampledAtUs;
   }
@@ -41,7 +46,7 @@ public final class InputSample {
     if (series == null) {
       feed.fail();
     } else {
-      feed.publish(series, seriesAtUs);
+      feed.publish(series, seriesAtUs, doubtUs);
     }
   }
 

@@ -34,10 +34,11 @@ public final class NginxInput implements Input {
   public NginxInput(URI statusUrl, @Nullable Path accessLog, Sampling sampling) {
     this.statusUrl = statusUrl;
     this.settings = Arrays.asList(statusUrl, accessLog, sampling);
-    this.statusPage = new Page(statusUrl, sampling.interval());
+    URI markedUrl = marked(statusUrl);
+    this.statusPage = new Page(markedUrl, sampling.interval());
     this.requests = sampling.newRate();
     this.recentRequests = sampling.newRecentRate();
-    this.log = accessLog == null ? null : new AccessLog(accessLog, statusUrl, sampling);
+    this.log = accessLog == null ? null : new AccessLog(accessLog, markedUrl, sampling);
   }
 
   @Override
@@ -74,6 +75,17 @@ public final class NginxInput implements Input {
     if (log != null) {
       log.close();
     }
+  }
+
+  /**
+   * Adds a parameter that tells the agent's requests from clients' for the same path on another
+   * port.
+   */
+  private static URI marked(URI url) {
+    String path = url.getRawPath().isEmpty() ? "/" : url.getRawPath();
+    String query = url.getRawQuery() == null ? "" : url.getRawQuery() + "&";
+    return URI.create(
+        url.getScheme() + "://" + url.getRawAuthority() + path + "?" + query + "leeway-agent");
   }
 
   private Matcher fetchStatus() throws IOException {

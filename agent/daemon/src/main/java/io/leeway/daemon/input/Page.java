@@ -6,12 +6,15 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
  * A page of text over HTTP. The JDK's older client serves, since it needs no threads of its own.
  */
 final class Page {
+  private static final String OPEN_METRICS = "application/openmetrics-text";
+
   private final URI url;
   private final Duration timeout;
   private final byte[] buffer = new byte[16 << 10];
@@ -34,7 +37,12 @@ final class Page {
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
         throw new IOException("status " + connection.getResponseCode());
       }
-      readBody(connection, startNs, lines);
+      AtomicBoolean hasEnded = new AtomicBoolean();
+      readBody(
+          connection, startNs, lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))));
+      if (String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS) && !hasEnded.get()) {
+        throw new IOException("it was cut short");
+      }
     } catch (IOException | IllegalArgumentException e) {
       connection.disconnect();
       throw new IOException("cannot read " + url + ": " + e.getMessage(), e);

@@ -12,22 +12,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page in Prometheus's text format or in OpenMetrics. Of a metric that is not wanted it
- * reads only the name, and labels that were on the page before are not parsed again. Comments,
- * timestamps and exemplars are ignored.
+ * reads only the name, and labels that were on the page before are not parsed again. Comments and
+ * exemplars are ignored, and a timestamp only shows that a sample is not current.
  */
 final class PageParser {
   /** The metric that the agent itself adds for each page. */
   static final String UP = "up";
 
+  /** Prometheus, too, takes a sample to be current for five minutes after its timestamp. */
+  private static final double CURRENT_FOR_S = 300;
+
   private final Scrape.Builder scrape;
+  private final double nowS;
   private final Map<String, Labels> earlier;
   private final Map<String, Labels> parsed = new HashMap<>();
   private String metric = "";
   private boolean wanted;
+  private boolean hasText;
+  private boolean hasSample;
+  private long parsedBytes;
   private @Nullable String problem;
 
-  /** Takes the {@link #parsedLabels} of the page before. */
-  PageParser(Scrape.Builder scrape, Map<String, Labels> earlier) {
+  /** Takes the {@link #parsedLabels} of the page before, and the wall clock. */
+  PageParser(Scrape.Builder scrape, Map<String, Labels> earlier, long wallUs) {
+    this.nowS = wallUs / 1e6;
     this.scrape = scrape;
     this.earlier = earlier;
   }
@@ -43,6 +51,8 @@ final class PageParser {
       return;
     }
     int nameEnd = readName(line);
+    hasText = true;
+    hasSample = hasSample || looksLikeSample(line, nameEnd);
     if (wanted) {
       try {
         readSeries(line, nameEnd);
@@ -52,6 +62,11 @@ final class PageParser {
       }
       wanted = scrape.accepts(metric);
     }
+  }
+
+  /** Whether the page is something else, such as a health check's {@code OK}. */
+  boolean hasTextButNoSample() {
+    return hasText && !hasSample;
   }
 
   /** By the text of each series, from its name to its closing brace. */
@@ -74,7 +89,7 @@ final class PageParser {
         throw new IllegalArgumentException("the page is not in Prometheus's text format");
       }
       metric = line.substring(0, end);
-      wanted = !metric.equals(UP) && scrape.accepts(metric);
+      wanted = scrape.accepts(metric);
     }
     return metric.length();
   }
@@ -89,11 +104,43 @@ final class PageParser {
     } else if (start == nameEnd) {
       throw new IllegalArgumentException("its name does not end at a blank or a brace");
     }
+    String value = wordAt(line, start);
+    String timestamp = wordAt(line, skipBlanks(line, start + value.length()));
+    if (timestamp.isEmpty() || timestamp.startsWith("#") || isCurrent(number(timestamp))) {
+      scrape.add(metric, labels, number(value));
+    } else {
+      problem = "a sample of " + metric + " is stamped over five minutes from now";
+      scrape.unknown(metric, Unknown.INPUT_FAILED);
+    }
+  }
+
+  /**
+   * OpenMetrics counts in seconds, and the text format in milliseconds. No time could be either.
+   */
+  private boolean isCurrent(double timestamp) {
+    return Math.abs(timestamp - nowS) <= CURRENT_FOR_S
+        || Math.abs(timestamp / 1_000 - nowS) <= CURRENT_FOR_S;
+  }
+
+  private static boolean looksLikeSample(String line, int nameEnd) {
+    int start = skipBlanks(line, nameEnd);
+    if (line.startsWith("{", start)) {
+      return true;
+    }
+    try {
+      number(wordAt(line, start));
+      return start > nameEnd;
+    } catch (IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private static String wordAt(String line, int start) {
     int end = start;
     while (end < line.length() && !Character.isWhitespace(line.charAt(end))) {
       end++;
     }
-    scrape.add(metric, labels, number(line.substring(start, end)));
+    return line.substring(start, end);
   }
 
   private Labels labelsOf(String series) {
@@ -101,7 +148,9 @@ final class PageParser {
     if (labels == null) {
       labels = Labels.of(SeriesName.parse(series).labels());
     }
-    if (parsed.size() < SeriesLimits.SERIES_PER_INPUT) {
+    // Counting the text again leaves room for the page before, which is held beside this one.
+    parsedBytes += labels.bytes() + series.length();
+    if (parsed.size() < SeriesLimits.SERIES_PER_INPUT && parsedBytes <= scrape.maxBytes()) {
       parsed.put(series, labels);
     }
     return labels;

@@ -10,8 +10,10 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -28,14 +30,26 @@ public final class PrometheusInput implements Input {
   /** A gauge, the series that make it, and their rate if they are counters. */
   private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
+  /**
+   * A read that takes no longer than this is dated by its start. Even a healthy exporter takes some
+   * time, which would otherwise spend much of the bound of every short window.
+   */
+  private static final long PROMPT_US = 50_000;
+
   private record Feeds(Feed page, Feed up) {}
 
   private final List<?> settings;
   private final URI url;
   private final Page page;
+  private final Clock clock;
   private final FeedConfig feedConfig;
   private final List<Choice> choices = new ArrayList<>();
+  private volatile long maxBytes = SeriesLimits.INPUT_BYTES;
   private @Nullable Feeds feeds;
+
+  /** The series named {@code up} on the last page that was read, as a federated one has. */
+  private Family pagesUp = Scrape.EMPTY.family(UP);
+
   private Map<String, Labels> parsedLabels = Map.of();
 
   /**
@@ -50,7 +64,9 @@ public final class PrometheusInput implements Input {
       Labels labels,
       Map<String, SeriesName> gauges,
       Map<String, SeriesName> rates,
-      Sampling sampling) {
+      Sampling sampling,
+      Clock clock) {
+    this.clock = clock;
     this.url = url;
     this.settings = List.of(url, labels, gauges, rates, sampling);
     this.page = new Page(url, sampling.interval());
@@ -92,6 +108,11 @@ public final class PrometheusInput implements Input {
   }
 
   @Override
+  public void limitBytes(long most) {
+    maxBytes = most;
+  }
+
+  @Override
   public void removeFeeds() {
     requireNonNull(feeds).page().close();
     feeds.up().close();
@@ -99,12 +120,18 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void read(InputSample sample) throws IOException {
-    Scrape.Builder builder = new Scrape.Builder(this::wants);
-    PageParser parser = new PageParser(builder, parsedLabels);
+    Scrape.Builder builder = new Scrape.Builder(this::wants, maxBytes);
+    PageParser parser = new PageParser(builder, parsedLabels, clock.wallUs());
+    long askedAtUs = clock.monotonicUs();
     page.fetch(parser::onLine);
+    long tookUs = clock.monotonicUs() - askedAtUs;
+    if (parser.hasTextButNoSample()) {
+      throw new IOException("cannot read " + url + ": it is not in Prometheus's text format");
+    }
     parsedLabels = parser.parsedLabels();
     Scrape scrape = builder.build();
-    sample.putSeries(scrape, sample.atUs());
+    pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));
+    sample.putSeries(scrape, sample.atUs(), Math.max(0, tookUs - PROMPT_US));
 
     List<String> problems = new ArrayList<>();
     if (parser.problem() != null) {
@@ -132,12 +159,36 @@ public final class PrometheusInput implements Input {
   public void publish(InputSample sample) {
     Feed up = requireNonNull(feeds).up();
     sample.publishTo(feeds.page());
-    double isUp = sample.hasSeries() ? 1 : 0;
-    up.publish(new Scrape.Builder(up::wants).add(UP, Labels.NONE, isUp).build(), sample.atUs());
+    Scrape.Builder scrape =
+        new Scrape.Builder(up::wants).add(UP, Labels.NONE, sample.hasSeries() ? 1 : 0);
+    addPagesUp(scrape, sample.hasSeries());
+    up.publish(scrape.build(), sample.atUs());
+  }
+
+  /**
+   * A page's {@code up} with no labels is the same series as the agent's, so the two must agree.
+   */
+  private void addPagesUp(Scrape.Builder scrape, boolean wasRead) {
+    if (wasRead && pagesUp.problem() != null) {
+      scrape.unknown(UP, pagesUp.problem());
+    }
+    for (int i = 0; i < pagesUp.series().size(); i++) {
+      Labels labels = pagesUp.series().get(i);
+      if (labels.equals(Labels.NONE)) {
+        if (wasRead && pagesUp.values()[i] != 1) {
+          scrape.unknown(UP, Unknown.AMBIGUOUS);
+        }
+      } else if (wasRead) {
+        scrape.add(UP, labels, pagesUp.values()[i]);
+      } else {
+        scrape.unknown(UP, Unknown.INPUT_FAILED);
+      }
+    }
   }
 
   private boolean wants(String metric) {
-    return requireNonNull(feeds).page().wants(metric)
+    return metric.equals(UP)
+        || requireNonNull(feeds).page().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }
 

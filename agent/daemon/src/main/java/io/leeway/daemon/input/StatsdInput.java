@@ -98,6 +98,11 @@ public final class StatsdInput implements Input {
   }
 
   @Override
+  public void limitBytes(long most) {
+    series.limitBytes(most);
+  }
+
+  @Override
   public void removeFeeds() {
     requireNonNull(feed).close();
   }
@@ -115,7 +120,7 @@ public final class StatsdInput implements Input {
     }
     Scrape.Builder scrape = new Scrape.Builder(requireNonNull(feed)::wants);
     List<String> refused = series.collect(scrape, atUs);
-    sample.putSeries(scrape.build(), atUs);
+    sample.putSeries(scrape.build(), atUs, 0);
     readGauges(sample, atUs);
     if (!refused.isEmpty()) {
       throw new IOException(String.join("; ", refused));

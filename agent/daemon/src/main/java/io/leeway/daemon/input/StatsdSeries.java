@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatsdSeries {
   private static final int LONGEST_TAGS = 2 * SeriesLimits.LABEL_CHARACTERS;
+  private static final int BYTES_PER_ENTRY = 450;
+  private static final int BYTES_PER_TAG = 56;
   private static final double SECONDS_PER_MILLISECOND = 1e-3;
 
   /**
@@ -35,12 +37,16 @@ final class StatsdSeries {
   private record Id(Type type, Labels labels, List<?> spelling) {}
 
   private final Staleness staleness;
-  private final SeriesTable<Id, Entry> table = new SeriesTable<>();
+  private final SeriesTable<Id, Entry> table = new SeriesTable<>(Entry::bytes);
   private final PushRounds rounds;
 
   StatsdSeries(Staleness staleness) {
     this.staleness = staleness;
     this.rounds = new PushRounds(staleness);
+  }
+
+  void limitBytes(long most) {
+    table.limitBytes(most);
   }
 
   synchronized void onLine(StatsdLine line, TimeInterval arrival) {
@@ -55,9 +61,10 @@ final class StatsdSeries {
     }
     List<?> spelling = line.type() == Type.GAUGE ? List.of(line.name(), line.tagSet()) : List.of();
     Id id = new Id(line.type(), labels, spelling);
-    Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id));
+    Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id, line));
     if (entry != null) {
       entry.take(line, arrival);
+      table.reweigh(metric, id);
     }
   }
 
@@ -97,6 +104,7 @@ final class StatsdSeries {
   private final class Entry {
     final String metric;
     final Id id;
+    final int fixedBytes;
     final @Nullable Histogram histogram;
 
     final @Nullable StatsdGauge gauge;
@@ -105,13 +113,23 @@ final class StatsdSeries {
     /** When its last line arrived. */
     TimeInterval heard = new TimeInterval(0, 0);
 
-    Entry(String metric, Id id) {
+    Entry(String metric, Id id, StatsdLine first) {
+      int spellingBytes =
+          id.spelling().isEmpty()
+              ? 0
+              : 2 * (first.name().length() + first.tags().length())
+                  + BYTES_PER_TAG * first.tagSet().size();
+      this.fixedBytes = BYTES_PER_ENTRY + 2 * metric.length() + id.labels().bytes() + spellingBytes;
       this.metric = metric;
       this.id = id;
       boolean distributed = id.type() == Type.TIMER || id.type() == Type.DISTRIBUTION;
       this.histogram = distributed ? new Histogram(metric, id.labels()) : null;
       this.gauge = id.type() == Type.GAUGE ? new StatsdGauge() : null;
       this.total = id.type() == Type.COUNTER ? new ExactSum() : null;
+    }
+
+    int bytes() {
+      return fixedBytes + (histogram == null ? 0 : histogram.bytes());
     }
 
     void take(StatsdLine line, TimeInterval arrival) {
@@ -138,7 +156,7 @@ final class StatsdSeries {
       } else if (gauge != null && !Double.isNaN(gauge.value())) {
         scrape.addReading(metric, id.labels(), gauge.value());
       } else if (total != null && !Double.isNaN(total.value())) {
-        scrape.add(metric, id.labels(), total.value());
+        total.addTo(scrape, metric, id.labels());
       } else {
         scrape.unknown(metric, Unknown.MALFORMED);
       }

@@ -126,8 +126,12 @@ final class StatsdSocket implements AutoCloseable {
         return false;
       }
       TimeInterval arrival = new TimeInterval(emptyAtUs, clock.monotonicUs());
+      // A datagram that throws half way is as good as lost.
+      boolean hadLost = hasLost;
+      hasLost = true;
       splitter.feed(datagram.array(), datagram.position(), line -> lines.accept(line, arrival));
       splitter.finish(line -> lines.accept(line, arrival));
+      hasLost = hadLost;
       return true;
     } finally {
       lock.unlock();

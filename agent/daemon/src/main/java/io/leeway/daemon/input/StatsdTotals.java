@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What StatsD lines have said of the names chosen for gauges, whatever their tags. Any thread. */
 final class StatsdTotals {
+  /** The share of a rise that rounding its total may hide. */
+  private static final double LARGEST_ROUNDING = 1e-3;
+
   private record Heard(@Nullable ExactSum value, long atUs) {}
 
   private record HeardGauge(StatsdGauge gauge, long atUs) {}
@@ -65,7 +68,10 @@ final class StatsdTotals {
     gauges.put(line.name(), new HeardGauge(gauge, nowUs));
   }
 
-  /** A rise that makes no sense leaves the total unknown, until it starts again from zero. */
+  /**
+   * A rise that makes no sense, or is lost in rounding, leaves the total unknown, until it starts
+   * again from zero.
+   */
   private void count(String name, double rise, long nowUs) {
     Heard before = counters.get(name);
     if (!Double.isFinite(rise)) {
@@ -73,7 +79,11 @@ final class StatsdTotals {
     } else if (before == null || before.value() != null || isOld(before.atUs(), nowUs)) {
       ExactSum total = before == null || before.value() == null ? new ExactSum() : before.value();
       total.add(rise);
-      counters.put(name, new Heard(total, nowUs));
+      boolean hidesRise =
+          rise != 0
+              && total.residual().lo() != 0
+              && Math.ulp(total.value()) > LARGEST_ROUNDING * Math.abs(rise);
+      counters.put(name, new Heard(hidesRise ? null : total, nowUs));
     }
   }
 

@@ -13,8 +13,14 @@ record ExponentialCounts(int scale, Map<Long, Double> negative, Map<Long, Double
 
   private static final int GREATEST_SCALE = 30;
 
+  /** OpenTelemetry sends 160 of each sign unless told otherwise. */
+  private static final int MAX_BUCKETS = 40_000;
+
   static boolean isValid(ExponentialHistogramDataPoint point) {
-    return LEAST_SCALE <= point.getScale() && point.getScale() <= GREATEST_SCALE;
+    return LEAST_SCALE <= point.getScale()
+        && point.getScale() <= GREATEST_SCALE
+        && point.getPositive().getBucketCountsCount() + point.getNegative().getBucketCountsCount()
+            <= MAX_BUCKETS;
   }
 
   /** Merged to {@link Buckets#SCALE}, if the point's is finer. */

@@ -13,6 +13,7 @@ import io.opentelemetry.proto.metrics.v1.Metric;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 
 /**
@@ -78,10 +79,11 @@ final class MetricStream {
   /**
    * What tells streams apart.
    *
-   * @param sender all the attributes of its resource
-   * @param spelling its scope, name, unit and type as they were sent, which {@code name} may lose
+   * @param sender a digest of all the attributes of its resource
+   * @param spelling a digest of its scope, name, unit and type as they were sent, which {@code
+   *     name} may lose
    */
-  record Id(Labels sender, List<?> spelling, String name, Kind kind) {}
+  record Id(UUID sender, UUID spelling, String name, Kind kind) {}
 
   /** A collection that has closed, and is yet to be published. */
   private record Closed(Scrape scrape, boolean isWhole, long timeNs) {}

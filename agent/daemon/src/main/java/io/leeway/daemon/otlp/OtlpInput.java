@@ -63,6 +63,11 @@ public final class OtlpInput implements Input {
   }
 
   @Override
+  public void limitBytes(long most) {
+    streams.limitBytes(most);
+  }
+
+  @Override
   public void removeFeeds() {
     streams.removeFeeds();
   }

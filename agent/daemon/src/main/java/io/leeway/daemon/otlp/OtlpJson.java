@@ -29,15 +29,16 @@ final class OtlpJson {
     try (JsonParser in = JSON.createParser(body)) {
       MetricsData.Builder data = MetricsData.newBuilder();
       in.nextToken();
-      readMessage(in, data);
+      readMessage(in, data, new RequestSize());
       return data.build();
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
   }
 
-  private static Message.Builder readMessage(JsonParser in, Message.Builder message)
-      throws IOException {
+  private static Message.Builder readMessage(
+      JsonParser in, Message.Builder message, RequestSize size) throws IOException {
+    size.countMessage();
     expect(in.currentToken() == JsonToken.START_OBJECT, "an object");
     for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
       FieldDescriptor field = fieldNamed(name, message);
@@ -46,10 +47,10 @@ final class OtlpJson {
       } else if (field.isRepeated()) {
         expect(in.currentToken() == JsonToken.START_ARRAY, "an array for " + name);
         while (in.nextToken() != JsonToken.END_ARRAY) {
-          message.addRepeatedField(field, readValue(in, field, message));
+          message.addRepeatedField(field, readValue(in, field, message, size));
         }
       } else {
-        message.setField(field, readValue(in, field, message));
+        message.setField(field, readValue(in, field, message, size));
       }
     }
     return message;
@@ -64,12 +65,14 @@ final class OtlpJson {
     return null;
   }
 
-  private static Object readValue(JsonParser in, FieldDescriptor field, Message.Builder parent)
+  private static Object readValue(
+      JsonParser in, FieldDescriptor field, Message.Builder parent, RequestSize size)
       throws IOException {
     if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-      return readMessage(in, parent.newBuilderForField(field)).build();
+      return readMessage(in, parent.newBuilderForField(field), size).build();
     }
     expect(in.currentToken().isScalarValue(), "a single value");
+    size.countValue();
     String text = in.getText();
     return switch (field.getJavaType()) {
       case INT -> Integer.valueOf(text);

@@ -7,6 +7,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNSUPPORTED_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.leeway.protocol.time.Clock;
@@ -78,11 +79,17 @@ final class OtlpServer implements AutoCloseable {
     try {
       byte[] body = bodyOf(exchange).readNBytes(MAX_REQUEST_BYTES + 1);
       if (body.length > MAX_REQUEST_BYTES) {
-        streams.onRequestTooLarge(Clock.SYSTEM.monotonicUs());
-        reply(exchange, HTTP_ENTITY_TOO_LARGE, TEXT, "send at most 2 MiB in one request");
-        return;
+        throw new RequestSize.TooLarge();
       }
       take(body, type, exchange.getRemoteAddress());
+    } catch (RequestSize.TooLarge e) {
+      streams.onRequestTooLarge(Clock.SYSTEM.monotonicUs());
+      reply(
+          exchange,
+          HTTP_ENTITY_TOO_LARGE,
+          TEXT,
+          "send at most 2 MiB in one request, or fewer data points");
+      return;
     } catch (IOException e) {
       reply(exchange, HTTP_BAD_REQUEST, TEXT, "this is not OTLP: " + e.getMessage());
       return;
@@ -94,9 +101,14 @@ final class OtlpServer implements AutoCloseable {
   /** One at a time, to bound memory. A request has the same fields as {@link MetricsData}. */
   private synchronized void take(byte[] body, String type, InetSocketAddress sender)
       throws IOException {
-    MetricsData data = type.equals(JSON) ? OtlpJson.parse(body) : MetricsData.parseFrom(body);
+    MetricsData data = type.equals(JSON) ? OtlpJson.parse(body) : parseProtobuf(body);
     long nowUs = Clock.SYSTEM.monotonicUs();
     streams.take(data, connections.numberOf(sender, nowUs), nowUs);
+  }
+
+  private static MetricsData parseProtobuf(byte[] body) throws IOException {
+    new RequestSize().countEncoded(body, MetricsData.getDescriptor());
+    return DiscardUnknownFieldsParser.wrap(MetricsData.parser()).parseFrom(body);
   }
 
   private static InputStream bodyOf(HttpExchange exchange) throws IOException {

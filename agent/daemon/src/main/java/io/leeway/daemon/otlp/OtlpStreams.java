@@ -7,6 +7,7 @@ import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.input.PushRounds;
 import io.leeway.daemon.input.Staleness;
@@ -16,6 +17,7 @@ import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.metrics.v1.ResourceMetrics;
 import io.opentelemetry.proto.metrics.v1.ScopeMetrics;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,8 +27,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +49,7 @@ final class OtlpStreams {
   private final Staleness staleness;
   private final Duration maxAge;
   private final PushRounds rounds;
-  private final SeriesTable<PointId, Point> points = new SeriesTable<>();
+  private final SeriesTable<PointId, Point> points = new SeriesTable<>(Point::bytes);
   private final Map<MetricStream.Id, MetricStream> streams = new HashMap<>();
   private @Nullable Feeds feeds;
   private List<String> refusals = List.of();
@@ -65,6 +69,10 @@ final class OtlpStreams {
   synchronized void addFeeds(SeriesStore store) {
     FeedConfig rest = PushRounds.feedConfig(maxAge);
     feeds = new Feeds(store, store.addFeed(rest));
+  }
+
+  void limitBytes(long most) {
+    points.limitBytes(most);
   }
 
   synchronized void removeFeeds() {
@@ -122,7 +130,7 @@ final class OtlpStreams {
       problems.add("senders may share a resource: give each process its own service.instance.id");
     }
     if (wasTooLarge(nowUs)) {
-      problems.add("a request was over 2 MiB: have its sender make smaller batches");
+      problems.add("a request was too large: have its sender make smaller batches");
     }
     firstName(stream -> stream.silenceUs(nowUs) > staleness.maxSilenceUs())
         .map(name -> name + " has not come lately: push it more often than max_silence")
@@ -138,18 +146,23 @@ final class OtlpStreams {
   }
 
   private void take(ResourceMetrics resource, long connection, long nowUs) {
-    Labels sender = OtlpNames.of(resource.getResource().getAttributesList());
+    Labels attributes = OtlpNames.of(resource.getResource().getAttributesList());
+    UUID sender =
+        digestOf(
+            attributes.toMap().entrySet().stream()
+                .flatMap(it -> Stream.of(it.getKey(), it.getValue())));
     Labels origin = OtlpNames.of(resource.getResource());
     Map<MetricStream.Id, List<DataPoint>> data = new LinkedHashMap<>();
     for (ScopeMetrics scope : resource.getScopeMetricsList()) {
+      UUID ofScope = UUID.nameUUIDFromBytes(scope.getScope().toByteArray());
       for (Metric metric : scope.getMetricsList()) {
-        MetricStream.Id id = idOf(sender, scope, metric);
+        MetricStream.Id id = idOf(sender, ofScope, metric);
         DataPoint.allOf(metric)
             .forEach(one -> data.computeIfAbsent(id, first -> new ArrayList<>()).add(one));
       }
     }
     long latestNs = latestTimeNs(data.values().stream().flatMap(List::stream).toList());
-    Arrival arrival = new Arrival(nowUs, connection, OtlpNames.namesItsProcess(sender));
+    Arrival arrival = new Arrival(nowUs, connection, OtlpNames.namesItsProcess(attributes));
     List<MetricStream> present =
         data.keySet().stream().map(streams::get).filter(Objects::nonNull).toList();
     for (MetricStream stream : streams.values()) {
@@ -160,11 +173,22 @@ final class OtlpStreams {
     data.forEach((id, ofStream) -> take(id, origin, ofStream, latestNs, arrival));
   }
 
-  private static MetricStream.Id idOf(Labels sender, ScopeMetrics scope, Metric metric) {
-    List<?> spelling =
-        List.of(scope.getScope(), metric.getName(), metric.getUnit(), metric.getDataCase());
+  private static MetricStream.Id idOf(UUID sender, UUID scope, Metric metric) {
+    UUID spelling =
+        digestOf(
+            Stream.of(
+                scope.toString(), metric.getName(), metric.getUnit(), metric.getDataCase().name()));
     return new MetricStream.Id(
         sender, spelling, OtlpNames.of(metric), MetricStream.Kind.of(metric));
+  }
+
+  /** Streams are known by digests, because a resource or a scope may be as large as a request. */
+  private static UUID digestOf(Stream<String> texts) {
+    return UUID.nameUUIDFromBytes(
+        texts
+            .map(text -> text.length() + ":" + text)
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8));
   }
 
   private static long latestTimeNs(List<DataPoint> data) {
@@ -173,7 +197,9 @@ final class OtlpStreams {
 
   private void take(
       MetricStream.Id id, Labels origin, List<DataPoint> data, long latestNs, Arrival arrival) {
-    if (origin.areTooLong() || (streams.size() >= MAX_STREAMS && !streams.containsKey(id))) {
+    if (origin.areTooLong()
+        || SeriesLimits.isBeyondQueries(id.name())
+        || (streams.size() >= MAX_STREAMS && !streams.containsKey(id))) {
       points.refuse(id.name(), Unknown.TOO_MANY_SERIES);
       return;
     }
@@ -226,6 +252,7 @@ final class OtlpStreams {
     stream.onNewData(data, requestTimeNs, arrival.atUs());
     if (outcome == Arrivals.Outcome.NEW && data.hasValue()) {
       point.take(data);
+      points.reweigh(stream.name(), id);
     }
     boolean hidesReset = followsRestart && point.seemsToGoOn();
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;

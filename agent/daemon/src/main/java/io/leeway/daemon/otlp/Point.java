@@ -23,6 +23,9 @@ final class Point {
     static final Part SUM = new Part("_sum", "", "");
   }
 
+  /** What the next cumulative data point of an exponential histogram is compared with. */
+  private record Cumulative(ExponentialCounts counts, long zeros, long timeNs) {}
+
   private static final class Value {
     double number;
 
@@ -42,6 +45,8 @@ final class Point {
   /** More than OpenTelemetry's 160 buckets for each sign, with some changes of scale. */
   private static final int MAX_PARTS = 1_000;
 
+  private static final int BYTES = 500;
+  private static final int BYTES_PER_PART = 300;
   private static final String QUANTILE = "quantile";
 
   final MetricStream stream;
@@ -49,7 +54,7 @@ final class Point {
   private final Labels labels;
   private final Map<Part, Value> values = new LinkedHashMap<>();
   private @Nullable List<Double> bounds;
-  private @Nullable ExponentialHistogramDataPoint lastCumulative;
+  private @Nullable Cumulative lastCumulative;
   private @Nullable Unknown problem;
   private boolean seemsToGoOn;
   private boolean isNew = true;
@@ -121,21 +126,28 @@ final class Point {
     }
     put(Part.COUNT, (double) data.getCount());
     put(Part.SUM, data.hasSum() ? data.getSum() : Double.NaN);
-    ExponentialCounts added = ExponentialCounts.of(data);
+    ExponentialCounts counts = ExponentialCounts.of(data);
+    ExponentialCounts added = counts;
     long zeros = data.getZeroCount();
-    ExponentialHistogramDataPoint last = lastCumulative;
+    Cumulative last = lastCumulative;
     if (last != null && !startsAfter(last, data)) {
-      ExponentialCounts since = added.minus(ExponentialCounts.of(last));
-      if (!since.hasFallen() && zeros >= last.getZeroCount()) {
+      ExponentialCounts since = added.minus(last.counts());
+      if (!since.hasFallen() && zeros >= last.zeros()) {
         added = since;
-        zeros -= last.getZeroCount();
+        zeros -= last.zeros();
       }
     }
-    lastCumulative = isOfDeltas() ? null : data;
+    lastCumulative =
+        isOfDeltas() ? null : new Cumulative(counts, data.getZeroCount(), data.getTimeUnixNano());
     added.forEach(this::addToBucket);
     if (zeros > 0) {
       addToBucket(Buckets.zero(data.getZeroThreshold()), (double) zeros);
     }
+  }
+
+  /** Returns about how much memory it takes. */
+  int bytes() {
+    return BYTES + labels.bytes() + BYTES_PER_PART * values.size();
   }
 
   /** Whether no collection that has closed has had it. */
@@ -156,10 +168,9 @@ final class Point {
   }
 
   /** A start that equals the data point's own time is not known, and shows no restart. */
-  private static boolean startsAfter(
-      ExponentialHistogramDataPoint last, ExponentialHistogramDataPoint data) {
+  private static boolean startsAfter(Cumulative last, ExponentialHistogramDataPoint data) {
     long startNs = data.getStartTimeUnixNano();
-    return last.getTimeUnixNano() <= startNs && startNs < data.getTimeUnixNano();
+    return last.timeNs() <= startNs && startNs < data.getTimeUnixNano();
   }
 
   private void collect(Part part, Value value, Scrape.Builder scrape) {
@@ -168,7 +179,11 @@ final class Point {
       if (value.labels == null) {
         value.labels = labels.from(Labels.of(part.label(), part.value()));
       }
-      scrape.add(metric, value.labels, value.number);
+      if (value.total == null) {
+        scrape.add(metric, value.labels, value.number);
+      } else {
+        value.total.addTo(scrape, metric, value.labels);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesProbe;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.FakeEndpoint;
 import io.leeway.daemon.input.InputSample;
@@ -56,7 +57,12 @@ final class MessyExporter implements MessyInput {
     this.origin = wild.oneIn(3) ? Map.of() : Map.of("job", wild.oneOf(List.of("a", "b")));
     this.input =
         new PrometheusInput(
-            endpoint.url(), Labels.of(origin), Map.of(), Map.of(), Sampling.DEFAULT);
+            endpoint.url(),
+            Labels.of(origin),
+            Map.of(),
+            Map.of(),
+            Sampling.DEFAULT,
+            new SeriesProbe());
     input.addFeeds(store);
     for (String metric : METRICS) {
       for (String k : List.of("a", "b", "c", wild.oneIn(4) ? "a" : "d")) {

@@ -112,6 +112,25 @@ class NginxInputTest {
     assertThat(sampleAfter(100).get("error_rate")).isNaN();
   }
 
+  @Test
+  void aClientsRequestForTheStatusPagesPathCounts() throws IOException {
+    log("/page", 502);
+    log("/a", 200);
+    log(status.lastTarget(), 200);
+    assertThat(sampleAfter(2).get("error_rate")).isEqualTo(50);
+  }
+
+  @Test
+  void aLineInAnotherFormatLeavesTheErrorRateUnknownForAWindow() throws IOException {
+    log("/a", 200);
+    Files.writeString(log, "{\"status\":500}\n", APPEND);
+    assertThat(sampleAfter(2).get("error_rate")).isNaN();
+    for (int second = 0; second < 5; second++) {
+      sampleAfter(0);
+    }
+    assertThat(sampleAfter(0).get("error_rate")).isZero();
+  }
+
   private InputSample sampleAfter(int clientRequests) {
     requests += clientRequests + 1;
     status.serve(

@@ -24,6 +24,21 @@ class PageTest {
     }
   }
 
+  @Test
+  void anOpenMetricsPageIsWholeOnlyWithItsLastLine() throws IOException {
+    String reply =
+        "HTTP/1.0 200 OK\r\nContent-Type: application/openmetrics-text; version=1.0.0\r\n\r\njobs 12\n";
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Page page =
+          new Page(URI.create("http://localhost:" + server.getLocalPort()), Duration.ofSeconds(30));
+      new Thread(() -> replyOnce(server, reply)).start();
+      assertThatThrownBy(() -> page.fetch(line -> {})).hasMessageContaining("cut short");
+
+      new Thread(() -> replyOnce(server, reply + "# EOF\n")).start();
+      page.fetch(line -> {});
+    }
+  }
+
   private static void replyOnce(ServerSocket server, String reply) {
     try (Socket socket = server.accept()) {
       socket.getOutputStream().write(reply.getBytes(UTF_8));

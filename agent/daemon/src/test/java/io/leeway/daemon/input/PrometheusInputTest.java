@@ -4,14 +4,28 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
+import io.leeway.agent.series.SeriesProbe;
 import io.leeway.daemon.FakeEndpoint;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PrometheusInputTest {
   private final FakeEndpoint endpoint = new FakeEndpoint();
+  private final SeriesProbe clock = new SeriesProbe();
   private final Reader reader =
       new Reader(
           new PrometheusInput(
@@ -19,7 +33,9 @@ class PrometheusInputTest {
               Labels.of("job", "web"),
               Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
               Map.of("served", SeriesName.parse("served_total")),
-              Sampling.DEFAULT));
+              Sampling.DEFAULT,
+              clock),
+          clock);
 
   @AfterEach
   void close() {
@@ -150,5 +166,94 @@ class PrometheusInputTest {
       served = reader.next().get("served");
     }
     assertThat(served).isEqualTo(900);
+  }
+
+  @Test
+  void aPagesOwnUpSeriesAreKeptBesideTheAgents() {
+    reader.series.want("up");
+    endpoint.serve("up{job=\"db\"} 0\n");
+    reader.next();
+    assertThat(reader.series.read("up"))
+        .isEqualTo("[job, web]=1.0 [exported_job, db, job, web]=0.0");
+
+    endpoint.fail();
+    reader.next();
+    assertThat(reader.series.read("up")).isEqualTo("INPUT_FAILED");
+
+    endpoint.serve("up 0\n");
+    reader.next();
+    assertThat(reader.series.read("up")).isEqualTo("AMBIGUOUS");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"OK\n", "Service Unavailable"})
+  void aPageWithTextButNoSampleIsNoExportersPage(String text) {
+    reader.series.want("up", "x");
+    endpoint.serve("x 700\n");
+    reader.next();
+    endpoint.serve(text);
+    reader.next();
+    assertThat(reader.series.read("x")).isEqualTo("INPUT_FAILED");
+    assertThat(reader.series.read("up")).isEqualTo("[job, web]=0.0");
+  }
+
+  @Test
+  void aSampleThatWasStampedLongAgoIsNotCurrent() {
+    reader.series.want("old", "text", "open");
+    long nowS = clock.wallUs() / 1_000_000;
+    endpoint.serve(
+        "old 1 %d\ntext 2 %d\nopen 3 %d.5\n".formatted((nowS - 600) * 1_000, nowS * 1_000, nowS));
+    reader.next();
+    assertThat(reader.series.read("old")).isEqualTo("INPUT_FAILED");
+    assertThat(reader.series.read("text")).isEqualTo("[job, web]=2.0");
+    assertThat(reader.series.read("open")).isEqualTo("[job, web]=3.0");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RATE", "DERIV"})
+  void aSlowScrapeMayHaveBeenTakenAtAnyTimeWhileItLasted(WindowCall.Function function) {
+    ServerExpression speed =
+        WindowCall.of(function, SeriesSelector.of("sent"), Duration.ofSeconds(10));
+    reader.series.want(speed);
+    for (int second = 1; second < 40; second++) {
+      long takesUs = second == 20 ? 600_000 : 0;
+      endpoint.onRequest(() -> clock.nowUs += takesUs);
+      endpoint.serve("sent " + (1_000 * second + takesUs / 1_200) + "\n");
+      clock.nowUs = (second - 1) * 1_000_000L;
+      reader.next();
+      if (second > 10) {
+        KeyedValue value =
+            clock.store.read(speed, clock.nowUs + 1, clock.nowUs + 1).values().get(0);
+        assertThat(1_000.0).isBetween(value.lo(), value.hi());
+        assertThat(value.hi() - value.lo()).isLessThan(second < 20 || second > 30 ? 1e-6 : 1_000);
+      }
+    }
+  }
+
+  @Test
+  void longLabelsCostOnlyTheLargestMetrics() {
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true, SeriesLimits.INPUT_BYTES);
+    PageParser parser = new PageParser(scrape, Map.of(), 0);
+    for (String metric : List.of("a", "b", "c", "d")) {
+      for (int i = 0; i < 4_900; i++) {
+        parser.onLine("%s{k=\"%d%s\"} 1".formatted(metric, i, "x".repeat(900)));
+      }
+    }
+    parser.onLine("small 1");
+    Scrape built = scrape.build();
+    assertThat(built.metrics().values())
+        .anyMatch(family -> family.problem() == Unknown.TOO_MANY_SERIES);
+    assertThat(built.family("small").series()).hasSize(1);
+    assertThat(parser.parsedLabels().size()).isLessThan(15_000);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 311: a rate that is made a gauge has no interval for a slow scrape's time")
+  void aSlowScrapeDoesNotRaiseARateThatIsAGauge() {
+    endpoint.serve("served_total 1000\n");
+    reader.next();
+    endpoint.onRequest(() -> clock.nowUs += 600_000);
+    endpoint.serve("served_total 2600\n");
+    assertThat((Double) reader.next().get("served")).isIn(1_000.0, Double.NaN);
   }
 }

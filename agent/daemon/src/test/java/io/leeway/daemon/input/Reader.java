@@ -6,10 +6,15 @@ import java.io.IOException;
 /** Samples an input once a second, on a clock of its own. */
 final class Reader {
   private final Input input;
-  final SeriesProbe series = new SeriesProbe();
+  final SeriesProbe series;
   private String problem = "";
 
   Reader(Input input) {
+    this(input, new SeriesProbe());
+  }
+
+  Reader(Input input, SeriesProbe series) {
+    this.series = series;
     this.input = input;
     input.addFeeds(series.store);
   }

@@ -10,8 +10,11 @@ import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.time.TimeInterval;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +131,71 @@ class StatsdSeriesTest {
     assertThat(readAfter(1, "degrees")).isEqualTo("MALFORMED");
     send("degrees:5|g", "degrees:+1|g", "degrees:-2|g");
     assertThat(readAfter(1, "degrees")).isEqualTo("4.0");
+  }
+
+  @Test
+  void oneWildTimingLeavesNoTraceOnceItHasLeftTheWindow() {
+    ServerExpression rate =
+        WindowCall.of(
+            WindowCall.Function.RATE, SeriesSelector.of("wait_sum"), Duration.ofSeconds(2));
+    send("wait:1799172000000000000|ms");
+    for (int second = 0; second < 20; second++) {
+      send("wait:1|ms");
+      readAfter(1, rate);
+    }
+    KeyedValue value = probe.store.read(rate, probe.nowUs + 1, probe.nowUs + 1).values().get(0);
+    assertThat(value.lo()).isBetween(0.000_999_999, 0.001);
+    assertThat(value.hi()).isBetween(0.001, 0.001_000_001);
+
+    readAfter(1, rate);
+    assertThat(readAfter(1, rate)).isEqualTo("0.0");
+  }
+
+  @Test
+  void aSilentGaugeIsUnknownHoweverManyOtherNamesThereAre() {
+    readAfter(0, "depth");
+    for (int i = 0; i < 15_000; i++) {
+      send("wait" + i + ":1|ms");
+    }
+    List<String> gauges = List.of("depth", "pool", "queue", "sessions", "workers", "zombies");
+    gauges.forEach(gauge -> send(gauge + ":900|g|#worker:1"));
+    readAfter(11, "depth");
+    gauges.forEach(gauge -> send(gauge + ":5|g|#worker:2"));
+    assertThat(gauges)
+        .allSatisfy(gauge -> assertThat(readAfter(0, gauge)).isEqualTo("INPUT_FAILED"));
+  }
+
+  @Test
+  void namesThatNoQueryCouldSpellTakeNoRoom() {
+    readAfter(0, "hits");
+    send("hits:1|c|#k:a", "hits:1|c|#k:b");
+    for (int i = 0; i < SeriesLimits.SERIES_PER_INPUT; i++) {
+      send("n" + i + "x".repeat(1_000) + ":1|c");
+    }
+    assertThat(readAfter(10, "hits")).isEqualTo("[k, a]=1.0 [k, b]=1.0");
+  }
+
+  @Test
+  void histogramsThatGrowTooLargeCostOnlyTheirOwnMetric() {
+    readAfter(0, "hits");
+    send("hits:1|c");
+    for (int i = 0; i < 500; i++) {
+      send("wide:1e-11:1e300:-1e-11:-1e300|h|#k:" + i);
+    }
+    assertThat(readAfter(10, "wide_count")).isEqualTo("TOO_MANY_SERIES");
+    assertThat(readAfter(0, "hits")).isEqualTo("1.0");
+  }
+
+  @Test
+  void aMetricNamedUpIsLikeAnyOther() {
+    SeriesProbe agent = new SeriesProbe();
+    StatsdPort port = new StatsdPort(agent.store);
+    agent.want("up");
+    port.sample(0);
+    agent.nowUs = 10_000_000;
+    port.receive("up:0|g".getBytes(StandardCharsets.UTF_8), agent.nowUs);
+    port.sample(agent.nowUs);
+    assertThat(agent.read("up")).isEqualTo("0.0");
   }
 
   private void send(String... lines) {

@@ -3,6 +3,7 @@ package io.leeway.daemon.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,15 @@ class StatsdTotalsTest {
   void aRiseThatCannotBeCountedLeavesItsCounterUnknown(String nonsense) {
     send("hits:1|c", nonsense, "hits:1|c");
     assertThat(totals.counter("hits", 0)).isNaN();
+  }
+
+  @Test
+  void aTotalThatHasGrownTooLargeToShowItsRisesStartsAgain() {
+    send("hits:1e15|c", "hits:0.01|c");
+    assertThat(totals.counter("hits", 0)).isNaN();
+
+    totals.onLine(Objects.requireNonNull(StatsdLine.parse("hits:0.01|c")), SILENCE_US + 1);
+    assertThat(totals.counter("hits", SILENCE_US + 1)).isEqualTo(0.01);
   }
 
   private void send(String... lines) {

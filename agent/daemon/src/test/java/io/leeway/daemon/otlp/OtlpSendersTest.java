@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.opentelemetry.proto.metrics.v1.MetricsData;
+import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,5 +193,24 @@ class OtlpSendersTest extends OtlpFixture {
     }
     pushAfter(5, "a", counter(DELTA, 135, 500));
     assertThat(probe.read(rate)).isNotEqualTo("100.0");
+  }
+
+  @Test
+  void aSmallRequestOfVeryManyDataPointsIsRefusedBeforeItIsBuilt() throws IOException {
+    byte[] text =
+        json("a", "{'name':'x','gauge':{'dataPoints':[" + "{},".repeat(300_000) + "{}]}}");
+    MetricsData.Builder request = parse("a", gauge(100, "x", 1)).toBuilder();
+    request
+        .getResourceMetricsBuilder(0)
+        .getScopeMetricsBuilder(0)
+        .getMetricsBuilder(0)
+        .getGaugeBuilder()
+        .addAllDataPoints(Collections.nCopies(300_000, NumberDataPoint.getDefaultInstance()));
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+      assertThat(post(server, JSON, text)).isEqualTo(413);
+      assertThat(post(server, "application/x-protobuf", request.build().toByteArray()))
+          .isEqualTo(413);
+      assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
+    }
   }
 }

@@ -24,6 +24,10 @@ final class BucketCounts {
     counts[index - first] += count;
   }
 
+  int length() {
+    return counts.length;
+  }
+
   void forEach(Visitor visitor) {
     for (int i = 0; i < counts.length; i++) {
       if (counts[i] > 0) {

@@ -32,6 +32,6 @@ public final class Counter implements Instrument {
   @Override
   public synchronized void collect(Scrape.Builder scrape) {
     total.add((double) increments.sumThenReset());
-    scrape.add(metric, labels, total.value());
+    total.addTo(scrape, metric, labels);
   }
 }

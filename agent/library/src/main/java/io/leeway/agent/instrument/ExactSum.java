@@ -1,5 +1,8 @@
 package io.leeway.agent.instrument;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.protocol.number.Range;
 import java.math.BigDecimal;
 import java.util.Arrays;
 
@@ -10,7 +13,7 @@ import java.util.Arrays;
  */
 public final class ExactSum {
   /** The doubles that add up to the sum, smallest first. */
-  private double[] parts = new double[1];
+  private double[] parts = new double[2];
 
   private int size = 1;
 
@@ -22,6 +25,10 @@ public final class ExactSum {
 
   /** Adds a term. After an infinity, a NaN or an overflow, the sum is NaN for good. */
   public void add(double term) {
+    // Room is made first, so that running out of memory cannot leave the sum half changed.
+    if (size == parts.length) {
+      parts = Arrays.copyOf(parts, size + 1);
+    }
     double carried = term;
     int kept = 0;
     for (int i = 0; i < size; i++) {
@@ -36,11 +43,34 @@ public final class ExactSum {
     if (!Double.isFinite(carried)) {
       kept = 0;
       carried = Double.NaN;
-    } else if (kept == parts.length) {
-      parts = Arrays.copyOf(parts, kept + 1);
     }
     parts[kept] = carried;
     size = kept + 1;
+  }
+
+  /** Adds the sum to a scrape as a total, with what rounding takes from it. */
+  public void addTo(Scrape.Builder scrape, String metric, Labels labels) {
+    if (scrape.accepts(metric)) {
+      scrape.addTotal(metric, labels, value(), residual());
+    }
+  }
+
+  /**
+   * Returns a range that holds the sum less its {@link #value}. It is zero only if that is exact.
+   */
+  public Range residual() {
+    if (size == 1) {
+      return Range.exactly(0);
+    }
+    ExactSum rest = new ExactSum();
+    rest.parts = parts.clone();
+    rest.size = size;
+    rest.add(-value());
+    double nearest = rest.value();
+    rest.add(-nearest);
+    return rest.value() == 0
+        ? Range.exactly(nearest)
+        : new Range(Math.nextDown(nearest), Math.nextUp(nearest));
   }
 
   /** Returns the double that is nearest to the sum. */

@@ -17,6 +17,8 @@ public final class Histogram implements Instrument {
   /** Values nearer to zero than this, about 1e-12, share one bucket. */
   private static final double ZERO_THRESHOLD = 0x1p-40;
 
+  private static final int BYTES_PER_LABELLED_BUCKET = 250;
+
   private enum Kind {
     NEGATIVE,
     ZERO,
@@ -76,9 +78,16 @@ public final class Histogram implements Instrument {
     }
   }
 
+  /** Returns about how much memory its buckets take. */
+  public synchronized int bytes() {
+    return Double.BYTES * (positive.length() + negative.length())
+        + BYTES_PER_LABELLED_BUCKET * bucketLabels.size();
+  }
+
   @Override
   public synchronized void collect(Scrape.Builder scrape) {
-    scrape.add(metric + "_count", labels, count).add(metric + "_sum", labels, sum.value());
+    scrape.add(metric + "_count", labels, count);
+    sum.addTo(scrape, metric + "_sum", labels);
     if (scrape.accepts(metric)) {
       collectExponential(scrape);
     }
@@ -88,11 +97,18 @@ public final class Histogram implements Instrument {
   }
 
   private void collectExponential(Scrape.Builder scrape) {
-    negative.forEach((index, held) -> scrape.add(metric, labelsOf(Kind.NEGATIVE, index), held));
+    negative.forEach((index, held) -> collect(Kind.NEGATIVE, index, held, scrape));
     if (zeros > 0) {
-      scrape.add(metric, labelsOf(Kind.ZERO, 0), zeros);
+      collect(Kind.ZERO, 0, zeros, scrape);
     }
-    positive.forEach((index, held) -> scrape.add(metric, labelsOf(Kind.POSITIVE, index), held));
+    positive.forEach((index, held) -> collect(Kind.POSITIVE, index, held, scrape));
+  }
+
+  /** No more labels are made once the metric has gone over a limit. */
+  private void collect(Kind kind, int index, double held, Scrape.Builder scrape) {
+    if (scrape.accepts(metric)) {
+      scrape.add(metric, labelsOf(kind, index), held);
+    }
   }
 
   private void collectClassic(Scrape.Builder scrape) {

@@ -16,14 +16,17 @@ import java.util.function.Function;
  * <p>Nothing fails when a metric has too many series: it becomes unknown until the process ends.
  */
 public final class Instruments implements Instrument {
-  private final SeriesTable<Labels, Instrument> table = new SeriesTable<>();
+  /**
+   * The program makes these itself and keeps them on its own heap, so only their number is limited.
+   */
+  private final SeriesTable<Labels, Instrument> table = new SeriesTable<>(instrument -> 0);
 
   public Counter counter(String metric, String... labels) {
     return find(Counter.class, metric, labels, 1, it -> new Counter(metric, it));
   }
 
   public LabelledGauge gauge(String metric, String... labels) {
-    return find(LabelledGauge.class, metric, labels, 1, it -> new LabelledGauge(metric, it));
+    return find(LabelledGauge.class, metric, labels, 1, it -> new LabelledGauge(metric, it, table));
   }
 
   public Histogram histogram(String metric, String... labels) {

@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +30,32 @@ public final class SeriesTable<K, T> {
   /** If more metrics than this are refused, any that is not in the table is unknown. */
   private static final int MAX_REFUSED = 1_000;
 
-  private record Weighed<T>(T entry, int series) {}
+  private record Weighed<T>(T entry, int series, int bytes) {}
 
   private final class Metric {
     final Map<K, Weighed<T>> entries = new LinkedHashMap<>();
     int series;
+    long bytes;
   }
 
   private final Map<String, Metric> metrics = new HashMap<>();
+  private final ToIntFunction<T> bytesOf;
+  private long maxBytes = SeriesLimits.INPUT_BYTES;
   private int series;
+  private long bytes;
   private Map<String, Unknown> refused = new HashMap<>();
 
   /** Refused until the last {@link #readmit}, so not all their senders have been heard again. */
   private Map<String, Unknown> readmitted = Map.of();
+
+  /** Makes an empty table, with a function that says about how much memory an entry takes. */
+  public SeriesTable(ToIntFunction<T> bytesOf) {
+    this.bytesOf = bytesOf;
+  }
+
+  public synchronized void limitBytes(long most) {
+    maxBytes = most;
+  }
 
   /**
    * The entry, which is made if it is new; or null if the metric is over a limit.
@@ -48,26 +64,56 @@ public final class SeriesTable<K, T> {
    */
   public synchronized @Nullable T find(String name, K key, int weight, Supplier<T> create) {
     if (refused.containsKey(name)
+        || SeriesLimits.isBeyondQueries(name)
         || (refused.size() >= MAX_REFUSED && !metrics.containsKey(name))) {
       return null;
     }
     Metric metric = metrics.computeIfAbsent(name, first -> new Metric());
     Weighed<T> found = metric.entries.get(key);
     if (found == null) {
-      found = new Weighed<>(create.get(), weight);
+      T entry = create.get();
+      found = new Weighed<>(entry, weight, bytesOf.applyAsInt(entry));
       metric.entries.put(key, found);
-      metric.series += weight;
-      series += weight;
+      count(metric, found, 1);
       keepWithinLimits(name, metric);
     }
     return refused.containsKey(name) ? null : found.entry();
+  }
+
+  /** Takes an entry's size anew, which may put a metric over a limit. */
+  public synchronized void reweigh(String name, K key) {
+    Metric metric = metrics.get(name);
+    Weighed<T> before = metric == null ? null : metric.entries.get(key);
+    if (metric != null && before != null && bytesOf.applyAsInt(before.entry()) != before.bytes()) {
+      Weighed<T> after =
+          new Weighed<>(before.entry(), before.series(), bytesOf.applyAsInt(before.entry()));
+      metric.entries.put(key, after);
+      count(metric, before, -1);
+      count(metric, after, 1);
+      keepWithinLimits(name, metric);
+    }
+  }
+
+  /** Frees an entry's place, and returns the entry if there was one. */
+  public synchronized @Nullable T remove(String name, K key) {
+    Metric metric = metrics.get(name);
+    Weighed<T> removed = metric == null ? null : metric.entries.remove(key);
+    if (metric == null || removed == null) {
+      return null;
+    }
+    count(metric, removed, -1);
+    if (metric.entries.isEmpty()) {
+      metrics.remove(name);
+    }
+    return removed.entry();
   }
 
   /** Gives a metric up, so that it is unknown until it has been readmitted. */
   public synchronized void refuse(String name, Unknown reason) {
     Metric dropped = metrics.remove(name);
     series -= dropped == null ? 0 : dropped.series;
-    if (dropped != null || refused.size() < MAX_REFUSED) {
+    bytes -= dropped == null ? 0 : dropped.bytes;
+    if (dropped != null || (refused.size() < MAX_REFUSED && !SeriesLimits.isBeyondQueries(name))) {
       refused.put(name, reason);
     }
   }
@@ -86,12 +132,14 @@ public final class SeriesTable<K, T> {
   }
 
   public synchronized void removeIf(Predicate<T> gone) {
-    series = 0;
     for (Metric metric : metrics.values()) {
-      if (metric.entries.values().removeIf(it -> gone.test(it.entry()))) {
-        metric.series = metric.entries.values().stream().mapToInt(Weighed::series).sum();
+      for (Iterator<Weighed<T>> all = metric.entries.values().iterator(); all.hasNext(); ) {
+        Weighed<T> one = all.next();
+        if (gone.test(one.entry())) {
+          all.remove();
+          count(metric, one, -1);
+        }
       }
-      series += metric.series;
     }
     metrics.values().removeIf(metric -> metric.entries.isEmpty());
   }
@@ -123,10 +171,26 @@ public final class SeriesTable<K, T> {
       refuse(name, Unknown.TOO_MANY_SERIES);
     }
     while (series > SeriesLimits.SERIES_PER_INPUT) {
-      refuse(
-          Collections.max(metrics.entrySet(), Comparator.comparingInt(it -> it.getValue().series))
-              .getKey(),
-          Unknown.TOO_MANY_SERIES);
+      refuseLargest(metric -> metric.series);
     }
+    while (bytes > maxBytes) {
+      refuseLargest(metric -> metric.bytes);
+    }
+  }
+
+  private void refuseLargest(ToLongFunction<Metric> size) {
+    refuse(
+        Collections.max(
+                metrics.entrySet(), Comparator.comparingLong(it -> size.applyAsLong(it.getValue())))
+            .getKey(),
+        Unknown.TOO_MANY_SERIES);
+  }
+
+  /** Adds an entry to the totals, or takes it off them if the sign is -1. */
+  private void count(Metric metric, Weighed<T> entry, int sign) {
+    metric.series += sign * entry.series();
+    series += sign * entry.series();
+    metric.bytes += (long) sign * entry.bytes();
+    bytes += (long) sign * entry.bytes();
   }
 }

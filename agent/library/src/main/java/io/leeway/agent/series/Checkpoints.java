@@ -17,14 +17,16 @@ final class Checkpoints {
   private final long spanUs;
   private final int fields;
 
-  /** Two rings. The rows are in one array, since thousands of agents may share a heap. */
+  /** Three rings. The rows are in one array, since thousands of agents may share a heap. */
   private long[] timesUs = {};
 
+  private long[] doubtsUs = {};
   private Values cells = Values.NONE;
   private int width;
   private int first;
   private int size;
   private long nowUs;
+  private long nowDoubtUs;
   private boolean filled;
 
   /**
@@ -39,8 +41,9 @@ final class Checkpoints {
   }
 
   /** Moves the end of the span. Returns why the rows do not cover it, or null if they do. */
-  @Nullable Unknown advanceTo(long atUs) {
-    nowUs = atUs;
+  @Nullable Unknown advanceTo(ScrapeContext scrape) {
+    nowUs = scrape.atUs();
+    nowDoubtUs = scrape.doubtUs();
     if (size == 0) {
       return Unknown.WINDOW_FILLING;
     }
@@ -58,13 +61,14 @@ final class Checkpoints {
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
   boolean offer(Values row) {
-    if (size > 0 && ageUs(size - 1) < spanUs / STEPS) {
+    if (size > 0 && ageUs(size - 1) < spacingUs()) {
       return false;
     }
     if (size == timesUs.length) {
       grow();
     }
     timesUs[slot(size)] = nowUs;
+    doubtsUs[slot(size)] = nowDoubtUs;
     cells.copy(indexOf(size, 0), row, 0, width);
     size++;
     return true;
@@ -104,6 +108,16 @@ final class Checkpoints {
     return timesUs[slot(row)];
   }
 
+  /** Returns how much later than its time a row may have been sampled. */
+  long doubtUs(int row) {
+    return doubtsUs[slot(row)];
+  }
+
+  /** Returns the least time between two rows. */
+  long spacingUs() {
+    return spanUs / STEPS;
+  }
+
   long ageUs(int row) {
     return nowUs - timeUs(row);
   }
@@ -115,12 +129,15 @@ final class Checkpoints {
 
   private void grow() {
     long[] nextTimesUs = new long[size + GROWTH];
+    long[] nextDoubtsUs = new long[nextTimesUs.length];
     Values nextCells = new Values(nextTimesUs.length * width);
     for (int row = 0; row < size; row++) {
       nextTimesUs[row] = timeUs(row);
+      nextDoubtsUs[row] = doubtUs(row);
       nextCells.copy(row * width, cells, indexOf(row, 0), width);
     }
     timesUs = nextTimesUs;
+    doubtsUs = nextDoubtsUs;
     cells = nextCells;
     first = 0;
   }

@@ -10,13 +10,23 @@ import org.jspecify.annotations.Nullable;
 final class Delay implements Stage {
   private final Checkpoints past;
 
-  Delay(long offsetUs) {
+  private final long offsetUs;
+  private final long longestStepUs;
+
+  /** Samples that are further apart than the longest step have an outage between them. */
+  Delay(long offsetUs, long longestStepUs) {
+    this.offsetUs = offsetUs;
+    this.longestStepUs = longestStepUs;
     this.past = new Checkpoints(offsetUs, 1);
   }
 
   @Override
   public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
-    Unknown problem = past.advanceTo(scrape.atUs());
+    Unknown problem = past.advanceTo(scrape);
+    if (problem == null
+        && Math.abs(past.ageUs(0) - offsetUs) > past.spacingUs() + longestStepUs / 2) {
+      problem = Unknown.INPUT_FAILED;
+    }
     if (scrape.isWhole()) {
       past.offer(values);
       values.copy(0, past.cells(), past.indexOf(0, 0), values.size());

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the expressions up to date whenever a feed changes, one feed at a time and the oldest
@@ -29,7 +30,10 @@ final class Evaluator {
   private final Graph graph;
   private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
-  private Request adopted = requested;
+  private @Nullable Request adopted = requested;
+
+  /** It stays set if a change throws, after which no node can be trusted. */
+  private boolean isChanging;
 
   /** The cells that the graph's nodes are charged, or more if some have been freed since. */
   private long cells;
@@ -59,25 +63,46 @@ final class Evaluator {
   }
 
   synchronized void add(Feed feed) {
-    graph.add(feed);
+    change(() -> graph.add(feed));
   }
 
   synchronized void remove(Feed feed) {
-    graph.remove(feed);
-    feed.onClose();
-    evaluate(leaf -> leaf.onFailure(feed));
+    change(
+        () -> {
+          graph.remove(feed);
+          feed.onClose();
+          evaluate(leaf -> leaf.onFailure(feed));
+        });
   }
 
   synchronized void publish(Feed feed, Scrape scrape, ScrapeContext context) {
     if (!feed.isClosed()) {
-      feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
-      evaluate(leaf -> leaf.take(feed, scrape, context));
+      change(
+          () -> {
+            feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
+            evaluate(leaf -> leaf.take(feed, scrape, context));
+          });
     }
   }
 
   synchronized void fail(Feed feed) {
-    feed.onFailure();
-    evaluate(leaf -> leaf.onFailure(feed));
+    change(
+        () -> {
+          feed.onFailure();
+          evaluate(leaf -> leaf.onFailure(feed));
+        });
+  }
+
+  /** Makes a change. If the last one failed half way, every expression first starts afresh. */
+  private void change(Runnable step) {
+    if (isChanging) {
+      roots.clear();
+      graph.keepOnly(List.of());
+      adopted = null;
+    }
+    isChanging = true;
+    step.run();
+    isChanging = false;
   }
 
   /**

@@ -11,6 +11,8 @@ import java.util.Set;
  * that depend on it are evaluated before a call returns, so call away from beats.
  */
 public final class Feed implements AutoCloseable {
+  private static final int MAX_NAME_CHARACTERS = 2_000_000;
+
   private final Evaluator evaluator;
   private final FeedConfig config;
   private final long maxAgeUs;
@@ -20,6 +22,7 @@ public final class Feed implements AutoCloseable {
   private boolean failed;
   private boolean closed;
   private volatile boolean listsAllItsMetrics;
+  private volatile boolean hasHadTooManyMetrics;
   private long readAtUs;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
@@ -44,12 +47,19 @@ public final class Feed implements AutoCloseable {
    *     clock, if that is the same for each scrape.
    */
   public void publish(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, config.newCounters(), true));
+    publish(scrape, sampledAtUs, 0);
+  }
+
+  /** Replaces all the input's series with values that were taken at some time in a span. */
+  public void publish(Scrape scrape, long earliestUs, long doubtUs) {
+    evaluator.publish(
+        this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true, null));
   }
 
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, config.newCounters(), false));
+    evaluator.publish(
+        this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false, null));
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */
@@ -72,9 +82,12 @@ public final class Feed implements AutoCloseable {
     failed = !isWhole;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
-    if (!hasHadTooManyMetrics() && !metrics.containsAll(scrape.metrics().keySet())) {
+    if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
       Set<String> all = new HashSet<>(metrics);
       all.addAll(scrape.metrics().keySet());
+      long characters = all.stream().mapToLong(String::length).sum();
+      hasHadTooManyMetrics =
+          all.size() > SeriesLimits.SERIES_PER_INPUT || characters > MAX_NAME_CHARACTERS;
       metrics = Set.copyOf(all);
     }
   }
@@ -95,7 +108,7 @@ public final class Feed implements AutoCloseable {
   /** Whether the input has ever had the metric, or nothing rules out that it has. */
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
-        && (!listsAllItsMetrics || hasHadTooManyMetrics() || hasHad(metric));
+        && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
   }
 
   boolean hasHad(String metric) {
@@ -128,9 +141,5 @@ public final class Feed implements AutoCloseable {
 
   long freshUntilUs() {
     return readAtUs + maxAgeUs;
-  }
-
-  private boolean hasHadTooManyMetrics() {
-    return metrics.size() > SeriesLimits.SERIES_PER_INPUT;
   }
 }

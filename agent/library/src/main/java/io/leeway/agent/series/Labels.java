@@ -21,6 +21,7 @@ public final class Labels {
 
   public static final Labels NONE = new Labels(NO_PAIRS, NO_PAIRS);
 
+  private static final int BYTES_PER_LABEL = 56;
   private static final String EXPORTED = "exported_";
 
   /** The multiplier of Fibonacci hashing. */
@@ -129,6 +130,11 @@ public final class Labels {
    */
   int cells() {
     return size() + lengthOf(own) / Double.BYTES;
+  }
+
+  /** Returns about how much memory they take, with the text that they were parsed from. */
+  public int bytes() {
+    return BYTES_PER_LABEL * (size() + 2) + 2 * length();
   }
 
   /** Whether they are over {@link SeriesLimits#LABEL_CHARACTERS}. */

@@ -30,9 +30,9 @@ record Moments(WindowCall call) implements Summary {
   }
 
   @Override
-  public void describe(long timeUs, Range value, Values summary) {
+  public void describe(long timeUs, long doubtUs, Range value, Values summary) {
     summary.set(COUNT, ONE);
-    summary.set(MEAN_TIME, Windows.seconds(timeUs));
+    summary.set(MEAN_TIME, Windows.seconds(timeUs).hull(Windows.seconds(timeUs + doubtUs)));
     summary.set(MEAN_VALUE, value);
     summary.set(TIME_TIME, ZERO);
     summary.set(TIME_VALUE, ZERO);

@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,24 +29,29 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
    * The series of one metric, and a value for each.
    *
    * @param upperValues the same array, unless each value is only known to be in a range
+   * @param residuals by index, what rounding has taken from each total that the agent keeps exactly
    * @param problem why they are not given, though the input may have some
    */
   public record Family(
-      List<Labels> series, double[] values, double[] upperValues, @Nullable Unknown problem) {
+      List<Labels> series,
+      double[] values,
+      double[] upperValues,
+      Map<Integer, Range> residuals,
+      @Nullable Unknown problem) {
     private static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
 
     public static Family of(List<Labels> series, double[] values) {
-      return new Family(series, values, values, null);
+      return new Family(series, values, values, Map.of(), null);
     }
 
     /** Makes one series without labels, for an input that no window will be taken of. */
     public static Family within(double lo, double hi) {
-      return new Family(List.of(Labels.NONE), new double[] {lo}, new double[] {hi}, null);
+      return new Family(List.of(Labels.NONE), new double[] {lo}, new double[] {hi}, Map.of(), null);
     }
 
     public static Family unknown(Unknown problem) {
-      return new Family(List.of(), new double[0], new double[0], problem);
+      return new Family(List.of(), new double[0], new double[0], Map.of(), problem);
     }
 
     /** Writes one series' value into an array. A range with an open end is unknown. */
@@ -70,16 +77,28 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
   /** Gathers series in any order, within {@link SeriesLimits}. */
   public static final class Builder {
+    /** The names of the metrics that are left out may take one part in so many of the bytes. */
+    private static final int NAMES_SHARE = 8;
+
     private final Predicate<String> wanted;
     private final Map<String, Gathered> gathered = new HashMap<>();
     private final Map<String, Family> unknown = new HashMap<>();
     private Family others = Family.NONE;
     private final Set<String> mayBeOld = new HashSet<>();
+    private final long maxBytes;
     private int seriesCount;
+    private long seriesBytes;
+    private long nameBytes;
 
     /** Of a metric that is not wanted, only the name is kept. */
     public Builder(Predicate<String> wanted) {
+      this(wanted, Long.MAX_VALUE);
+    }
+
+    /** Gathers series whose labels nothing else holds, and so must be kept within a size. */
+    public Builder(Predicate<String> wanted, long maxBytes) {
       this.wanted = wanted;
+      this.maxBytes = maxBytes;
     }
 
     /** Notes that the input has the metric, and says whether its series are worth adding. */
@@ -102,14 +121,32 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       }
       family.add(labels, value);
       seriesCount++;
+      seriesBytes += labels.bytes();
       if (!labels.areWellFormed()) {
         unknown(metric, Unknown.MALFORMED);
       } else if (family.series.size() > SeriesLimits.SERIES_PER_METRIC || labels.areTooLong()) {
         unknown(metric, Unknown.TOO_MANY_SERIES);
       } else if (seriesCount > SeriesLimits.SERIES_PER_INPUT) {
-        unknown(largestMetric(), Unknown.TOO_MANY_SERIES);
+        unknown(largestMetric(it -> it.series.size()), Unknown.TOO_MANY_SERIES);
+      }
+      while (seriesBytes > maxBytes) {
+        unknown(largestMetric(it -> it.bytes), Unknown.TOO_MANY_SERIES);
       }
       return this;
+    }
+
+    /** Adds a total that is exactly the value plus something in the residual. */
+    public Builder addTotal(String metric, Labels labels, double value, Range residual) {
+      add(metric, labels, value);
+      Gathered family = gathered.get(metric);
+      if (family != null && residual.lo() != 0) {
+        family.residuals.put(family.series.size() - 1, residual);
+      }
+      return this;
+    }
+
+    public long maxBytes() {
+      return maxBytes;
     }
 
     /** Says that the input has this metric, but cannot give all its series. */
@@ -119,6 +156,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
         leaveOut(metric, Family.unknown(reason));
       } else {
         seriesCount -= dropped.series.size();
+        seriesBytes -= dropped.bytes;
         unknown.put(metric, Family.unknown(reason));
       }
       return this;
@@ -150,28 +188,42 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     public Scrape build() {
       Map<String, Family> metrics = new HashMap<>(unknown);
-      gathered.forEach((name, it) -> metrics.put(name, Family.of(it.series, it.values)));
+      gathered.forEach(
+          (name, it) ->
+              metrics.put(name, new Family(it.series, it.values, it.values, it.residuals, null)));
       return new Scrape(metrics, others, mayBeOld);
     }
 
+    /**
+     * A wanted metric is always recorded, or its later series would be gathered as if they were
+     * all.
+     */
     private void leaveOut(String metric, Family family) {
-      if (unknown.size() < SeriesLimits.SERIES_PER_INPUT) {
-        unknown.putIfAbsent(metric, family);
+      if (unknown.containsKey(metric) || SeriesLimits.isBeyondQueries(metric)) {
+        return;
+      }
+      boolean hasRoom =
+          unknown.size() < SeriesLimits.SERIES_PER_INPUT && nameBytes < maxBytes / NAMES_SHARE;
+      if (hasRoom || wanted.test(metric)) {
+        unknown.put(metric, family);
+        nameBytes += metric.length();
       } else {
         othersUnknown(Unknown.TOO_MANY_SERIES);
       }
     }
 
-    private String largestMetric() {
+    private String largestMetric(ToLongFunction<Gathered> size) {
       return Collections.max(
-              gathered.entrySet(), Comparator.comparingInt(it -> it.getValue().series.size()))
+              gathered.entrySet(), Comparator.comparingLong(it -> size.applyAsLong(it.getValue())))
           .getKey();
     }
   }
 
   private static final class Gathered {
     final List<Labels> series = new ArrayList<>();
+    final Map<Integer, Range> residuals = new HashMap<>();
     double[] values = new double[4];
+    long bytes;
 
     void add(Labels labels, double value) {
       if (series.size() == values.length) {
@@ -179,6 +231,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       }
       values[series.size()] = value;
       series.add(labels);
+      bytes += labels.bytes();
     }
   }
 }

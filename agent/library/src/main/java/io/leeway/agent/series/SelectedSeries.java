@@ -59,7 +59,7 @@ final class SelectedSeries {
     this.selection = selection;
     this.feed = feed;
     this.reachUs = selection.reachUs();
-    this.stages = selection.newStages();
+    this.stages = selection.newStages(feed.maxAgeUs());
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
@@ -81,7 +81,8 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
-    sample(family, scrape);
+    sample(
+        family, family.residuals().isEmpty() ? scrape : scrape.withResiduals(residualsOf(family)));
     if (series != before) {
       return Change.SERIES;
     }
@@ -145,13 +146,21 @@ final class SelectedSeries {
   }
 
   private void forgetHistory() {
-    stages = selection.newStages();
+    stages = selection.newStages(feed.maxAgeUs());
     series = Node.NO_SERIES;
     indexes = new int[0];
     lastSeenUs = NO_TIMES;
     values = Values.NONE;
     offered = null;
     sampled = false;
+  }
+
+  private Values residualsOf(Family family) {
+    Values residuals = new Values(series.length);
+    for (int i = 0; i < indexes.length; i++) {
+      residuals.set(i, family.residuals().get(indexes[i]));
+    }
+    return residuals;
   }
 
   private void sample(Family family, ScrapeContext scrape) {

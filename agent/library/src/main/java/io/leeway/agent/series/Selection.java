@@ -65,13 +65,13 @@ record Selection(
   }
 
   /** The window and then the offset, as far as there are any, with nothing in them yet. */
-  Stage[] newStages() {
+  Stage[] newStages(long longestStepUs) {
     List<Stage> stages = new ArrayList<>();
     if (expression instanceof WindowCall call) {
       stages.add(Windows.stageOf(call));
     }
     if (!selector.offset().isZero()) {
-      stages.add(new Delay(MICROSECONDS.convert(selector.offset())));
+      stages.add(new Delay(MICROSECONDS.convert(selector.offset()), longestStepUs));
     }
     return stages.toArray(Stage[]::new);
   }

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.ServerExpressionCodec;
+
 /** What one agent will hold. Going over a limit makes only the expressions concerned unknown. */
 public final class SeriesLimits {
   public static final int SERIES_PER_METRIC = 5_000;
@@ -9,6 +11,9 @@ public final class SeriesLimits {
 
   /** In the names and values of one series' labels. */
   public static final int LABEL_CHARACTERS = 1_000;
+
+  /** For the names, labels and totals that all of a daemon's inputs hold, in equal shares. */
+  public static final long INPUT_BYTES = 24 << 20;
 
   /**
    * Numbers held for all expressions together, in history and in intermediate results. Beyond it,
@@ -20,4 +25,11 @@ public final class SeriesLimits {
   static final int CELLS_PER_PART = 8;
 
   private SeriesLimits() {}
+
+  /**
+   * Whether a metric's name is longer than a whole expression may be, so that no query can miss it.
+   */
+  public static boolean isBeyondQueries(String metric) {
+    return metric.length() > ServerExpressionCodec.MAX_BYTES;
+  }
 }

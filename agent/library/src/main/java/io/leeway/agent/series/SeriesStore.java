@@ -68,8 +68,9 @@ public final class SeriesStore {
       next.putIfAbsent(expression, kept == null ? new ResultLog(clock) : kept);
     }
     if (!next.equals(logs)) {
-      logs = Collections.unmodifiableMap(next);
-      evaluator.request(logs);
+      Map<ServerExpression, ResultLog> requested = Collections.unmodifiableMap(next);
+      evaluator.request(requested);
+      logs = requested;
     }
   }
 

@@ -43,10 +43,10 @@ final class SlidingWindow implements Stage {
   @Override
   public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
     long atUs = scrape.atUs();
-    Unknown problem = advanceTo(atUs);
+    Unknown problem = advanceTo(scrape);
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        summary.describe(atUs - originUs, values.get(i), scratch);
+        summary.describe(atUs - originUs, scrape.doubtUs(), values.get(i), scratch);
         merge(open, i * fields, scratch, 0);
       }
     }
@@ -67,11 +67,11 @@ final class SlidingWindow implements Stage {
   }
 
   /** Moves the window's end. Returns why the panes do not cover it, or null if they do. */
-  private @Nullable Unknown advanceTo(long atUs) {
+  private @Nullable Unknown advanceTo(ScrapeContext scrape) {
     if (panes.size() == 0) {
-      originUs = atUs;
+      originUs = scrape.atUs();
     }
-    Unknown problem = panes.advanceTo(atUs);
+    Unknown problem = panes.advanceTo(scrape);
     if (panes.size() <= 1 || panes.timeUs(1) > frontEndUs) {
       makeTheBackTheFront();
     }

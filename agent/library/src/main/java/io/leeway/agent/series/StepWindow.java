@@ -43,6 +43,9 @@ final class StepWindow implements Stage {
   private long[] lastSeenUs = {};
   private long lastAtUs;
 
+  /** What rounding took from each last value. It is null until it has taken anything from one. */
+  private @Nullable Values lastResiduals;
+
   /**
    * Makes a window with no series.
    *
@@ -59,12 +62,20 @@ final class StepWindow implements Stage {
 
   @Override
   public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
-    Unknown problem = past.advanceTo(scrape.atUs());
+    Unknown problem = past.advanceTo(scrape);
     NewCounters newSeries = isOfCounters ? scrape.newCounters() : NewCounters.START_AT_FIRST_VALUE;
+    Values residuals = isOfCounters ? scrape.residuals() : null;
+    if (residuals != null && lastResiduals == null) {
+      lastResiduals = new Values(values.size());
+    }
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
         double value = values.get(i).lo();
-        addStep(i, value, newSeries);
+        Range residual = residuals == null ? null : residuals.find(i);
+        addStep(i, value, residual, newSeries);
+        if (lastResiduals != null) {
+          lastResiduals.set(i, residual);
+        }
         lastValues[i] = value;
         lastSeenUs[i] = scrape.atUs();
       }
@@ -74,7 +85,7 @@ final class StepWindow implements Stage {
       past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
     }
     if (problem == null) {
-      writeResults(values);
+      writeResults(values, scrape.doubtUs());
     }
     return problem;
   }
@@ -83,6 +94,7 @@ final class StepWindow implements Stage {
   public void rearrange(int[] origins) {
     past.rearrange(origins);
     totals = totals.rearranged(origins, 1);
+    lastResiduals = lastResiduals == null ? null : lastResiduals.rearranged(origins, 1);
     double[] values = lastValues;
     long[] timesUs = lastSeenUs;
     lastValues = Arrays.stream(origins).mapToDouble(old -> old < 0 ? 0 : values[old]).toArray();
@@ -94,22 +106,48 @@ final class StepWindow implements Stage {
     return (past.capacity() + 2) * Values.CELLS;
   }
 
-  private void addStep(int series, double value, NewCounters newSeries) {
+  private void addStep(int series, double value, @Nullable Range residual, NewCounters newSeries) {
     if (lastSeenUs[series] == lastAtUs) {
-      add(series, step.between(lastValues[series], value));
+      add(series, stepFromLast(series, value, residual));
     } else if (newSeries == NewCounters.START_AT_ZERO) {
-      add(series, step.between(0, value));
+      add(series, exactStep(0, null, value, residual));
     } else if (lastSeenUs[series] != NEVER) {
-      Range amount = step.between(lastValues[series], value);
+      Range amount = stepFromLast(series, value, residual);
       add(series, amount.hull(ZERO));
       // A window that starts before the gap gets what each end of the hull lacks of the step.
       Range rest = new Range(Math.max(amount.lo(), 0), Math.min(amount.hi(), 0));
       addToCheckpoints(series, rest, lastSeenUs[series]);
     } else if (newSeries == NewCounters.MAY_BE_OLD) {
-      add(series, step.between(0, value).hull(ZERO));
+      add(series, exactStep(0, null, value, residual).hull(ZERO));
     } else {
       add(series, step.between(value, value));
     }
+  }
+
+  private Range stepFromLast(int series, double value, @Nullable Range residual) {
+    return exactStep(
+        lastValues[series],
+        lastResiduals == null ? null : lastResiduals.find(series),
+        value,
+        residual);
+  }
+
+  /**
+   * Takes a step between the exact totals, if either has been rounded. A large one would hide small
+   * rises.
+   */
+  private Range exactStep(
+      double before, @Nullable Range beforeResidual, double after, @Nullable Range afterResidual) {
+    Range rounded = step.between(before, after);
+    if ((beforeResidual == null && afterResidual == null) || !Arithmetic.isFinite(rounded)) {
+      return rounded;
+    }
+    boolean wasReset = after < before;
+    Range lost =
+        Arithmetic.minus(
+            afterResidual == null ? ZERO : afterResidual,
+            wasReset || beforeResidual == null ? ZERO : beforeResidual);
+    return Arithmetic.plus(Windows.difference(wasReset ? 0 : before, after), lost);
   }
 
   /** Takes the range apart at once, so that the compiler need not make an object for each step. */
@@ -139,7 +177,7 @@ final class StepWindow implements Stage {
     }
   }
 
-  private void writeResults(Values results) {
+  private void writeResults(Values results, long endDoubtUs) {
     long startUs = past.timeUs(0);
     int start = past.indexOf(0, 0);
     results.copy(0, totals, 0, totals.size());
@@ -150,6 +188,9 @@ final class StepWindow implements Stage {
         results.set(i, null);
       }
     }
-    results.divideAll(scale.apply(past.ageUs(0)));
+    long shortestUs = Math.max(1, past.ageUs(0) - past.doubtUs(0));
+    long longestUs = past.ageUs(0) + endDoubtUs;
+    Range divisor = scale.apply(longestUs);
+    results.divideAll(shortestUs == longestUs ? divisor : divisor.hull(scale.apply(shortestUs)));
   }
 }

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 interface Summary {
   int fields();
 
-  /** Writes the summary of one sample at the start of the array. */
-  void describe(long timeUs, Range value, Values summary);
+  /**
+   * Writes the summary of one sample, taken up to {@code doubtUs} after its time, at the start of
+   * the array.
+   */
+  void describe(long timeUs, long doubtUs, Range value, Values summary);
 
   /** Merges the summary of later samples into that of earlier ones. Both are present. */
   void merge(Values earlier, int at, Values later, int from);
@@ -33,7 +36,7 @@ interface Summary {
     }
 
     @Override
-    public void describe(long timeUs, Range value, Values summary) {
+    public void describe(long timeUs, long doubtUs, Range value, Values summary) {
       summary.set(0, ofSample.apply(value));
     }
 
@@ -59,7 +62,7 @@ interface Summary {
     }
 
     @Override
-    public void describe(long timeUs, Range value, Values summary) {
+    public void describe(long timeUs, long doubtUs, Range value, Values summary) {
       summary.set(SUM, value);
       summary.set(COUNT, Arithmetic.ONE);
     }

@@ -67,7 +67,7 @@ final class Windows {
     return Arithmetic.finiteOrUnknown(rise.plus(new Range(-rounding, rounding)).max(ZERO));
   }
 
-  private static Range difference(double before, double after) {
+  static Range difference(double before, double after) {
     double least = Range.sumAtMost(after, -before);
     double most = 0 - Range.sumAtMost(before, -after);
     return Double.isFinite(least) && Double.isFinite(most) ? new Range(least, most) : UNKNOWN;

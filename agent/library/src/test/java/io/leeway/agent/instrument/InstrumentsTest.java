@@ -84,6 +84,23 @@ class InstrumentsTest {
         .withMessageEndingWith("write http_requests");
   }
 
+  @Test
+  void aGaugeThatIsRemovedFreesItsPlaceAndCanBeSetAgain() {
+    LabelledGauge first = instruments.gauge("progress", "job", "j0");
+    for (int job = 0; job <= SeriesLimits.SERIES_PER_METRIC; job++) {
+      LabelledGauge gauge = instruments.gauge("progress", "job", "j" + job);
+      gauge.set(0.5);
+      gauge.remove();
+    }
+    instruments.gauge("progress", "job", "j0").set(1);
+    first.set(2);
+    assertThat(read("progress")).isEqualTo("[job, j0]=2.0");
+    first.remove();
+    assertThat(read("progress")).isEmpty();
+    first.set(3);
+    assertThat(read("progress")).isEqualTo("[job, j0]=3.0");
+  }
+
   private String read(String metric) {
     probe.want(metric);
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);

@@ -22,7 +22,7 @@ public final class InputTarget implements Target {
     StatsdTotals statsd = new StatsdTotals(List.of("hits"), 1);
     StatsdSeries series = new StatsdSeries(new Staleness(Duration.ZERO, Duration.ZERO));
     Scrape.Builder scrape = new Scrape.Builder(metric -> true);
-    PageParser page = new PageParser(scrape, Map.of());
+    PageParser page = new PageParser(scrape, Map.of(), 0);
     try (AccessLog log =
         new AccessLog(Path.of("unread"), URI.create("http://localhost/status"), Sampling.DEFAULT)) {
       Consumer<String> readers =

@@ -1,0 +1,13 @@
+# Bug 308: an input's own `up` series were dropped
+
+**How it showed.** A federation page had `up{job="db"} 0`, and a program pushed `up:0|g`. In both cases `up == 0` was clear.
+
+**Cause.** The name was kept for the series that the agent adds for each page.
+
+**Fix.** A page's `up` series are published beside the agent's. One with no labels is the same series as the agent's, so `up` is unknown if the two differ.
+Pushed inputs treat `up` as any other metric.
+
+**Test.** `PrometheusInputTest.aPagesOwnUpSeriesAreKeptBesideTheAgents` and `StatsdSeriesTest.aMetricNamedUpIsLikeAnyOther`.
+
+**Cost.** `up` is unknown, and not 0, while a page that has labelled `up` series is down. On a server with `[statsd]` or `[otlp]` it is unknown for the first
+`max_silence`, as other metrics are.
