@@ -42,7 +42,7 @@ class NginxInputTest {
     log("/b", 404);
     log("/c", 200);
     log("/d", 502);
-    log("/page", 200);
+    log(status.lastTarget(), 200);
     InputSample sample = sampleAfter(4);
 
     assertThat(sample.get("nginx_requests_per_second")).isEqualTo(4);
@@ -57,7 +57,8 @@ class NginxInputTest {
     reader = new Reader(input);
     sampleAfter(0);
     log("/a", 500);
-    log("/page?from=agent", 200);
+    assertThat(status.lastTarget()).startsWith("/page?from=agent&");
+    log(status.lastTarget(), 200);
 
     assertThat(sampleAfter(1).get("error_rate")).isEqualTo(100);
   }
