@@ -247,3 +247,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [314](bug-314-input-memory.md) | Inputs within the limits made the daemon run out of memory. |
 | [315](bug-315-host-troubles.md) | The library never recovered from a passing fault in its host. |
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
+| [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |

@@ -19,7 +19,7 @@ To stop at the first difference would be wrong. A snapshot is taken while writes
 A difference therefore counts once the digests have agreed, or if the snapshot cannot be ahead of the log. A file `catching-up` marks a folder whose
 snapshot came from a leader and has not agreed yet. Such a member has 30 s to agree.
 
-A coordinator now shuns a member that fails `HistoryCheck` until it passes, and gives up only if a majority fails. It then exits with 1.
+A coordinator now shuns a member that fails `HistoryCheck` until it passes, and gives up only if a majority fails. [It then exits](bug-112-coordinator-after-accept-loss.md).
 
 ## The test
 

@@ -12,7 +12,7 @@ And a lost member that returned on its folder won the next election, and erased 
 ## The fix
 
 The guard remembers which members were absent or empty when the file was made, and waives only those. A member that goes on at a loss promises an epoch
-1,000 higher. A lost member that returns then has the shorter history and no zxid in common, and is given a snapshot like any old disk.
+100,000 higher. A lost member that returns then has the shorter history and no zxid in common, and is given a snapshot like any old disk.
 The epoch is not raised if a majority has been up all along, since nothing can have been lost then.
 
 ## The test

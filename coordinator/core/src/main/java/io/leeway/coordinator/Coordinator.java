@@ -173,7 +173,15 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.surveyor = new Surveyor(config.id(), config.keys(), replica, peers, health, relayManager);
     this.peerFrames =
         new PeerFrameRouter(
-            wallClock, peers, rounds, sharing, estimator, spikeGate, statisticsRequests, surveyor);
+            wallClock,
+            replica,
+            peers,
+            rounds,
+            sharing,
+            estimator,
+            spikeGate,
+            statisticsRequests,
+            surveyor);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
@@ -238,6 +246,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   public long poll() {
     TimeFix now = wallClock.read();
     busyHeartbeats.onPoll(now.monotonicUs());
+    peers.setHistory(replica.history());
     long nextUs = health.poll(now);
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));

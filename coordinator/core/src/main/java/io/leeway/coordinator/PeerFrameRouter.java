@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evidence.Partial;
@@ -25,6 +26,7 @@ import io.leeway.protocol.time.WallClock;
 /** Hands each frame from another coordinator to the part that deals with it. */
 record PeerFrameRouter(
     WallClock wallClock,
+    CatalogReplica replica,
     Peers peers,
     Rounds rounds,
     Sharing sharing,
@@ -37,8 +39,11 @@ record PeerFrameRouter(
       // After a step our time interval is so wide that it overlaps every peer's, and agreement
       // would prove nothing. So compare the wall clock alone.
       peers.onHeartbeat(peer, heartbeat, wallClock.wallClockOnly());
+      replica.onPeersHistory(heartbeat.history());
     } else if (frame instanceof Partial partial) {
-      rounds.onPartial(peer, partial, now);
+      // In another history the same roster version is another roster.
+      boolean comparable = replica.sharesHistory(peers.historyOf(peer));
+      rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);
     } else if (frame instanceof Subscription subscription) {

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.Command.Activate;
 import io.leeway.catalog.state.Command.Announce;
 import io.leeway.catalog.state.Command.DeclareMetric;
 import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
@@ -88,6 +89,8 @@ final class CoordinatorFixture implements Clock, CatalogLog {
   final List<Answer> answers = new ArrayList<>();
   final List<String> failures = new ArrayList<>();
   OptionalLong clockErrorUs = OptionalLong.of(MS);
+  final List<HistoryId> laterHistories = new ArrayList<>();
+  HistoryId peersHistory = HistoryId.UNKNOWN;
   boolean peerRuns = true;
   boolean logConfirms = true;
   long loggedBytes;
@@ -146,7 +149,8 @@ final class CoordinatorFixture implements Clock, CatalogLog {
       if (peerRuns && nowUs - peerSpokeAtUs >= HEARTBEAT_US && isKnown(PEER)) {
         peerSpokeAtUs = nowUs;
         Echo echo = new Echo(nowUs, 0, new TimeInterval(wallUs(), wallUs()));
-        coordinator.onFrame(fromPeer, new PeerHeartbeat(nowUs, echo, true, List.of()));
+        coordinator.onFrame(
+            fromPeer, new PeerHeartbeat(nowUs, echo, true, List.of(), peersHistory));
       }
       if (nowUs - relaySpokeAtUs >= 1_000 * MS) {
         relaySpokeAtUs = nowUs;
@@ -218,6 +222,11 @@ final class CoordinatorFixture implements Clock, CatalogLog {
 
   @Override
   public void compact(long index, byte[] snapshot) {}
+
+  @Override
+  public void onLaterHistory(HistoryId later) {
+    laterHistories.add(later);
+  }
 
   private final class Recorder implements AnswerListener {
     @Override

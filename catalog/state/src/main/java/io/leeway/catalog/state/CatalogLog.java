@@ -26,8 +26,14 @@ public interface CatalogLog {
   /** Offers the state as of an index, of any size, so that the entries up to it can be dropped. */
   void compact(long index, byte[] snapshot);
 
+  /** Another coordinator has read a history that supersedes this view's. */
+  default void onLaterHistory(HistoryId later) {}
+
   /** Called on the coordinator's thread, in order. */
   interface Listener {
+    /** Names the history that is being read, in a log that can lose writes. */
+    default void onHistory(HistoryId history) {}
+
     /** Stands in for all entries up to the index, which is beyond the last one delivered. */
     void onSnapshot(long index, byte[] snapshot);
 

@@ -80,6 +80,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long appendAgainAtUs;
   private long lastToken;
   private long confirmedToken;
+  private HistoryId history = HistoryId.UNKNOWN;
   private long askedAtUs;
 
   /** One confirmation at a time is timed, to measure {@link #writeTime}. */
@@ -314,6 +315,32 @@ public final class CatalogReplica implements CatalogLog.Listener {
     for (int i = 0; i < done.size(); i++) {
       done.get(i).done().accept(outcomes.get(i));
     }
+  }
+
+  @Override
+  public void onHistory(HistoryId history) {
+    this.history = history;
+  }
+
+  public HistoryId history() {
+    return history;
+  }
+
+  public void onPeersHistory(HistoryId theirs) {
+    if (theirs.supersedes(history)) {
+      log.onLaterHistory(theirs);
+    }
+  }
+
+  /**
+   * Whether a revision means the same to a peer as it does here. A peer that has not named its
+   * history yet is believed, unless this catalog has had a loss and every peer is able to name it.
+   */
+  public boolean sharesHistory(HistoryId theirs) {
+    if (theirs.isKnown() && history.isKnown()) {
+      return theirs.equals(history);
+    }
+    return history.losses() == 0 || catalog.version() < Versions.V6;
   }
 
   @Override

@@ -1,13 +1,15 @@
 package io.leeway.catalog.zookeeper;
 
+import io.leeway.catalog.state.HistoryId;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +21,18 @@ import org.jspecify.annotations.Nullable;
  * catalog that has changed. Any thread may call.
  */
 final class HistoryCheck {
-  private static final long UNKNOWN = 0;
-
   private record Delivered(long index, @Nullable Stat entry) {}
 
-  private final AtomicLong foundedAtMs = new AtomicLong(UNKNOWN);
+  private final AtomicReference<HistoryId> history = new AtomicReference<>(HistoryId.UNKNOWN);
   private volatile Delivered last = new Delivered(0, null);
 
   /** What had been delivered when each shunned member last failed the check. */
   private final Map<String, Delivered> shunned = new ConcurrentHashMap<>();
+
+  /** The latest that a member has shown, of those that continue what has been delivered. */
+  HistoryId history() {
+    return history.get();
+  }
 
   long deliveredIndex() {
     return last.index();
@@ -52,17 +57,21 @@ final class HistoryCheck {
     // A write, so that a member that only lags is not taken for one that has lost writes. The read
     // is handled after it.
     CompletableFuture<Stat> written = Request.confirmation().sendTo(member);
+    CompletableFuture<Stat> root = Request.stat(Nodes.ROOT).sendTo(member);
     Stat now = member.exists(Nodes.entry(Math.max(1, delivered.index())), false);
     Stat log = Request.await(written);
-    foundedAtMs.compareAndSet(UNKNOWN, log.getCtime());
+    long epoch = ZxidUtils.getEpochFromZxid(Request.await(root).getMzxid());
+    HistoryId shown = new HistoryId(log.getCtime(), epoch / StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS);
+    history.compareAndSet(HistoryId.UNKNOWN, shown);
     Stat then = delivered.entry();
-    // Once the entry has been dropped it cannot be compared, which does not clear a shunned member.
+    // Once the entry has been dropped it cannot be compared. That is harmless, unless there has
+    // been a loss, or the member is shunned already.
     boolean sameEntry =
         then == null || now == null
-            ? !delivered.equals(shunned.get(name))
+            ? !shown.supersedes(history()) && !delivered.equals(shunned.get(name))
             : now.getCzxid() == then.getCzxid();
     boolean unchanged =
-        foundedAtMs.get() == log.getCtime()
+        shown.foundedAtMs() == history().foundedAtMs()
             && Nodes.lastIndex(log) >= delivered.index()
             && sameEntry;
     if (!unchanged) {
@@ -70,6 +79,7 @@ final class HistoryCheck {
       return OptionalLong.empty();
     }
     shunned.remove(name);
+    history.updateAndGet(known -> shown.supersedes(known) ? shown : known);
     return OptionalLong.of(Nodes.lastIndex(log));
   }
 }

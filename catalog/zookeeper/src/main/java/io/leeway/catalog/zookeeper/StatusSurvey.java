@@ -16,8 +16,8 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  * @param statuses those that answered, the caller included, by id
  */
 record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
-  /** Far more elections than members that are lost can have won without the others' knowing. */
-  private static final long EPOCHS_SKIPPED_AFTER_LOSS = 1_000;
+  /** Far more elections than a catalog ever holds, so that an epoch also counts the losses. */
+  static final long EPOCHS_SKIPPED_AFTER_LOSS = 100_000;
 
   enum Verdict {
     /** Every acknowledged write is with someone who answered, unless most disks are old. */

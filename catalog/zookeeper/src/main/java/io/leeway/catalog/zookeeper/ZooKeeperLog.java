@@ -1,6 +1,9 @@
 package io.leeway.catalog.zookeeper;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
 import io.leeway.security.Credentials;
 import java.io.IOException;
@@ -43,6 +46,9 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    * before, since others may be in flight, and a backup can still be taken.
    */
   private static final long LAST_INDEX = Integer.MAX_VALUE - 1_000_000;
+
+  /** How long a coordinator has to reach a history that another has read, and to check its own. */
+  private static final int LATER_HISTORY_GRACE_S = 3;
 
   private final AtomicBoolean reportedFull = new AtomicBoolean();
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
@@ -159,6 +165,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   }
 
   @Override
+  public void onLaterHistory(HistoryId later) {
+    loop.schedule(() -> abandonUnlessAt(later), LATER_HISTORY_GRACE_S, SECONDS);
+  }
+
+  @Override
   public void close() {
     links.forEach(MemberLink::close);
     snapshotThread.shutdownNow();
@@ -195,14 +206,24 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
    */
   private void maybeAbandon() {
     if (historyCheck.shunnedMembers() > links.size() / 2) {
-      String reason =
-          "the catalog is not the one that this coordinator has been reading: it was erased or"
-              + " rolled back, or the members given are not one ensemble. Start this coordinator"
-              + " again.";
-      LOG.error("Stopping: {}", reason);
-      close();
-      abandoned.complete(reason);
+      abandon();
     }
+  }
+
+  private void abandonUnlessAt(HistoryId later) {
+    if (later.supersedes(historyCheck.history())) {
+      abandon();
+    }
+  }
+
+  private void abandon() {
+    String reason =
+        "the catalog is not the one that this coordinator has been reading: it was erased or"
+            + " rolled back, or the members given are not one ensemble. Start this coordinator"
+            + " again.";
+    LOG.error("Stopping: {}", reason);
+    close();
+    abandoned.complete(reason);
   }
 
   private final class LinkEvents implements MemberLink.Events {
@@ -216,6 +237,8 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     public void onOpened(Session session, long lastIndex) {
       loop.execute(
           () -> {
+            HistoryId history = historyCheck.history();
+            Objects.requireNonNull(reader).deliver(listener -> listener.onHistory(history));
             session.sawEntry(lastIndex);
             check.onOpened(session);
             confirmations.add(session);

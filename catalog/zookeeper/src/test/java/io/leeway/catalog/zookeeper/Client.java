@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogLog;
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.security.Credentials;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
   private final List<String> entries = new ArrayList<>();
   private final Set<String> distinct = new HashSet<>();
   private final List<String> offences = new ArrayList<>();
+  private HistoryId history = HistoryId.UNKNOWN;
   private int snapshots;
   private long askedToken;
   private long currentToken;
@@ -78,6 +80,19 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
 
   synchronized void compact() {
     log.compact(entries.size(), String.join("\n", entries).getBytes(UTF_8));
+  }
+
+  synchronized HistoryId history() {
+    return history;
+  }
+
+  ZooKeeperLog log() {
+    return log;
+  }
+
+  @Override
+  public synchronized void onHistory(HistoryId history) {
+    this.history = history;
   }
 
   /** Runs a task on the listener's thread, which hears nothing meanwhile. */

@@ -67,6 +67,31 @@ class RollCallTest {
     }
   }
 
+  @Test
+  void aReaderThatIsCutOffGivesUpOnceAnotherHasReadOnAfterALoss() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.start(1, 2, 3);
+      members.assertAllHave();
+      try (Client cutOff = members.clientOf(3);
+          Client other = members.clientOf(1)) {
+        cutOff.write("before");
+        other.read();
+        members.stop(1, 2, 3);
+        members.start(1, 2);
+        Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+        Files.createFile(members.folder(2).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+        other.write("after");
+        assertThat(other.history().supersedes(cutOff.history())).isTrue();
+
+        other.log().onLaterHistory(other.history());
+        cutOff.log().onLaterHistory(other.history());
+
+        assertThat(cutOff.log().abandoned()).succeedsWithin(Client.PATIENCE);
+        assertThat(other.read()).contains("before", "after");
+      }
+    }
+  }
+
   /** The second member leads. It is given another address for the third, which answers late. */
   @Test
   void aFollowerWaitsForALeaderWhoseRollCallTakesLonger() throws IOException {

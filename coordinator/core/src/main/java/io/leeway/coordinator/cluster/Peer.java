@@ -3,6 +3,7 @@ package io.leeway.coordinator.cluster;
 import static io.leeway.protocol.time.LivenessTimes.RETRY_US;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
@@ -49,6 +50,7 @@ final class Peer {
   private long inTouchAtUs;
   private boolean everInTouch;
   private int heartbeatTurns = 1;
+  private HistoryId history = HistoryId.UNKNOWN;
   private Comparison comparison = Comparison.NONE;
 
   Peer(String address, long nowUs) {
@@ -60,6 +62,11 @@ final class Peer {
 
   String address() {
     return address;
+  }
+
+  /** The last that it named. The first heartbeat on a link is sent in the oldest version. */
+  HistoryId history() {
+    return history;
   }
 
   Comparison comparison() {
@@ -136,13 +143,14 @@ final class Peer {
     return true;
   }
 
-  void sendHeartbeat(TimeFix now, long listenedUntilUs, boolean healthy, List<String> silent) {
+  void sendHeartbeat(
+      TimeFix now, long listenedUntilUs, boolean healthy, List<String> silent, HistoryId ours) {
     long nowUs = now.monotonicUs();
     Echo echo =
         isHeard(listenedUntilUs)
             ? new Echo(requireNonNull(heartbeat).sentAtUs(), nowUs - heardAtUs, now.time())
             : null;
-    send(new PeerHeartbeat(nowUs, echo, healthy, silent));
+    send(new PeerHeartbeat(nowUs, echo, healthy, silent, ours));
   }
 
   /** Returns the link that this one replaces, now closed. */
@@ -156,6 +164,9 @@ final class Peer {
   }
 
   void onHeartbeat(PeerHeartbeat next, TimeFix now) {
+    if (next.history().isKnown()) {
+      history = next.history();
+    }
     long nowUs = now.monotonicUs();
     heartbeat = next;
     heardAtUs = nowUs;

@@ -4,6 +4,7 @@ import static io.leeway.protocol.time.LivenessTimes.PEER_HEARTBEAT_US;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Peer.Comparison;
 import io.leeway.coordinator.cluster.Peer.State;
@@ -35,6 +36,7 @@ public final class Peers {
   private final SortedMap<String, Peer> peers = new TreeMap<>();
   private final Map<Link, String> senders = new IdentityHashMap<>();
   private List<String> silent = List.of();
+  private HistoryId history = HistoryId.UNKNOWN;
   private long heartbeatAtUs = Long.MIN_VALUE;
   private long heartbeats;
   private boolean anyNewlyInTouch;
@@ -91,6 +93,15 @@ public final class Peers {
     if (!wasInTouch && isInTouch(sender, now.monotonicUs())) {
       anyNewlyInTouch = true;
     }
+  }
+
+  /** Sets the catalog's history that this coordinator's heartbeats name. */
+  public void setHistory(HistoryId history) {
+    this.history = history;
+  }
+
+  public HistoryId historyOf(String id) {
+    return peer(id).history();
   }
 
   public void onClosed(Link link) {
@@ -229,7 +240,7 @@ public final class Peers {
         greeting.apply(id).forEach(peer::send);
       }
       if (dialled || hasNews || recipients.contains(id)) {
-        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent);
+        peer.sendHeartbeat(now, listenedUntil(nowUs), healthy, silent, history);
       }
       nextUs = Math.min(nextUs, peer.silentAtUs(listenedUntil(nowUs)));
     }
@@ -245,7 +256,7 @@ public final class Peers {
   public void sendHeartbeats(TimeFix now, boolean healthy) {
     sentAtUs = now.monotonicUs();
     for (String id : takeTurn(sentAtUs)) {
-      peer(id).sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent);
+      peer(id).sendHeartbeat(now, listenedUntil(sentAtUs), healthy, silent, history);
     }
   }
 

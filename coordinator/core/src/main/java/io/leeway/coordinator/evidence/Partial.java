@@ -54,6 +54,11 @@ public record Partial(
     return new Partial(instantUs, rosterVersion, first, zones, kept);
   }
 
+  /** Says nothing, in place of all that the sender has said of this instant. */
+  public Partial withdrawn() {
+    return new Partial(instantUs, rosterVersion, /* first= */ true, List.of(), List.of());
+  }
+
   public Partial asAmendment() {
     return new Partial(instantUs, rosterVersion, /* first= */ false, zones, entries);
   }

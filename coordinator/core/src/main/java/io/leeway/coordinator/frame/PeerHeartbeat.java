@@ -1,7 +1,9 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.catalog.state.HistoryId;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -13,15 +15,25 @@ import org.jspecify.annotations.Nullable;
  * @param echo answers the receiver's last heartbeat, if that was recent: "I hear you too"
  * @param healthy it trusts its clock and is in touch with the catalog, or catching up with it
  * @param silent the coordinators with which it has lost touch
+ * @param history the catalog's history that it has read, which is unknown before version 6
  */
 public record PeerHeartbeat(
-    long sentAtUs, @Nullable Echo echo, boolean healthy, List<String> silent) implements Frame {
+    long sentAtUs, @Nullable Echo echo, boolean healthy, List<String> silent, HistoryId history)
+    implements Frame {
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).optional(echo, Echo::write).flag(healthy).texts(silent);
+    if (out.version() >= Versions.V6) {
+      history.write(out);
+    }
   }
 
   static PeerHeartbeat read(WireReader in) {
-    return new PeerHeartbeat(in.signed(), in.optional(Echo::read), in.flag(), in.texts());
+    return new PeerHeartbeat(
+        in.signed(),
+        in.optional(Echo::read),
+        in.flag(),
+        in.texts(),
+        in.version() >= Versions.V6 ? HistoryId.read(in) : HistoryId.UNKNOWN);
   }
 }

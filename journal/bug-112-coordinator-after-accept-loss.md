@@ -1,0 +1,28 @@
+# Bug 112: after `accept-loss` one coordinator darkened zones and spoilt answers
+
+## How it showed
+
+Two members of three were lost with some writes, and one of two coordinators was restarted. The other's zones were silent for good. Once the new history had given the
+last lost roster's number to another roster, the restarted coordinator answered 319 to 321, bounded, where the truth was 301.
+
+## The cause
+
+A coordinator that gave up its catalog closed the log and went on running. Relays stayed with it, since its routes had the higher revision. It went on sending partials,
+and a partial names its roster only by a revision, which the new history gives out again.
+
+## The fix
+
+A coordinator that gives up the catalog exits with 1. A lost quorum is no reason to.
+
+One that cannot reach the catalog does not find out that way, so each history has a `HistoryId`: when the catalog was founded, and how many losses it has had, which
+[its epoch shows](bug-118-accepted-loss-has-no-end.md). Heartbeats between coordinators name it. A partial from a peer with another history counts as empty. A coordinator that
+hears of a later history, and has not read it 3 s later, exits. So does one that cannot compare its last entry after a loss, because the log was compacted.
+
+## The test
+
+`LostCatalogTest` has the exit, `LostHistoryTest` the partials, and `RollCallTest.aReaderThatIsCutOffGivesUpOnceAnotherHasReadOnAfterALoss` the coordinator that is cut off.
+
+## What it cost
+
+A heartbeat has two more fields in version 6. In a catalog that has had a loss, a coordinator that has just started counts no partial of a peer until a heartbeat has named
+its history, which can widen its first answers. A coordinator that relays can reach, and that is cut off from both the catalog and its peers, keeps its zones silent until it is restarted.
