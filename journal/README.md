@@ -248,3 +248,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [315](bug-315-host-troubles.md) | The library never recovered from a passing fault in its host. |
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
 | [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |
+| [bug-407-wide-incident-never-fires.md](bug-407-wide-incident-never-fires.md) | 407: an alert on each series with a `for` never fired in a wide incident |

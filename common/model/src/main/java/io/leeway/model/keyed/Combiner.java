@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +212,8 @@ public final class Combiner {
     boolean namesServers = combination.keepsServersApart() && listing.leaders() >= Listing.LONG;
     List<Running> candidates =
         namesServers ? new ArrayList<>(inOrder) : keepCandidates(listing, rest);
+    Set<Key> steady =
+        namesServers && listing.leaders() >= Listing.STEADY ? firstKeysOf(candidates) : Set.of();
     candidates.sort((one, other) -> Double.compare(one.place(), other.place()));
     List<KeyedValue> listed = new ArrayList<>(candidates.size());
     int leadersLeft = listing.leaders();
@@ -223,7 +226,10 @@ public final class Combiner {
               && servers.add(running.key.values().get(0));
       boolean isInWindow =
           combination == Combination.DISTRIBUTION || listing.reaches(running.lo, running.hi);
-      boolean chosen = running.isWanted || (isInWindow && (leadersLeft-- > 0 || isServersFirst));
+      boolean chosen =
+          running.isWanted
+              || (isInWindow && (leadersLeft-- > 0 || isServersFirst))
+              || steady.contains(running.key);
       if (chosen && KeyedSummary.weightOf(running.key) <= weightLeft) {
         weightLeft -= KeyedSummary.weightOf(running.key);
         listed.add(running.value());
@@ -233,6 +239,15 @@ public final class Combiner {
     }
     return new KeyedSummary(
         coarsened(listed, listing.valueBits()), rest.possibly == 0 ? null : rest.value());
+  }
+
+  private static Set<Key> firstKeysOf(List<Running> series) {
+    return series.stream()
+        .filter(running -> running.possibly > 0)
+        .map(running -> running.key)
+        .sorted()
+        .limit(Listing.LONG)
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -30,6 +30,12 @@ public record Listing(
    */
   public static final int LONG = 100;
 
+  /**
+   * A listing of servers' series that has this many leaders also has the first {@link #LONG} series
+   * in the order of their keys. Those stay listed from beat to beat, however the values move.
+   */
+  public static final int STEADY = LONG + 1;
+
   /** Lists as many keys as a summary can hold. */
   public static final Listing ALL = of(Integer.MAX_VALUE);
 

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 /**
  * Chooses which series a ranking keeps while servers are added to it, so that its memory follows
  * its listing and not the number of series. It keeps the foremost series, the foremost one of as
- * many servers, and those that are named. The others are bounded together, so any choice is sound.
+ * many servers, those that are named, and the first of a {@link Listing#STEADY} listing. The others
+ * are bounded together, so any choice is sound.
  */
 final class Shortlist {
   /** Keys just behind the leaders tell a filter that it still holds. */
@@ -27,6 +28,10 @@ final class Shortlist {
   private final int length;
   private final List<KeyedValue> cells;
   private final Set<Key> wanted;
+  private final int firstKeys;
+
+  /** The server of the last of the first keys, if any are kept. No later server can have one. */
+  private String lastOfFirst = "";
 
   /** By server, the named keys as that server has them. Filled when it first chooses. */
   private Map<String, Set<Key>> namedByServer = Map.of();
@@ -39,11 +44,12 @@ final class Shortlist {
     this.length = (int) Math.min(MAX_LENGTH, Math.max(MIN_LENGTH, 2L * listing.leaders()));
     this.cells = cells;
     this.wanted = listing.wanted();
+    this.firstKeys = listing.leaders() >= Listing.STEADY ? Listing.LONG : 0;
   }
 
   /** Returns those of a server's values that may be kept, and hands over the others. */
   List<KeyedValue> admit(String server, List<KeyedValue> values, Consumer<KeyedValue> rest) {
-    if (Double.isNaN(lastPlace) || values.size() <= 1) {
+    if (Double.isNaN(lastPlace) || values.size() <= 1 || server.compareTo(lastOfFirst) <= 0) {
       return values;
     }
     Set<Key> named = namedByServer.getOrDefault(server, Set.of());
@@ -65,7 +71,7 @@ final class Shortlist {
 
   /** Returns whether there are twice as many keys as it may choose. */
   boolean isOverfull(int keys) {
-    return keys > 2 * (2 * length + cells.size() + wanted.size());
+    return keys > 2 * (2 * length + firstKeys + cells.size() + wanted.size());
   }
 
   /** Returns the keys to keep. Of equal values the earlier is preferred, as in a summary. */
@@ -84,6 +90,10 @@ final class Shortlist {
       if (rank < length || isServersFirst) {
         kept.add(key);
       }
+    }
+    for (Key key : values.stream().map(KeyedValue::key).sorted().limit(firstKeys).toList()) {
+      kept.add(key);
+      lastOfFirst = key.values().get(0);
     }
     lastPlace = placeOf(ranked.get(length - 1));
     return kept;

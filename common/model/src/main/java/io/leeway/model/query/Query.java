@@ -2,6 +2,7 @@ package io.leeway.model.query;
 
 import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
+import io.leeway.model.reduction.TopK;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +93,16 @@ public record Query(
       case COUNT -> threshold.isUpward() && threshold.passes(1);
       default -> false;
     };
+  }
+
+  /** Whether it is an alert with a "for" whose groups are the foremost of the servers' series. */
+  public boolean waitsOnEachSeries() {
+    return alert != null
+        && alert.forUs() > 0
+        && !expression.isRanking()
+        && !expression.terms().isEmpty()
+        && expression.terms().get(0).reduction() instanceof TopK top
+        && top.k() == TopK.MAX_K;
   }
 
   /**

@@ -20,6 +20,7 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -142,7 +143,8 @@ final class FormulaResult {
 
   /**
    * Each zone lists its own foremost series, which together may be too many. This keeps the first
-   * k, and the first series of each of the first k servers.
+   * k, and the first series of each of the first k servers. A "for" needs series that stay listed
+   * while the values move, so it also gets the first k by name.
    */
   private List<Labels> foremostSeries(TopK top) {
     Ranking all = new Ranking(overReported.listed().size(), top.direction(), expression.formula());
@@ -153,6 +155,16 @@ final class FormulaResult {
       if (kept.size() < top.k() || isServersFirst) {
         kept.add(series);
       }
+    }
+    if (query.waitsOnEachSeries()) {
+      Set<Labels> foremost = Set.copyOf(kept);
+      all.leaders(overReported).stream()
+          .sorted(
+              Comparator.comparing((Labels series) -> series.get(Schema.INSTANCE))
+                  .thenComparing(Comparator.naturalOrder()))
+          .limit(top.k())
+          .filter(series -> !foremost.contains(series))
+          .forEach(kept::add);
     }
     return kept;
   }

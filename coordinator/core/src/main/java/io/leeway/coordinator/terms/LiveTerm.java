@@ -87,6 +87,11 @@ public final class LiveTerm extends ResolvedTerm {
 
   /** Returns a listing that is likely to do while nothing is known of the result. */
   public Listing firstListing() {
+    if (reduction() instanceof TopK
+        && groups.stream()
+            .anyMatch(group -> group.query().standing().query().waitsOnEachSeries())) {
+      return Listing.of(Listing.STEADY);
+    }
     int k = reduction() instanceof TopK top ? top.k() : leadersNeeded();
     // A key that leads by its max or min leads where it has that value too.
     return k == 0 ? Listing.ALL : Listing.of(isCoarse() ? FIRST_DEPTH * k : k);

@@ -16,7 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets that have more keys than one summary can list. */
@@ -60,6 +63,29 @@ class ManyKeysTest {
 
     assertThat(fleet.answers("full", 6))
         .allMatch(answer -> answer.result().alert() == AlertState.FIRING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 400", "60, 50"})
+  void anAlertOnEachSeriesOutlastsItsForWhenTheWorstChangeAtEveryBeat(int servers, int cores) {
+    List<SourceHost> hosts = new ArrayList<>();
+    for (int server = 0; server < servers; server++) {
+      hosts.add(fleet.addServer("cache-" + server, server % 6 == 0 ? "a" : "b"));
+    }
+    fleet.put("busy", "cpu > 90 for 20s");
+
+    for (int beat = 0; beat < 18; beat++) {
+      for (SourceHost host : hosts) {
+        Map<String, Double> cpu = new LinkedHashMap<>();
+        IntStream.range(0, cores).forEach(core -> cpu.put("c" + core, random.nextDouble(95, 100)));
+        fleet.show(host, "cpu", "core", cpu);
+      }
+      fleet.runBeats(1);
+    }
+
+    assertThat(fleet.latest("busy").groups())
+        .filteredOn(group -> group.result().alert() == AlertState.FIRING)
+        .hasSizeGreaterThanOrEqualTo(100);
   }
 
   @Test
