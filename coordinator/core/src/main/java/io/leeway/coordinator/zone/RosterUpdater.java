@@ -76,6 +76,7 @@ public final class RosterUpdater {
   private final Set<String> proposed = new HashSet<>();
 
   private final Map<String, Allowance> allowances = new HashMap<>();
+  private final RosterLimits limits = new RosterLimits();
   private final TokenBucket warnings;
 
   public RosterUpdater(CatalogReplica replica, long nowUs) {
@@ -93,6 +94,7 @@ public final class RosterUpdater {
     Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
     List<Member> joining =
         applications.joining().stream()
+            .filter(member -> RosterLimits.fitsAHello(member) && hasRoom(zone, nowUs))
             .flatMap(member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)))
             .filter(member -> !proposed.contains(member.id()))
             .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
@@ -108,6 +110,18 @@ public final class RosterUpdater {
         replica.propose(retire);
       }
     }
+  }
+
+  private boolean hasRoom(String zone, long nowUs) {
+    Zone known = rosters().zoneNamed(zone);
+    boolean isFull = known != null && limits.isFull(known);
+    if (isFull && warnings.tryTake(nowUs)) {
+      LOG.warn(
+          "the sources of zone {} have so many names and labels of their own that it can enrol no"
+              + " more; retire some, or split the zone",
+          zone);
+    }
+    return !isFull;
   }
 
   private void propose(Enrol enrol) {

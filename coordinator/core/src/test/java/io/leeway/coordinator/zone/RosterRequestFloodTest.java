@@ -6,6 +6,8 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ManualClock;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,44 @@ class RosterRequestFloodTest {
   }
 
   @Test
+  void anApplicationThatNoAgentCouldHaveMadeIsIgnored() {
+    List<String> names = IntStream.range(0, 33).mapToObj(n -> "g" + n).toList();
+    List<String> longNames = names.stream().skip(1).map(name -> name.repeat(30)).toList();
+    List<Member> joining =
+        List.of(
+            member("many", MemberMetrics.of(names)),
+            member("former", new MemberMetrics(false, List.of(), List.of("g"))),
+            member("long", MemberMetrics.of(longNames)),
+            member("honest", MemberMetrics.of(names.subList(0, 32))));
+
+    rosterUpdater.onApplications("z", new RosterRequests(joining, List.of()), 0);
+    applyAllEntries();
+
+    assertThat(replica.catalog().rosters().latest().zones())
+        .flatMap(Zone::members)
+        .map(Member::id)
+        .containsExactly("honest");
+  }
+
+  @Test
+  void aZoneWhoseSourcesShareNoNamesFillsUpSoonerAndHindersNoOther() {
+    for (int from = 0; from < 14_000; from += 1_000) {
+      for (String zone : List.of("odd", "even")) {
+        List<Member> joining =
+            IntStream.range(from, from + 1_000)
+                .mapToObj(n -> heavy(zone + n, zone.equals("odd") ? "x" + n : "x"))
+                .toList();
+        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), 0);
+        applyAllEntries();
+      }
+    }
+
+    List<Zone> zones = replica.catalog().rosters().latest().zones();
+    assertThat(zones.get(0).size()).isBetween(9_000, 12_000);
+    assertThat(zones.get(1).size()).isEqualTo(14_000);
+  }
+
+  @Test
   void aSourceThatAppliesAgainIsProposedOnce() {
     for (int repeat = 0; repeat < 5; repeat++) {
       rosterUpdater.onApplications("z", applications("s", 100, new TreeMap<>()), 0);
@@ -89,6 +129,18 @@ class RosterRequestFloodTest {
     return new RosterRequests(
         IntStream.range(0, count).mapToObj(number -> new Member(prefix + number, labels)).toList(),
         List.of());
+  }
+
+  /** Has as many labels and gauges as an agent may, whose names all begin with a prefix. */
+  private static Member heavy(String id, String prefix) {
+    List<String> names = IntStream.range(0, 32).mapToObj(n -> prefix + "_" + n).toList();
+    SortedMap<String, String> labels = new TreeMap<>();
+    names.subList(0, 24).forEach(name -> labels.put(name + "l", name + "v"));
+    return new Member(id, labels).withMetrics(MemberMetrics.of(names));
+  }
+
+  private static Member member(String id, MemberMetrics metrics) {
+    return new Member(id, new TreeMap<>()).withMetrics(metrics);
   }
 
   private void applyAllEntries() {

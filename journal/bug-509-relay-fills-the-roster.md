@@ -1,0 +1,14 @@
+# Bug 509: one relay could fill every coordinator's heap through the roster
+
+**How it showed.** A relay applied for made-up servers that had 512 names of metrics each. Coordinators with a heap of 512 MB ran out of memory within minutes.
+
+**Cause.** An application could hold far more than an agent's hello, and only the rate of applications was limited. A relay got a fresh allowance by having its zone moved.
+
+**Fix.** `RosterLimits` ignores an application that no hello could have made: over 32 gauges, any former gauge, or more bytes than a datagram. And a zone whose
+members take 64 MB of heap, with each distinct string counted once, enrols no more. That is judged from the roster, so moves and restarts change nothing. It is checked
+before the log, so a backup can always be restored.
+
+**Tests.** `RosterRequestFloodTest.anApplicationThatNoAgentCouldHaveMadeIsIgnored` and `aZoneWhoseSourcesShareNoNamesFillsUpSoonerAndHindersNoOther`.
+
+**Cost.** A zone of over 5,400 sources is measured once for each of its versions that meets an application. A zone whose servers share hardly any labels holds about 10,000
+of them and not 20,000, and the coordinator's log says so. The limit is for each zone, so the relays of many zones together can still take too much.
