@@ -64,7 +64,8 @@ final class ReportCollectors implements ReportCollector.Requester {
 
     int perBeat = next.roster().size() + SPARE_ASKS;
     askBudget = new TokenBucket(2.0 * perBeat, perBeat * 1e6 / timetable.beatUs(), nowUs);
-    ReportCollector beat = byInstant.get(beatUs);
+    // After a change of the lease the last beat may be none, and its digest would have no tallies.
+    ReportCollector beat = timetable.isBeat(beatUs) ? byInstant.get(beatUs) : null;
     if (beat != null && nowUs < beat.atUs() + AnswerTimes.LOCAL_DUE_US) {
       beat.expectAll(next, lagUs, nowUs);
     }

@@ -294,6 +294,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     timeBudget.onBeatClosed(beatUs / timetable().beatUs());
     planner.onBeatClosed(beatUs);
     sharing.onBeatClosed(beatUs, now);
+    silenceRetirer.observe(rounds.silentSources(), now.monotonicUs());
 
     if (now.time().earliestUs() - beatUs > PlanningTimes.LAST_MOVE_US) {
       return;
@@ -302,7 +303,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maybeDeclareHeap();
     if (health.isHealthy()) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
-      silenceRetirer.onBeat(rounds.silentSources(), now.monotonicUs());
+      silenceRetirer.retireOverdue(now.monotonicUs());
     }
   }
 

@@ -296,7 +296,7 @@ public final class CoordinatorApi {
                     new CoordinatorStatus(
                         entry, peers.isInTouch(entry.id(), wallClock.read().monotonicUs())))
             .toList();
-    SilentSources silentSources = rounds.silentSources();
+    SilentSources silentSources = rounds.lastObserved();
     List<ZoneState> zones = new ArrayList<>();
     for (Zone zone : silentSources.roster().zones()) {
       CoordinatorEntry owner = placement.ownerOf(zone.number());

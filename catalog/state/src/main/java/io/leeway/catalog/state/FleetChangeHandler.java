@@ -15,6 +15,7 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -120,9 +121,9 @@ final class FleetChangeHandler {
             .filter(untilUs -> untilUs <= byUs)
             .max()
             .orElse(effect.beatUs());
+    long fromUs = effect.version() >= Versions.V6 ? endUs : Math.min(endUs, effect.beatUs());
     return fleet.renew(
-        maintenance.replace(window -> window.untilUs() <= byUs, List.of()),
-        effect.from(Math.min(endUs, effect.beatUs())));
+        maintenance.replace(window -> window.untilUs() <= byUs, List.of()), effect.from(fromUs));
   }
 
   private Outcome restore(MaintenanceWindow part, Effect effect) {
@@ -135,6 +136,9 @@ final class FleetChangeHandler {
   }
 
   private Outcome put(MaintenanceWindow window, Effect effect) {
+    if (effect.version() >= Versions.V6) {
+      maintenance.noteZones(window, rosters);
+    }
     return fleet.renew(maintenance.replace(other -> false, List.of(window)), effect);
   }
 

@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
@@ -29,6 +30,10 @@ public final class Maintenance {
   private static final Share DEPLOYS_OF_THE_FLEET = new Share(10);
 
   private final SortedMap<String, MaintenanceWindow> byName = new TreeMap<>();
+
+  /** The zone that each source was last enrolled in when a deploy token took it out. */
+  private final SortedMap<String, String> zoneBySource = new TreeMap<>();
+
   private Map<String, Long> untilUsBySource = Map.of();
   private long firstEndUs = Long.MAX_VALUE;
 
@@ -80,13 +85,32 @@ public final class Maintenance {
       return tooMany(out.size(), "the fleet", DEPLOYS_OF_THE_FLEET.of(rosters.sources()));
     }
     Map<Zone, List<String>> outByZone = rosters.groupByZone(out);
+    Map<String, Long> retiredByZone = countRetiredByZone(out, rosters);
     for (Zone zone : rosters.groupByZone(window.sources()).keySet()) {
-      int count = outByZone.getOrDefault(zone, List.of()).size();
-      if (count > DEPLOYS_OF_A_ZONE.of(zone.size())) {
-        return tooMany(count, "zone " + zone.name(), DEPLOYS_OF_A_ZONE.of(zone.size()));
+      int retired = retiredByZone.getOrDefault(zone.name(), 0L).intValue();
+      int count = outByZone.getOrDefault(zone, List.of()).size() + retired;
+      int allowed = DEPLOYS_OF_A_ZONE.of(zone.size() + retired);
+      if (count > allowed) {
+        return tooMany(count, "zone " + zone.name(), allowed);
       }
     }
     return null;
+  }
+
+  /** A server that retires as it stops is still in maintenance when it comes back to its zone. */
+  private Map<String, Long> countRetiredByZone(List<String> out, RosterHistory rosters) {
+    return out.stream()
+        .filter(id -> zoneBySource.containsKey(id) && !rosters.isEnrolled(id))
+        .collect(Collectors.groupingBy(zoneBySource::get, Collectors.counting()));
+  }
+
+  /** Remembers where the sources of a deploy's window are, in case they retire during it. */
+  void noteZones(MaintenanceWindow window, RosterHistory rosters) {
+    if (!window.owner().isEmpty()) {
+      rosters
+          .groupByZone(window.sources().stream().filter(rosters::isEnrolled).toList())
+          .forEach((zone, ids) -> ids.forEach(id -> zoneBySource.put(id, zone.name())));
+    }
   }
 
   private static String tooMany(int count, String where, int allowed) {
@@ -105,6 +129,7 @@ public final class Maintenance {
       window.sources().forEach(id -> untilUsBySource.merge(id, window.untilUs(), Math::max));
       firstEndUs = Math.min(firstEndUs, window.untilUs());
     }
+    zoneBySource.keySet().retainAll(untilUsBySource.keySet());
     return Stream.concat(before.keySet().stream(), untilUsBySource.keySet().stream())
         .filter(id -> !Objects.equals(before.get(id), untilUsBySource.get(id)))
         .collect(Collectors.toSet());
@@ -112,9 +137,15 @@ public final class Maintenance {
 
   void write(WireWriter out) {
     out.list(byName.values(), MaintenanceWindow::write);
+    if (out.version() >= Versions.V6) {
+      out.list(zoneBySource.entrySet(), (one, o) -> o.text(one.getKey()).text(one.getValue()));
+    }
   }
 
   void read(WireReader in) {
     replace(window -> true, in.list(MaintenanceWindow::read));
+    for (int left = in.version() >= Versions.V6 ? in.length() : 0; left > 0; left--) {
+      zoneBySource.put(in.text(), in.text());
+    }
   }
 }

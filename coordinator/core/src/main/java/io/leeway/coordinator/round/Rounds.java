@@ -14,6 +14,7 @@ import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -34,6 +35,11 @@ public final class Rounds {
   private final LatestAnswers latestAnswers;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
   private long scheduledUntilUs = Long.MIN_VALUE;
+  private Timetable knownTimetable = Timetable.DEFAULT;
+  private @Nullable SilentSources beforeLeaseChange;
+
+  /** By then the relays have heard of the last change of the lease. */
+  private long unobservedUntilUs;
 
   public Rounds(RoundContext context, TermRegistry registry, LatestAnswers latestAnswers) {
     this.context = context;
@@ -148,10 +154,21 @@ public final class Rounds {
   public SilentSources silentSources() {
     for (Round round : rounds.descendingMap().values()) {
       if (round.isClosed()) {
-        return new SilentSources(round.roster(), round.silentByZone());
+        return new SilentSources(round.instantUs(), round.roster(), round.silentByZone());
       }
     }
-    return new SilentSources(context.catalog().rosters().latest(), Map.of());
+    return new SilentSources(Long.MIN_VALUE, context.catalog().rosters().latest(), Map.of());
+  }
+
+  /**
+   * The same for operators. No reports were collected for the beats that a new lease has before the
+   * change, so the last beat of the old lease stands until one of the new has closed.
+   */
+  public SilentSources lastObserved() {
+    SilentSources latest = silentSources();
+    return beforeLeaseChange == null || latest.beatUs() > unobservedUntilUs
+        ? latest
+        : beforeLeaseChange;
   }
 
   public OutlierRegistry outliers() {
@@ -161,6 +178,7 @@ public final class Rounds {
   public long poll(TimeFix now) {
     long earliestUs = now.time().earliestUs();
     long beatUs = timetable().beatAtOrBefore(earliestUs);
+    noteLeaseChange(now);
     // The one before too, if it was slept through or held back: its answers may still be current.
     open(beatUs - timetable().beatUs(), now);
     Round beat = open(beatUs, now);
@@ -173,6 +191,17 @@ public final class Rounds {
     }
     latestAnswers.flush(now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
+  }
+
+  private void noteLeaseChange(TimeFix now) {
+    if (!timetable().equals(knownTimetable)) {
+      SilentSources last = lastObserved();
+      knownTimetable = timetable();
+      beforeLeaseChange = last.silentByZone().isEmpty() ? null : last;
+      unobservedUntilUs = now.time().latestUs() + CatalogTimes.ROSTER_NOTICE_US;
+    } else if (beforeLeaseChange != null && silentSources().beatUs() > unobservedUntilUs) {
+      beforeLeaseChange = null;
+    }
   }
 
   /** Returns whether there were any. */

@@ -5,8 +5,12 @@ import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.Map;
 
-/** Who reported at one beat. */
-public record SilentSources(Roster roster, Map<Integer, BitSet> silentByZone) {
+/**
+ * Who reported at one beat.
+ *
+ * @param beatUs the smallest long if no beat has closed
+ */
+public record SilentSources(long beatUs, Roster roster, Map<Integer, BitSet> silentByZone) {
   /** Whether any coordinator had a digest of the zone. */
   public boolean wasHeard(Zone zone) {
     return silentByZone.containsKey(zone.number());

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.round.SilentSources;
 import io.leeway.model.roster.Zone;
@@ -27,6 +28,7 @@ public final class SilenceRetirer {
   private final CatalogReplica replica;
   private final Decisions decisions;
   private Map<String, Long> silentSinceUs = Map.of();
+  private long observedBeatUs;
   private int heldBack;
 
   public SilenceRetirer(String self, CatalogReplica replica, Decisions decisions) {
@@ -40,11 +42,20 @@ public final class SilenceRetirer {
     return heldBack;
   }
 
-  /** Once a beat. */
-  public void onBeat(SilentSources silentSources, long nowUs) {
+  /** Notes who was silent at a beat. Anyone may have reported at a beat that was not observed. */
+  public void observe(SilentSources silentSources, long nowUs) {
+    Settings settings = replica.catalog().settings();
+    if (silentSources.beatUs() != observedBeatUs + settings.timetable().beatUs()) {
+      silentSinceUs = Map.of();
+    }
+    observedBeatUs = silentSources.beatUs();
+    silentSinceUs = settings.retireAfterUs() == 0 ? Map.of() : findSilent(silentSources, nowUs);
+  }
+
+  /** Follows {@link #observe}, if this coordinator may act. */
+  public void retireOverdue(long nowUs) {
     Catalog catalog = replica.catalog();
     long limitUs = catalog.settings().retireAfterUs();
-    silentSinceUs = limitUs == 0 ? Map.of() : findSilent(silentSources, nowUs);
     List<String> overdue =
         silentSinceUs.entrySet().stream()
             .filter(silent -> nowUs - silent.getValue() >= limitUs)

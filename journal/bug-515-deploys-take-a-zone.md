@@ -1,0 +1,12 @@
+# Bug 515: deploy tokens could take a whole zone out of every query
+
+**How it showed.** The servers of a zone retired as they stopped. A deploy token was granted windows for 8 of 8, where 2 are allowed. They came back still in maintenance,
+and the zone's sum was bounded at 0.
+
+**Cause.** The limit for a zone counted only the sources in maintenance that were on the roster.
+
+**Fix.** `Maintenance` remembers the zone of each source that a deploy token takes out. While it is retired, it still counts in that zone's share and in its size.
+
+**Test.** `FleetTest.serversThatRetireInADeployStillCountAgainstTheirZonesLimit`.
+
+**Cost.** A new field in snapshots of version 6. A source that is only expected when its window starts has no zone yet, and counts against the share of those that are not enrolled.
