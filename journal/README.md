@@ -249,3 +249,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
 | [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |
 | [bug-407-wide-incident-never-fires.md](bug-407-wide-incident-never-fires.md) | 407: an alert on each series with a `for` never fired in a wide incident |
+| [114](bug-114-upgrade-deletes-a-query.md) | The upgrade from 0.1.0 deleted a query. |
+| [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
+| [221](bug-221-lease-change-side-effects.md) | A change of the lease ended a window early, listed healthy servers as silent, and emptied a beat. |
+| [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |
+| [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
+| [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |

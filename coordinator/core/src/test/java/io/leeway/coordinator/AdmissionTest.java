@@ -70,6 +70,25 @@ class AdmissionTest {
   }
 
   @Test
+  void anotherTokenCanChangeABoundInAFullCluster() {
+    enrolFleet();
+    writeAtOnce(IntStream.range(0, 50).mapToObj(i -> costly("t" + i, 1).get(0)).toList());
+    write("", new DeclareHeap(CoordinatorFixture.PEER, 48 << 20));
+    rig.run(THREE_BEATS_US);
+
+    List<String> ids =
+        coordinatorApi.catalog().queries().keySet().stream()
+            .filter(id -> id.startsWith("t"))
+            .toList();
+    for (String owner : List.of("", "renewed")) {
+      Query looser = Query.parse("count(load > 0) by (id) within " + (1 + owner.length()));
+      for (String id : ids) {
+        assertThat(write("", new PutQuery(id, looser, owner)).problem()).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void theCostliestAreSuspendedWhileTheFleetIsTooLarge() {
     assertThat(writeAtOnce(costly("greedy", 312))).allMatch(done -> done.kind() == Kind.DONE);
     write("", new PutQuery("cheap", Query.parse("max(load) within 1"), "greedy"));

@@ -209,7 +209,7 @@ public final class Catalog {
       return WriteOrder.STALE;
     }
     revision++;
-    Outcome outcome = applyOrRefuse(request.command(), stampUs);
+    Outcome outcome = applyOrRefuse(request, stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
     if (version >= Versions.V6 && !request.key().isEmpty()) {
       writeOrder.record(request, outcome);
@@ -235,9 +235,11 @@ public final class Catalog {
    * for good. Commands work out their result before they change anything, and every replica meets
    * the same exception, so it can stand as a refusal.
    */
-  private Outcome applyOrRefuse(Command command, long stampUs) {
+  private Outcome applyOrRefuse(Request request, long stampUs) {
     try {
-      return apply(command, stampUs);
+      return request.command() instanceof PutQuery put
+          ? put(put, request.ofFirstRelease(), stampUs)
+          : apply(request.command(), stampUs);
     } catch (RuntimeException e) {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
       return Outcome.failed(Kind.INVALID, "it could not be applied: " + e.getMessage());
@@ -246,9 +248,7 @@ public final class Catalog {
 
   private Outcome apply(Command command, long stampUs) {
     Effect effect = Effect.of(revision, stampUs, settings.timetable(), version);
-    if (command instanceof PutQuery put) {
-      return put(put, stampUs);
-    } else if (command instanceof RestoreQueries backup) {
+    if (command instanceof RestoreQueries backup) {
       return reinstate(backup, stampUs);
     } else if (command instanceof BeginWrite) {
       return Outcome.done(writeOrder.sequence() + 1);
@@ -322,16 +322,13 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  private Outcome put(PutQuery put, long stampUs) {
+  private Outcome put(PutQuery put, boolean ofFirstRelease, long stampUs) {
     Query query = put.query();
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
-    String problem = problemWith(query.expression());
-    if (problem == null) {
-      problem = queries.problemWith(put, rosters.latest(), settings.timetable());
-    }
+    String problem = problemWith(put, old, ofFirstRelease);
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
@@ -341,6 +338,22 @@ public final class Catalog {
     }
     queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner(), put.metadata()));
     return Outcome.done(revision);
+  }
+
+  private @Nullable String problemWith(
+      PutQuery put, @Nullable StandingQuery old, boolean ofFirstRelease) {
+    Expression expression = put.query().expression();
+    if (ofFirstRelease && FirstReleaseRules.differFor(expression)) {
+      return FirstReleaseRules.accept(expression, rosters.latest())
+          ? queries.problemWithCount(put)
+          : "release 0.1.0 refused it";
+    } else if (version >= Versions.V6 && old != null && old.costsNoLessThan(put.query())) {
+      return queries.problemWithCount(put);
+    }
+    String problem = problemWith(expression);
+    return problem != null
+        ? problem
+        : queries.problemWith(put, rosters.latest(), settings.timetable());
   }
 
   /**

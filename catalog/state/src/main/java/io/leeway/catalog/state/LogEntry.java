@@ -13,8 +13,16 @@ import java.util.List;
  * @param stampUs the proposer's time
  */
 record LogEntry(long ticket, long stampUs, List<Request> requests) {
-  /** A command, with the key that makes a client's retries of it count once and in order. */
-  record Request(WriteKey key, Command command) {
+  /**
+   * A command, with the key that makes a client's retries of it count once and in order.
+   *
+   * @param ofFirstRelease whether release 0.1.0 wrote it
+   */
+  record Request(WriteKey key, Command command, boolean ofFirstRelease) {
+    Request(WriteKey key, Command command) {
+      this(key, command, false);
+    }
+
     Request(String key, Command command) {
       this(WriteKey.unchecked(key), command);
     }
@@ -27,7 +35,8 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
     static Request read(WireReader in, Versions supported) {
       String key = in.text();
       in.readVersion(Catalog.FIRST_VERSION, supported.newest());
-      return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
+      return new Request(
+          WriteKey.readCheck(key, in), Command.WIRE.read(in), in.version() < Versions.BASELINE);
     }
   }
 

@@ -69,8 +69,8 @@ final class Queries {
     return Collections.unmodifiableSortedMap(byId);
   }
 
-  /** Which limit the put would break, or null if none. */
-  @Nullable String problemWith(PutQuery put, Roster roster, Timetable timetable) {
+  /** Which limit on the number of queries the put would break, or null if none. */
+  @Nullable String problemWithCount(PutQuery put) {
     StandingQuery old = byId.get(put.id());
     if (old == null && byId.size() >= MAX_IN_ALL) {
       return "there are " + MAX_IN_ALL + " queries; delete some";
@@ -80,8 +80,14 @@ final class Queries {
       return "the token %s has %d queries; delete some, or merge them with \"by\""
           .formatted(put.owner(), MAX_PER_OWNER);
     }
-    if (put.query().everyUs() >= timetable.beatUs()) {
-      return null;
+    return null;
+  }
+
+  /** Which limit the put would break, or null if none. */
+  @Nullable String problemWith(PutQuery put, Roster roster, Timetable timetable) {
+    String problem = problemWithCount(put);
+    if (problem != null || put.query().everyUs() >= timetable.beatUs()) {
+      return problem;
     }
     Map<String, Query> others = new HashMap<>(frequent);
     others.remove(put.id());

@@ -28,6 +28,12 @@ public record StandingQuery(
     Names.checkText("query id", id);
   }
 
+  /** Whether the other query differs only in what costs nothing, such as its bound. */
+  public boolean costsNoLessThan(Query other) {
+    return other.expression().equals(query.asStored().expression())
+        && other.everyUs() >= query.everyUs();
+  }
+
   StandingQuery withSince(long instantUs) {
     return new StandingQuery(id, query, revision, instantUs, owner, metadata);
   }

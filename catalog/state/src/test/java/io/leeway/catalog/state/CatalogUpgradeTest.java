@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.DeclareMetric;
 import io.leeway.catalog.state.Command.DeleteQuery;
+import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.Forget;
+import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
@@ -15,13 +19,19 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CatalogUpgradeTest {
   private static final int OLD = Versions.SUPPORTED.newest();
   private static final int NEW = OLD + 1;
+  private static final int PUT_TAG = 1;
 
   private final LoneReplica old = new LoneReplica(Clock.SYSTEM, new Versions(OLD, OLD));
   private final LoneReplica upgraded = new LoneReplica(Clock.SYSTEM, new Versions(OLD, NEW));
@@ -69,6 +79,36 @@ class CatalogUpgradeTest {
     assertHoldsTheFixture(catalog);
     assertHoldsTheFixture(
         Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED)));
+  }
+
+  /** There, {@code instance} was a label like any other. Now it is the id. */
+  @Test
+  void aPutOfCommitFa388a0IsJudgedByItsOwnRules() {
+    commit(new DeclareMetric(new Metric("m", "", 0, 100, 1)));
+    commit(new Enrol("a", instances("a", 1_200, 2)));
+    commit(new Enrol("b", instances("b", 1_200, 1_200)));
+
+    replayOldPut("accepted", "max(m{site='a'}) by (instance) > 90");
+    replayOldPut("refused", "max(m{site='b'}) by (instance) > 90");
+    commit(new PutQuery("today", Query.parse("max(m{site='a'}) by (instance) > 90")));
+
+    assertThat(upgraded.replica.catalog().queries()).containsOnlyKeys("accepted");
+  }
+
+  private void replayOldPut(String id, String query) {
+    int version = 4;
+    WireWriter entry = new WireWriter(version).fixed64(0).signed(0).unsigned(1);
+    entry.text("").octet(version).octet(PUT_TAG).text(id).text(query).text("");
+    upgraded.replica.onEntry(++index, entry.toBytes());
+  }
+
+  private static List<Member> instances(String site, int servers, int values) {
+    return IntStream.range(0, servers)
+        .mapToObj(
+            n ->
+                new Member(
+                    site + n, new TreeMap<>(Map.of("site", site, "instance", "i" + n % values))))
+        .toList();
   }
 
   private static void assertHoldsTheFixture(Catalog catalog) {

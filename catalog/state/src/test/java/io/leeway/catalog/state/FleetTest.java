@@ -246,6 +246,33 @@ class FleetTest {
     assertThat(apply(new Retire(List.of("z0-0"))).kind()).isEqualTo(Kind.DONE);
   }
 
+  @Test
+  void serversThatRetireInADeployStillCountAgainstTheirZonesLimit() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    int granted = 0;
+    for (String id : ids("z0", 0, 40)) {
+      if (apply(start(id, "deployer", id)).kind() == Kind.DONE) {
+        granted++;
+        apply(new Retire(List.of(id)));
+        restart();
+      }
+    }
+
+    assertThat(granted).isEqualTo(25);
+    assertThat(apply(start("other", "deployer", ids("z1", 0, 25))).kind()).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void theBoundOfAQueryThatNoLongerFitsCanStillBeChanged() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    apply(new Command.PutQuery("q", Query.parse("sum(load) within 1% every 900ms")));
+    apply(new Command.Configure(new Settings(new Timetable(MINUTE_US), 0)));
+
+    Query looser = Query.parse("sum(load) within 5% every 900ms");
+    assertThat(apply(new Command.PutQuery("q", looser)).kind()).isEqualTo(Kind.DONE);
+    assertThat(apply(new Command.PutQuery("new", looser)).kind()).isEqualTo(Kind.INVALID);
+  }
+
   private void restart() {
     catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
   }

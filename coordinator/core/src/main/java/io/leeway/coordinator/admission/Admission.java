@@ -137,7 +137,7 @@ public final class Admission {
     }
     StandingQuery old = replica.catalog().queries().get(put.id());
     if (old != null && costsNoMore(put, old)) {
-      replica.submit(key, put, done);
+      replica.submit(key, withOwnerThatHasRoom(put, old), done);
       return null;
     }
     String problem = problemWith(put.query(), put.owner());
@@ -185,14 +185,23 @@ public final class Admission {
 
   /** A bound or a threshold can be changed however full the cluster is. */
   private static boolean costsNoMore(PutQuery put, StandingQuery old) {
-    if (put.metadata().characters() > old.metadata().characters()) {
-      return false;
+    return put.metadata().characters() <= old.metadata().characters()
+        && old.costsNoLessThan(put.query());
+  }
+
+  /** A token that changes another's query takes it over, but only if its own share allows. */
+  private PutQuery withOwnerThatHasRoom(PutQuery put, StandingQuery old) {
+    String owner = put.owner();
+    if (owner.equals(old.owner())) {
+      return put;
     }
-    Query stored = old.query().asStored();
-    return put.query().equals(stored)
-        || (put.owner().equals(old.owner())
-            && put.query().expression().equals(stored.expression())
-            && put.query().everyUs() >= old.query().everyUs());
+    Cost cost = costOf(put.query()).with(put.metadata());
+    pending.add(owner, cost);
+    boolean hasRoom =
+        budget.registeredBy(owner).fitsWith(pending.of(owner), budget.limitOf(owner))
+            && problemWith(put.query(), owner) == null;
+    pending.remove(owner, cost);
+    return hasRoom ? put : new PutQuery(put.id(), put.query(), old.owner(), put.metadata());
   }
 
   /** The put must be among those pending. */
