@@ -83,6 +83,13 @@
     </dependency>
     <dependency>
       <groupId>io.leeway</groupId>
+      <artifactId>leeway-catalog-state</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.leeway</groupId>
       <artifactId>leeway-protocol</artifactId>
       <type>test-jar</type>
     </dependency>

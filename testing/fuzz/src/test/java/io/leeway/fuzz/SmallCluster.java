@@ -58,6 +58,7 @@ final class SmallCluster implements AnswerListener {
   private static final double HONEST_VALUE = 50;
 
   private final World world = new World(1);
+  private final Writes writes = new Writes(world);
   private final List<Host> restlessAgents = new ArrayList<>();
   private long honestBoundedAtUs;
   private String firstZoneOfHonestId = "";
@@ -78,8 +79,7 @@ final class SmallCluster implements AnswerListener {
       world.timeline().every(CHANGE_EVERY_US, () -> agent.set(0, restlessValue(random)));
     }
     world.timeline().every(LOOK_EVERY_US, this::noteFirstZoneOfHonestId);
-    Writes writes = new Writes(world);
-    writes.submit(new Command.DeclareMetric(LOAD), declared -> register(queries, writes));
+    writes.submit(new Command.DeclareMetric(LOAD), declared -> register(queries));
   }
 
   Network network() {
@@ -92,6 +92,14 @@ final class SmallCluster implements AnswerListener {
 
   List<? extends Host> restlessRelays() {
     return world.relaysOf("a");
+  }
+
+  long nowUs() {
+    return world.timeline().nowUs();
+  }
+
+  void submit(Command command) {
+    writes.submit(command, outcome -> {});
   }
 
   void runBeats(int beats) {
@@ -135,7 +143,7 @@ final class SmallCluster implements AnswerListener {
   @Override
   public void onDeleted(String query) {}
 
-  private void register(List<String> queries, Writes writes) {
+  private void register(List<String> queries) {
     Query honest = Query.parse("sum(load{id=\"b1\"}) within 1");
     writes.submit(new Command.PutQuery(HONEST_QUERY, honest), done -> {});
     for (String text : queries) {

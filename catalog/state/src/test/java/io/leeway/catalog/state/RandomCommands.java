@@ -1,0 +1,217 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes commands at random. They share a few names, so that they meet each other's effects, and
+ * their sizes and numbers are often at a limit or just beyond it.
+ */
+public final class RandomCommands {
+  private static final String LONGEST = "n".repeat(100);
+  private static final List<String> QUERIES =
+      List.of(
+          "sum(%s) within 1%%",
+          "max(%s{site=~'a.*'}) by (instance) > 90",
+          "avg(%s) by (l0, l1) within 1 every 900ms",
+          "topk(2, rate(%s[5s])) within 1");
+
+  private final SplittableRandom random;
+  private final LongSupplier nowUs;
+
+  /** Most of the instants in the commands are near the time that it is given. */
+  public RandomCommands(long seed, LongSupplier nowUs) {
+    this.random = new SplittableRandom(seed);
+    this.nowUs = nowUs;
+  }
+
+  /** A command that a user or an agent can cause. */
+  public Command ofUsers() {
+    return anyOf(usersKinds());
+  }
+
+  /** Any command, including those of coordinators. */
+  public Command ofAnyone() {
+    return anyOf(random.nextInt(3) == 0 ? coordinatorsKinds() : usersKinds());
+  }
+
+  /** A time that is usually now, and sometimes that of a clock which is far off. */
+  public long stampUs() {
+    return nowUs.getAsLong() + pick(0L, 0L, 0L, 0L, 0L, -5_000_000L, 86_400_000_000L);
+  }
+
+  private List<Supplier<Command>> usersKinds() {
+    return List.of(
+        () -> new Command.PutQuery(name("q"), query(), owner(), metadata()),
+        () -> new Command.DeleteQuery(name("q")),
+        () -> new Command.RestoreQueries(pick(9L, 1L << 40), some(this::savedQuery)),
+        () -> new Command.DeclareMetric(metric()),
+        () -> new Command.DeleteMetric(metricName()),
+        () -> new Command.Enrol(zone(), some(this::member)),
+        () -> new Command.Enrol(zone(), some(this::member)),
+        () -> new Command.Retire(sources()),
+        () -> new Command.Configure(settings()),
+        () -> new Command.BeginWrite(pick(Command.BeginWrite.Scope.values())),
+        () ->
+            new FleetChange.StartMaintenance(name("w"), sources(), selector(), lengthUs(), owner()),
+        () -> new FleetChange.EndMaintenance(name("w"), owner()),
+        () ->
+            new FleetChange.RestoreMaintenance(
+                new MaintenanceWindow(name("w"), sources(), instantUs(), owner())),
+        () -> new FleetChange.Expect(some(() -> new Member(name("s"), labels()))),
+        () -> new FleetChange.StopExpecting(sources()),
+        FleetChange.ConfirmRetirements::new,
+        Command.Refuse::new);
+  }
+
+  private List<Supplier<Command>> coordinatorsKinds() {
+    return List.of(
+        () -> new Command.Announce(name("c"), name("a"), name("h"), Versions.SUPPORTED.newest()),
+        () -> new Command.Activate(name("c")),
+        () -> new Command.Evict(name("c"), name("c"), revision(), random.nextBoolean()),
+        () -> new Command.Drain(name("c"), random.nextBoolean()),
+        () -> new Command.Forget(name("c")),
+        () -> new Command.Adopt(name("c"), name("c"), index()),
+        () -> new Command.Avoid(index(), name("c")),
+        () -> new Command.Move(name("c"), some(this::index)),
+        () ->
+            new Command.Measure(
+                name("c"), some(() -> new Command.Measure.Distance(index(), index()))),
+        () -> new Command.DeclareHeap(name("c"), pick(0L, 1L << 29, Long.MAX_VALUE)),
+        () -> new Command.CompleteLeaseChange(revision()),
+        () -> new Command.RecordRelays(Map.of(zone(), some(() -> name("r")))),
+        () -> new Command.ForgetRelay(zone(), name("r")),
+        () -> new FleetChange.ExpireMaintenance(instantUs()),
+        () -> new FleetChange.RetireSilent(sources()),
+        () -> new TimeChange.SettleRoster(revision(), instantUs()),
+        () -> new TimeChange.SettleRoster(Long.MAX_VALUE, stampUs()),
+        () ->
+            new TimeChange.RescheduleRoster(
+                Timetable.DEFAULT.beatAfter(stampUs() + CatalogTimes.ROSTER_NOTICE_US),
+                some(() -> name("w"))),
+        () -> new TimeChange.RescheduleQueries(revision()));
+  }
+
+  /** What is beyond the limits of a constructor cannot reach the log, so another is drawn. */
+  private Command anyOf(List<Supplier<Command>> kinds) {
+    try {
+      return kinds.get(random.nextInt(kinds.size())).get();
+    } catch (IllegalArgumentException refused) {
+      return anyOf(kinds);
+    }
+  }
+
+  private Query query() {
+    return Query.parse(QUERIES.get(random.nextInt(QUERIES.size())).formatted(metricName()));
+  }
+
+  private StandingQuery savedQuery() {
+    return new StandingQuery(name("q"), query(), 1 + random.nextInt(9), 0, owner(), metadata());
+  }
+
+  private Metadata metadata() {
+    return Metadata.of(Map.of(), Map.of("note", "x".repeat(pick(1, 1, 1, 3_996, 3_997))));
+  }
+
+  private Metric metric() {
+    double max = pick(1.0, 100.0, 1e30);
+    return new Metric(metricName(), pick("", LONGEST), pick(0.0, -max), max, max / 100);
+  }
+
+  private Settings settings() {
+    Timetable timetable = new Timetable(pick(2_000_000L, 2_000_000L, 3_500_000L, 60_000_000L));
+    return new Settings(timetable, pick(0L, 0L, 2 * timetable.leaseUs()), pick(0.0, 3.3, 120.0));
+  }
+
+  private Member member() {
+    List<String> gauges = new ArrayList<>(names("g", pick(0, 0, 0, 31, 255)));
+    gauges.add(metricName());
+    return new Member(
+        name("s"),
+        labels(),
+        random.nextBoolean() ? Limits.NONE : Limits.of(Map.of(metricName(), pick(-1.0, 1e308))),
+        random.nextInt(4) == 0 ? MemberMetrics.ANY : MemberMetrics.of(gauges));
+  }
+
+  private SortedMap<String, String> labels() {
+    SortedMap<String, String> labels = new TreeMap<>(Map.of("site", pick("a", "b", "")));
+    for (String name : names(pick("l", "k"), pick(0, 2, 12, 23, 23, 24))) {
+      labels.put(name, pick("v", LONGEST));
+    }
+    return labels;
+  }
+
+  private @Nullable Selector selector() {
+    return random.nextBoolean() ? null : Selector.parse(pick("{site='a'}", "{l0=~'.+'}"));
+  }
+
+  private long lengthUs() {
+    long longestUs = CatalogTimes.LONGEST_MAINTENANCE_US;
+    return pick(-1L, 1L, 5_000_000L, 60_000_000L, longestUs, longestUs + 1, Long.MAX_VALUE);
+  }
+
+  private long instantUs() {
+    return pick(stampUs(), stampUs() + 10_000_000, 0L, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  private long revision() {
+    return pick(0L, random.nextLong(300), Long.MAX_VALUE);
+  }
+
+  private int index() {
+    return pick(0, 1, 2, 50, Integer.MAX_VALUE);
+  }
+
+  private String metricName() {
+    return random.nextInt(20) == 0 ? "__deleted" : name("m");
+  }
+
+  private String zone() {
+    return pick("a", "a", "b", LONGEST, Zone.NOT_ENROLLED);
+  }
+
+  private String owner() {
+    return pick("", "", "deployer", LONGEST);
+  }
+
+  private List<String> sources() {
+    return some(() -> name("s"));
+  }
+
+  private String name(String prefix) {
+    return random.nextInt(20) == 0 ? pick(LONGEST, LONGEST + "n", "") : prefix + random.nextInt(5);
+  }
+
+  private static List<String> names(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(number -> prefix + number).toList();
+  }
+
+  private <T> List<T> some(Supplier<T> one) {
+    return Stream.generate(one).limit(pick(0, 1, 1, 2, 4)).toList();
+  }
+
+  @SafeVarargs
+  private <T> T pick(T... options) {
+    return options[random.nextInt(options.length)];
+  }
+}

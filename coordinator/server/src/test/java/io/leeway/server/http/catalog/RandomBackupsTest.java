@@ -1,0 +1,72 @@
+package io.leeway.server.http.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.LoneReplica;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.RandomCommands;
+import io.leeway.protocol.time.Clock;
+import io.leeway.server.http.request.Json;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Whatever users have written, its backup restores to the same state. */
+class RandomBackupsTest {
+  private static final int SEEDS = 60;
+  private static final int COMMANDS = 150;
+  private static final long NOW_US = 1_800_000_000_000_000L;
+
+  /** So early that no maintenance window in a backup has ended. */
+  private static final long RESTORED_AT_US = NOW_US / 2;
+
+  @Test
+  void aBackupRestoresToTheSameState() throws IOException {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      LoneReplica original = newCluster();
+      RandomCommands commands = new RandomCommands(seed, () -> NOW_US);
+      for (int step = 0; step < COMMANDS; step++) {
+        commit(original, commands.ofUsers(), NOW_US);
+      }
+      byte[] saved = save(original);
+
+      LoneReplica restored = newCluster();
+      for (Command command : Json.read(new ByteArrayInputStream(saved), Backup.class).commands()) {
+        assertThat(commit(restored, command, RESTORED_AT_US).problem()).as("seed " + seed).isEmpty();
+      }
+
+      assertThat(withoutRevision(save(restored))).as("seed " + seed).isEqualTo(withoutRevision(saved));
+    }
+  }
+
+  private static LoneReplica newCluster() {
+    LoneReplica cluster = new LoneReplica(Clock.SYSTEM);
+    commit(cluster, new Command.Announce("c", "c:1", "c:2"), NOW_US);
+    return cluster;
+  }
+
+  private static Outcome commit(LoneReplica cluster, Command command, long stampUs) {
+    List<Outcome> outcomes = new ArrayList<>();
+    cluster.replica.submit("", command, outcomes::add);
+    if (outcomes.isEmpty()) {
+      cluster.replica.poll(stampUs);
+      int index = cluster.appended.size();
+      cluster.replica.onEntry(index, cluster.appended.get(index - 1));
+    }
+    return outcomes.get(0);
+  }
+
+  private static byte[] save(LoneReplica cluster) {
+    return Json.write(Backup.of(cluster.replica.catalog()).get());
+  }
+
+  private static JsonNode withoutRevision(byte[] backup) {
+    return ((ObjectNode) Json.read(new String(backup, UTF_8))).without("revision");
+  }
+}
