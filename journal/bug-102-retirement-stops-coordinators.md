@@ -11,5 +11,8 @@ from any command into a refusal, which is the same at every replica. Neither rul
 gets past such an entry. So a log that already has one replays.
 
 **Tests.** `FleetTest.aRetiredSourceKeepsTheInventorysLabelsAndAsManyOfItsOwnAsFit` and `FleetTest.aCommandThatThrowsIsRefused`.
+`RandomCommandsTest` applies random commands of every kind, and requires that none throws, that a refusal changes nothing and that a snapshot equals a replay.
+`RandomBackupsTest` restores what they leave, and `RandomCommandsInAClusterTest` gives it to real coordinators and relays. They found two more faults, both mended: a refused
+command about coordinators could still change a zone's successor (it no longer does, from version 6), and a backup could not be restored if a source had had over 256 gauges.
 
 **Cost.** While such a source is not enrolled, it is not missed by a query that selects it by one of its own labels that did not fit.

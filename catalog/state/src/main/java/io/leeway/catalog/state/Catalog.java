@@ -282,7 +282,7 @@ public final class Catalog {
     } else if (command instanceof TimeChange change) {
       return timeChanges.apply(change, stampUs, settings.timetable(), effect);
     }
-    return placement.apply(command, rosters.latest().zones(), revision, stampUs);
+    return placement.apply(command, rosters.latest().zones(), effect, stampUs);
   }
 
   private Outcome deleteMetric(String name, Effect effect) {

@@ -11,6 +11,7 @@ import io.leeway.catalog.state.Command.Forget;
 import io.leeway.catalog.state.Command.Measure;
 import io.leeway.catalog.state.Command.Move;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Backoff;
 import io.leeway.protocol.wire.Versions;
@@ -106,7 +107,8 @@ public final class Placement {
   }
 
   /** Applies any command that is about coordinators or the owners of zones. */
-  Outcome apply(Command command, List<Zone> zones, long revision, long stampUs) {
+  Outcome apply(Command command, List<Zone> zones, Effect effect, long stampUs) {
+    long revision = effect.revision();
     Outcome outcome;
     if (command instanceof Announce announce) {
       outcome = announce(announce, revision);
@@ -129,7 +131,9 @@ public final class Placement {
     } else {
       outcome = forget(((Forget) command).coordinator(), revision);
     }
-    settle(concerned(command, zones), zones, stampUs);
+    if (outcome.kind() == Kind.DONE || effect.version() < Versions.V6) {
+      settle(concerned(command, zones), zones, stampUs);
+    }
     return outcome;
   }
 

@@ -79,6 +79,7 @@ public final class RandomCommands {
             new FleetChange.RestoreMaintenance(
                 new MaintenanceWindow(name("w"), sources(), instantUs(), owner())),
         () -> new FleetChange.Expect(some(() -> new Member(name("s"), labels()))),
+        () -> new FleetChange.RestoreRetired(some(this::member)),
         () -> new FleetChange.StopExpecting(sources()),
         FleetChange.ConfirmRetirements::new,
         Command.Refuse::new);

@@ -32,6 +32,13 @@ public record MemberMetrics(boolean open, List<String> declared, List<String> fo
     return new MemberMetrics(false, gauges, List.of());
   }
 
+  /** The reverse of {@link #names}, which may be more than one agent can declare. */
+  public static MemberMetrics ofNames(List<String> names) {
+    int declared = Math.min(names.size(), Roster.MAX_METRICS);
+    return new MemberMetrics(
+        false, names.subList(0, declared), names.subList(declared, names.size()));
+  }
+
   public boolean includes(String metric) {
     return open || metric.equals(SERIES) || declared.contains(metric) || former.contains(metric);
   }

@@ -85,7 +85,7 @@ final class Backup {
           id,
           labels,
           Limits.of(limits),
-          metrics == null ? MemberMetrics.ANY : MemberMetrics.of(metrics));
+          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics));
     }
   }
 
@@ -218,9 +218,9 @@ final class Backup {
     return roster.zones().stream()
         .filter(Zone::isOfUnenrolled)
         .flatMap(zone -> zone.members().stream())
-        .filter(member -> byId.containsKey(member.id()) && !member.equals(byId.get(member.id())))
         .sorted(Comparator.comparing(Member::id))
         .map(SavedSource::new)
+        .filter(saved -> byId.containsKey(saved.id) && !saved.member().equals(byId.get(saved.id)))
         .toList();
   }
 

@@ -38,10 +38,14 @@ class RandomBackupsTest {
 
       LoneReplica restored = newCluster();
       for (Command command : Json.read(new ByteArrayInputStream(saved), Backup.class).commands()) {
-        assertThat(commit(restored, command, RESTORED_AT_US).problem()).as("seed " + seed).isEmpty();
+        assertThat(commit(restored, command, RESTORED_AT_US).problem())
+            .as("seed " + seed)
+            .isEmpty();
       }
 
-      assertThat(withoutRevision(save(restored))).as("seed " + seed).isEqualTo(withoutRevision(saved));
+      assertThat(withoutRevision(save(restored)))
+          .as("seed " + seed)
+          .isEqualTo(withoutRevision(saved));
     }
   }
 
