@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import io.leeway.catalog.state.HistoryId;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,7 @@ final class HistoryCheck {
 
   /** The latest that a member has shown, of those that continue what has been delivered. */
   HistoryId history() {
-    return history.get();
+    return Objects.requireNonNull(history.get());
   }
 
   long deliveredIndex() {
