@@ -80,7 +80,7 @@ public final class Daemon implements AutoCloseable {
    * the inputs that it has stopped stay stopped until the next call.
    */
   public void reload(DaemonConfig next) throws IOException {
-    boolean keepsSeries = false && next.source().labels().equals(config.source().labels());
+    boolean keepsSeries = next.source().labels().equals(config.source().labels());
     List<Input> added = new ArrayList<>(next.inputs());
     for (Collector collector : collectors) {
       if (!keepsSeries || !removeEqual(added, collector.input())) {

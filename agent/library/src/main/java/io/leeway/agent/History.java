@@ -4,7 +4,7 @@ import io.leeway.protocol.time.Clock;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +24,10 @@ final class History {
    * On a busy host a yield costs a time slice, so it is only for a writer that seems descheduled.
    */
   private static final int ATTEMPTS_PER_YIELD = 500;
+
+  private static final AtomicLongFieldUpdater<History> SEQUENCE =
+      AtomicLongFieldUpdater.newUpdater(History.class, "sequence");
+  private static final long NAN_BITS = Double.doubleToRawLongBits(Double.NaN);
 
   private static final int FIRST_US = 0;
   private static final int LAST_US = 1;
@@ -55,7 +59,7 @@ final class History {
   private final long[] ring;
 
   /** Odd while a writer is at work. */
-  private final AtomicLong sequence = new AtomicLong();
+  private volatile long sequence;
 
   private volatile long newest = -1;
 
@@ -68,10 +72,26 @@ final class History {
 
   /** Of two calls that overlap, one may be dropped, as if the other had overwritten it at once. */
   void add(double value) {
-    long unlocked = sequence.get();
-    if (unlocked % 2 != 0 || !sequence.compareAndSet(unlocked, unlocked + 1)) {
+    long unlocked = sequence;
+    if (unlocked % 2 != 0 || !SEQUENCE.compareAndSet(this, unlocked, unlocked + 1)) {
       return;
     }
+    try {
+      write(value);
+      SEQUENCE.lazySet(this, unlocked + 2);
+    } catch (RuntimeException | Error e) {
+      // The caller's stack may have overflowed, so no method can be called here.
+      if (newest >= 0) {
+        int at = (int) (newest % slots) * FIELDS;
+        ring[at + ALL_KNOWN] = 0;
+        ring[at + LAST] = NAN_BITS;
+      }
+      sequence = unlocked + 2;
+      throw e;
+    }
+  }
+
+  private void write(double value) {
     long nowUs = clock.monotonicUs();
     if (newest < 0 || nowUs - ring[offset(newest) + FIRST_US] >= windowUs) {
       openSlot(nowUs);
@@ -85,7 +105,6 @@ final class History {
       ring[at + ALL_KNOWN] = 0;
     }
     store(at + LAST, value);
-    sequence.setRelease(unlocked + 2);
   }
 
   /** All values held between two times, or null if any was unknown, too old or is forgotten. */
@@ -141,10 +160,10 @@ final class History {
   /** Null if nothing has been set, or a writer is holding the slot. */
   @Nullable Slot newest() {
     for (int attempt = 1; attempt <= READ_ATTEMPTS; attempt++) {
-      long before = sequence.get();
+      long before = sequence;
       long number = newest;
       Slot slot = number < 0 ? null : copy(number);
-      if (before % 2 == 0 && sequence.get() == before) {
+      if (before % 2 == 0 && sequence == before) {
         return slot;
       }
       if (attempt % ATTEMPTS_PER_YIELD == 0) {
