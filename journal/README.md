@@ -255,3 +255,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
+| [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |

@@ -40,7 +40,7 @@ final class HedgedRequest implements AutoCloseable {
         new Attempt(
             coordinator,
             sentUs,
-            SpareThreads.send(http, () -> request, BodyHandlers.ofByteArray()));
+            SpareThreads.sendOnOwnThread(http, request, BodyHandlers.ofByteArray()));
     started.add(attempt);
     latestEnded = false;
     attempt.exchange().whenComplete((response, failure) -> ended.add(attempt));

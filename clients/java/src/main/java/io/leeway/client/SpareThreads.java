@@ -1,11 +1,13 @@
 package io.leeway.client;
 
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 
 /**
@@ -39,7 +41,31 @@ final class SpareThreads {
   static <T> CompletableFuture<HttpResponse<T>> send(
       HttpClient http, Supplier<HttpRequest> request, HttpResponse.BodyHandler<T> body) {
     CompletableFuture<HttpResponse<T>> result = new CompletableFuture<>();
-    if (!tryRun(() -> exchange(() -> http.sendAsync(request.get(), body), result))) {
+    return start(() -> exchange(() -> http.sendAsync(request.get(), body), result), result);
+  }
+
+  /**
+   * Like {@link #send}, but it keeps a thread until the reply has come. The JDK hands over the
+   * reply of {@code sendAsync} on the common pool, whose threads may all be waiting for replies.
+   */
+  static <T> CompletableFuture<HttpResponse<T>> sendOnOwnThread(
+      HttpClient http, HttpRequest request, HttpResponse.BodyHandler<T> body) {
+    CompletableFuture<HttpResponse<T>> result = new CompletableFuture<>();
+    FutureTask<Boolean> exchange =
+        new FutureTask<>(
+            () -> {
+              try {
+                return result.complete(http.send(request, body));
+              } catch (IOException | RuntimeException e) {
+                return result.completeExceptionally(e);
+              }
+            });
+    result.whenComplete((value, failure) -> exchange.cancel(result.isCancelled()));
+    return start(exchange, result);
+  }
+
+  private static <T> CompletableFuture<T> start(Runnable exchange, CompletableFuture<T> result) {
+    if (!tryRun(exchange)) {
       result.completeExceptionally(new IllegalStateException("cannot start a thread"));
     }
     return result;

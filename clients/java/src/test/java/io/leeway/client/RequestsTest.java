@@ -9,6 +9,9 @@ import io.leeway.client.LeewayException.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +68,21 @@ class RequestsTest {
         .extracting(FakeCoordinator.Request::idempotencyKey)
         .hasSize(2)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRequestIsServedWhileTheCommonPoolIsBusy() {
+    first.replyWith(200, REGISTERED);
+    CountDownLatch served = new CountDownLatch(1);
+    for (int i = 0; i < ForkJoinPool.getCommonPoolParallelism(); i++) {
+      var unused = ForkJoinPool.commonPool().submit(() -> served.await(1, TimeUnit.MINUTES));
+    }
+
+    try {
+      assertThat(client.putQuery("q", "sum(x) within 1").revision()).isEqualTo(9);
+    } finally {
+      served.countDown();
+    }
   }
 
   @Test

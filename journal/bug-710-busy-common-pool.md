@@ -1,0 +1,11 @@
+# Bug 710: Java requests failed while the common pool was busy
+
+**How it showed.** A test made its writes from `CompletableFuture.runAsync`, and all failed with `no reply in time` although the coordinator had replied. A parallel stream would do the same.
+
+**Cause.** The JDK hands over the reply of `sendAsync` on the common pool, and every thread of that pool was waiting for a reply.
+
+**Fix.** Each attempt at a request is a blocking `send` on one of the `SpareThreads`.
+
+**Cost.** A thread for each attempt that is under way.
+
+**Tests.** `RequestsTest.aRequestIsServedWhileTheCommonPoolIsBusy`. It can fail only with three cores or more, since with fewer the JDK does not use the pool.
