@@ -14,11 +14,19 @@ The libraries send the number. For plain HTTP, `WriteSequence` takes one from be
 
 A deadline in each write was the alternative. It trusts two clocks, and a client would have to wait it out before its next write.
 
-**What is left.** A plain request without `Leeway-After-Sequence` does not say when it was sent. If a proxy holds it, or its client gives it up without hanging up, only its key protects later writes.
-The same goes for its third try inside the coordinator, which is lenient so that a crowd of writers cannot starve it.
+**The attack** found four faults, which are mended.
 
-**Cost.** Version 6 of the log and the snapshot, with up to 240 KB more in a snapshot. A write takes a second round trip and log entry if its subject was written since the client's last reply, as for
-a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and two under contention. It gets a 503 if its connection was idle
-through 50,000 writes, or if its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
+- The third try of a plain request was lenient, so a pause just then could still undo a later write. No try is lenient now.
+- A token that kept writing one query made every try of anyone else stale, so that an administrator could neither change nor delete it. While its client is connected, a stale try is now
+  made again, and yields only to writes of its own token. A delete of a query that does not exist is never stale.
+- A write that a coordinator encoded in version 5, just as the catalog went to 6, was not checked at all. It now counts as following no write.
+- The coordinators' own writes for alerts made the beginning of a restore stale, each time after its whole upload.
 
-**Tests.** `LateWritesTest`, `WriteOrderTest`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.
+**What is left.** A plain request without `Leeway-After-Sequence` does not say when it was sent. If a proxy holds it, or its client gives it up and the coordinator does not see the connection close, only its key
+protects later writes, for 100,000 writes. No design can do better: such a request is the same, byte for byte, as an honest new one, and only a list of every key ever used could tell them apart.
+
+**Cost.** Version 6 of the log and the snapshot, with up to 480 KB more in a snapshot. A write takes a second round trip and two more log entries if its subject was written since the client's last reply, as for
+a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and more under contention. It gets a 503 if over 16 clients of its token write the same subject
+at once. It also does if its connection was idle through 50,000 writes, or its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
+
+**Tests.** `LateWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.

@@ -7,6 +7,9 @@
 **Fix.** A load, a clearing and a restore begin with `BeginWrite`, which is the same command at every try. Its outcome is its number in the [order of writes](bug-106-late-write.md), and a late try is given
 the number of the first. The commands that follow are refused once their subject has a later write.
 
-**Cost.** One more entry in the log for each load, even one that changes nothing. Of two loads that overlap, the earlier stops with a conflict.
+**The attack** found that a load or a restore that was then refused had already begun, and so stopped an honest load half way. Each is now judged before it begins.
+An overtaken load was also told `conflict`, which promises that nothing has changed, though it may have been made in part or in whole. It is now told `uncertain`.
 
-**Tests.** `LateWritesTest.aLateTryOfALoadCannotUndoALaterLoad` and `aLateTryOfAClearingCannotUndoALaterLoad`.
+**Cost.** One more entry in the log for each load, even one that changes nothing, and a second comparison with the catalog. Of two loads that overlap, the earlier stops.
+
+**Tests.** `LateWritesTest.aLateTryOfALoadCannotUndoALaterLoad`, `aLateTryOfAClearingCannotUndoALaterLoad`, `aLoadOrARestoreThatIsRefusedOvertakesNothing` and `aLoadThatIsOvertakenDoesNotSayThatItChangedNothing`.

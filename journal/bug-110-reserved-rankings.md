@@ -6,6 +6,9 @@
 
 **Fix.** The API refuses to put an id with the prefix. A user's query that already has such an id is never replaced, and its alert goes without a ranking. Backups leave the rankings out, and a restore overlooks them.
 
-**Cost.** A user's older query with the prefix can be read and deleted, but not changed.
+**The attack** found three gaps, which are mended. Only the coordinator's own copy of the catalog guarded a user's query, so the catalog now refuses the ranking itself. A restore that was run again skipped a user's query whose id
+a ranking had taken meanwhile. And the bound of a user's older query with the prefix could not be changed.
 
-**Tests.** `BackupTest.theCoordinatorsOwnRankingsAreNoPartOfIt` and `ServerRankingsTest`.
+**Cost.** No new query can have the prefix.
+
+**Tests.** `BackupTest.theCoordinatorsOwnRankingsAreNoPartOfIt`, `aUsersOlderQueryWithAReservedIdCanStillBeChanged`, `ServerRankingsTest`, and two in `WriteOrderTest`.

@@ -108,6 +108,29 @@ class AccessTest {
   }
 
   @Test
+  void aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt() throws Exception {
+    String busy = issue("busy", Access.WRITE);
+    cluster.client(busy).putQuery("contested", "sum(load) within 1");
+
+    assertThat(putAfterNoWrite(Files.readString(cluster.keys.adminToken()).strip())).isEqualTo(200);
+    assertThat(putAfterNoWrite(busy)).isEqualTo(503);
+
+    assertThat(cluster.admin.getQuery("contested").query()).endsWith("within 2");
+    cluster.admin.deleteQuery("contested");
+  }
+
+  /** Under a flood of writes, any number that a client can name is as far behind as this one. */
+  private static int putAfterNoWrite(String token) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.coordinator.httpAddress().resolve("/v1/queries/contested"))
+            .header("Authorization", "Bearer " + token)
+            .header("Leeway-After-Sequence", "0")
+            .PUT(HttpRequest.BodyPublishers.ofString("{\"query\":\"sum(load) within 2\"}"))
+            .build();
+    return http.send(request, BodyHandlers.discarding()).statusCode();
+  }
+
+  @Test
   void aWritersQueryIsChargedToItsTokenAndAnAdministratorsToNone() throws Exception {
     LeewayClient writer = cluster.client(issue("dashboards", Access.WRITE));
 

@@ -32,6 +32,22 @@ class BackupTest {
   @TempDir Path dir;
 
   @Test
+  void aUsersOlderQueryWithAReservedIdCanStillBeChanged() throws Exception {
+    try (Cluster cluster = new Cluster(dir.resolve("older"))) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.putMetric(Cluster.LOAD);
+      client.putQuery("mine", "sum(load) within 1");
+      String backup = client.backup().replace("mine", "servers-of:mine");
+      client.deleteQuery("mine");
+      client.restore(backup);
+
+      client.putQuery("servers-of:mine", "sum(load) within 2");
+
+      assertThat(client.getQuery("servers-of:mine").query()).endsWith("within 2");
+    }
+  }
+
+  @Test
   void everythingComesBackInANewCluster() throws Exception {
     String backup;
     List<Query> queries;

@@ -2,6 +2,7 @@ package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +18,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -128,6 +130,35 @@ class LateWritesTest {
   }
 
   @Test
+  void aLoadThatIsOvertakenDoesNotSayThatItChangedNothing() throws Exception {
+    String path = "/v1/inventory?force=true";
+    http.send("PUT", path, "[{\"targets\":[\"a0\"]}]", "Idempotency-Key", "made");
+    client.fleet().loadInventory(inventoryOf(1), Inventory.LargeChange.FORCE);
+
+    Http.Reply retry =
+        http.send("PUT", path, "[{\"targets\":[\"a0\"]}]", "Idempotency-Key", "made");
+    client.fleet().clearInventory();
+
+    assertThat(retry.json().at("/error/code").asText()).isEqualTo("uncertain");
+  }
+
+  @Test
+  void aLoadOrARestoreThatIsRefusedOvertakesNothing() throws Exception {
+    client.putQuery("not-in-the-backup", "sum(load) within 1");
+    client.fleet().loadInventory(inventoryOf(10), Inventory.LargeChange.FORCE);
+    String sequence = sequence();
+
+    assertThatThrownBy(
+            () -> client.fleet().loadInventory(inventoryOf(1), Inventory.LargeChange.REFUSE))
+        .hasMessageContaining("leaves out");
+    assertThatThrownBy(() -> client.restore(Backups.ofIdleSources(1)))
+        .hasMessageContaining("not the backup's");
+
+    assertThat(http.send("DELETE", "/v1/inventory", "", "Leeway-After-Sequence", sequence).status())
+        .isEqualTo(200);
+  }
+
+  @Test
   void aLoadThatIsCutOffBeforeItsLabelsMustBeForced() {
     Inventory whole = new Inventory("[{\"targets\":[\"a0\"],\"labels\":{\"site\":\"a\"}}]", null);
     Inventory cut = new Inventory("[{\"targets\":[\"a0\"]}]", null);
@@ -190,6 +221,17 @@ class LateWritesTest {
           .isEqualTo(200);
     }
     writes.forEach(CompletableFuture::join);
+  }
+
+  private static Inventory inventoryOf(int sources) {
+    String targets =
+        IntStream.range(0, sources).mapToObj("\"s%d\""::formatted).collect(joining(","));
+    return new Inventory("[{\"targets\":[" + targets + "]}]", null);
+  }
+
+  private String sequence() throws IOException {
+    URL health = host.httpAddress().resolve("/healthz").toURL();
+    return health.openConnection().getHeaderField("Leeway-Sequence");
   }
 
   private int load(String key, String targets) throws Exception {

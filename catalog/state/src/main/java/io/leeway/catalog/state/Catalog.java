@@ -205,7 +205,7 @@ public final class Catalog {
     if (earlier != null) {
       return earlier.recalled();
     }
-    if (writeOrder.isStale(request)) {
+    if (writeOrder.isStale(request) && !deletesNothing(request.command())) {
       return WriteOrder.STALE;
     }
     revision++;
@@ -228,6 +228,11 @@ public final class Catalog {
       }
     }
     return outcome;
+  }
+
+  /** Such a write can undo nothing, so many clients may make it at once. */
+  private boolean deletesNothing(Command command) {
+    return command instanceof DeleteQuery delete && !queries.byId().containsKey(delete.id());
   }
 
   /**
@@ -328,6 +333,10 @@ public final class Catalog {
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
+    boolean isUsers = old != null && !old.isAlertRanking();
+    if (version >= Versions.V6 && isUsers && put.owner().equals(StandingQuery.RANKING_OWNER)) {
+      return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
+    }
     String problem = problemWith(put, old, ofFirstRelease);
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
@@ -364,7 +373,9 @@ public final class Catalog {
     long sinceUs = Math.max(stampUs, rosters.latestStartUs());
     revision = Math.max(revision, backup.revision());
     for (StandingQuery saved : backup.queries()) {
-      if (!queries.byId().containsKey(saved.id())) {
+      StandingQuery old = queries.byId().get(saved.id());
+      if (old == null
+          || (version >= Versions.V6 && old.isAlertRanking() && !saved.isAlertRanking())) {
         queries.put(
             new StandingQuery(
                 saved.id(),

@@ -10,18 +10,25 @@ import io.leeway.protocol.wire.WireWriter;
  * @param id the same for each retry, so that the write counts once; empty for a coordinator's own
  *     command
  * @param sequence a value that {@link Catalog#writeSequence} had before this try was sent
+ * @param writer the name of the client's token, or empty for an administrator
  */
-public record WriteKey(String id, Check check, long sequence) {
+public record WriteKey(String id, Check check, long sequence, String writer) {
   /** What happens if the thing to be written has been written since {@code sequence}. */
   public enum Check {
     /** The write is made all the same. */
     NONE,
     /** The write is refused. */
     STRICT,
-    /** The write is refused only if it is so old that its id might have been forgotten. */
-    LENIENT,
+    /**
+     * The write is refused if that was done with the same token, which may mean the same client.
+     */
+    OWN,
     /** The command is refused. It is a part of the {@link Command.BeginWrite} of that sequence. */
     PART
+  }
+
+  public WriteKey(String id, Check check, long sequence) {
+    this(id, check, sequence, "");
   }
 
   public static WriteKey unchecked(String id) {
@@ -35,13 +42,15 @@ public record WriteKey(String id, Check check, long sequence) {
   /** The id comes before the request's version, and so is written apart. */
   void writeCheck(WireWriter out) {
     if (out.version() >= Versions.V6) {
-      out.choice(check).unsigned(sequence);
+      out.choice(check).unsigned(sequence).text(writer);
     }
   }
 
+  /** A write of an older version follows none of those that the catalog has numbered. */
   static WriteKey readCheck(String id, WireReader in) {
-    return in.version() >= Versions.V6
-        ? new WriteKey(id, in.choice(Check.values()), in.unsigned())
-        : unchecked(id);
+    if (in.version() >= Versions.V6) {
+      return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text());
+    }
+    return id.isEmpty() ? unchecked(id) : new WriteKey(id, Check.STRICT, 0);
   }
 }

@@ -21,13 +21,16 @@ import java.util.List;
  * its client made afterwards has a higher number, so the try is refused if its subject has one. A
  * client that is still waiting tries again with the latest number, and one that has moved on does
  * not.
+ *
+ * <p>Each subject also keeps the number of each token's last write of it. A try that is judged by
+ * that alone cannot be held off by another token that never stops writing.
  */
 public final class WriteOrder {
   /** A write that is not more than this far behind still has its outcome kept, if it was made. */
   public static final long RECENT_WRITES = Catalog.OUTCOMES_KEPT / 2;
 
-  /** A try fails needlessly only if this many subjects are written during its round trip. */
-  static final int SUBJECTS_KEPT = 20_000;
+  /** A write takes two, so a try fails needlessly if half as many come during its round trip. */
+  private static final int NUMBERS_KEPT = 40_000;
 
   static final Outcome STALE =
       Outcome.failed(
@@ -35,7 +38,7 @@ public final class WriteOrder {
           "this try changed nothing, since it might undo a write that was made after it was sent;"
               + " send it again if you still want it");
 
-  /** By a hash of the subject, the oldest first. */
+  /** By a hash of the subject, or of a token and the subject, the oldest first. */
   private final LinkedHashMap<Long, Long> lastWrites = new LinkedHashMap<>();
 
   private long sequence;
@@ -54,8 +57,10 @@ public final class WriteOrder {
     long after = request.key().sequence();
     return switch (request.key().check()) {
       case NONE -> false;
-      case STRICT, PART -> after > sequence || lastWriteOf(request.command()) > after;
-      case LENIENT -> sequence - after > RECENT_WRITES && lastWriteOf(request.command()) > after;
+      case STRICT, PART ->
+          after > sequence || lastWriteOf(request.command(), subjectsOf(request.command())) > after;
+      case OWN ->
+          after > sequence || lastWriteOf(request.command(), ownSubjectsOf(request)) > after;
     };
   }
 
@@ -65,31 +70,43 @@ public final class WriteOrder {
     if (outcome.kind() != Kind.DONE || request.key().check() == WriteKey.Check.PART) {
       return;
     }
-    lastOfAny = sequence;
+    // The coordinators' own writes are unchecked, and a restore undoes none of them.
+    if (request.key().check() != WriteKey.Check.NONE) {
+      lastOfAny = sequence;
+    }
     if (isOfEverything(request.command())) {
       lastOfAll = sequence;
       lastWrites.clear();
     }
-    for (String subject : subjectsOf(request.command())) {
-      long hash = hashOf(subject);
-      lastWrites.remove(hash);
-      lastWrites.put(hash, sequence);
-      if (lastWrites.size() > SUBJECTS_KEPT) {
-        Iterator<Long> oldest = lastWrites.values().iterator();
-        lastOfAll = oldest.next();
-        oldest.remove();
-      }
+    subjectsOf(request.command()).forEach(this::markWritten);
+    ownSubjectsOf(request).forEach(this::markWritten);
+  }
+
+  private void markWritten(String subject) {
+    long hash = hashOf(subject);
+    lastWrites.remove(hash);
+    lastWrites.put(hash, sequence);
+    if (lastWrites.size() > NUMBERS_KEPT) {
+      Iterator<Long> oldest = lastWrites.values().iterator();
+      lastOfAll = oldest.next();
+      oldest.remove();
     }
   }
 
-  private long lastWriteOf(Command command) {
+  private long lastWriteOf(Command command, List<String> subjects) {
     if (isOfEverything(command)) {
       return lastOfAny;
     }
-    return subjectsOf(command).stream()
+    return subjects.stream()
         .mapToLong(subject -> lastWrites.getOrDefault(hashOf(subject), lastOfAll))
         .max()
         .orElse(0);
+  }
+
+  private static List<String> ownSubjectsOf(Request request) {
+    return subjectsOf(request.command()).stream()
+        .map(subject -> "by " + request.key().writer() + " " + subject)
+        .toList();
   }
 
   private static boolean isOfEverything(Command command) {

@@ -12,10 +12,12 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.wire.Versions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteOrderTest {
   private static final long NOW_US = 1_800_000_000L;
@@ -87,6 +89,85 @@ class WriteOrderTest {
     assertThat(applyPart(begun, new Command.Configure(Settings.DEFAULT))).isEqualTo(Kind.DONE);
     assertThat(applyPart(begun, new Command.RestoreQueries(1, List.of(saved))))
         .isEqualTo(Kind.STALE);
+  }
+
+  @Test
+  void aRetryYieldsToItsOwnTokenAndToNoOther() {
+    long after = catalog.writeSequence();
+    apply(new Request(new WriteKey("later", Check.STRICT, after, "ci"), put("1%")));
+
+    assertThat(apply(new Request(new WriteKey("held", Check.OWN, after, "ci"), put("50%"))))
+        .isEqualTo(Kind.STALE);
+    assertThat(apply(new Request(new WriteKey("other", Check.OWN, after, ""), put("2%"))))
+        .isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aLateDeleteIsRefusedOnlyIfThereIsAQueryToLose() {
+    Request harmless = request(Check.STRICT, new DeleteQuery("q"));
+    Request harmful = request(Check.STRICT, new DeleteQuery("q"));
+    apply(request(Check.STRICT, new DeleteQuery("q")));
+    assertThat(apply(harmless)).isEqualTo(Kind.DONE);
+
+    apply(request(Check.STRICT, put("1%")));
+
+    assertThat(apply(harmful)).isEqualTo(Kind.STALE);
+  }
+
+  @Test
+  @ExpectedToFail("bug 106: a plain request that a proxy has held looks like a new one")
+  void aPlainTryThatAProxyHeldCannotUndoALaterWriteOnceItsKeyIsForgotten() {
+    Request first = request(Check.STRICT, put("50%"));
+    apply(first);
+    apply(request(Check.STRICT, put("1%")));
+    for (int i = 0; i < Catalog.OUTCOMES_KEPT; i++) {
+      apply(request(Check.STRICT, new DeleteQuery("none")));
+    }
+
+    WriteKey inferred = new WriteKey(first.key().id(), Check.STRICT, catalog.writeSequence());
+
+    assertThat(apply(new Request(inferred, first.command()))).isEqualTo(Kind.STALE);
+  }
+
+  @Test
+  void aWriteThatWasEncodedBeforeTheUpgradeCannotUndoOneFromAfterIt() {
+    LogEntry held = new LogEntry(0, NOW_US, List.of(request(Check.STRICT, put("50%"))));
+    byte[] entry = held.encode(Versions.V6 - 1);
+    apply(request(Check.STRICT, put("1%")));
+
+    assertThat(apply(LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0)))
+        .isEqualTo(Kind.STALE);
+  }
+
+  @Test
+  void whatCoordinatorsWriteForAlertsDoesNotKeepARestoreFromBeginning() {
+    Request begin = request(Check.STRICT, new BeginWrite(BeginWrite.Scope.EVERYTHING));
+    apply(new Request("own", new DeleteQuery(StandingQuery.RANKING_PREFIX + "q")));
+
+    assertThat(apply(begin)).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aRestoredQueryTakesThePlaceOfARankingWithItsId() {
+    String id = StandingQuery.RANKING_PREFIX + "q";
+    apply(new Request("own", new PutQuery(id, put("5%").query(), StandingQuery.RANKING_OWNER)));
+    StandingQuery saved = new StandingQuery(id, put("1%").query(), 1, 0, "");
+
+    apply(request(Check.STRICT, new Command.RestoreQueries(1, List.of(saved))));
+
+    assertThat(catalog.queries().values())
+        .extracting(StandingQuery::query)
+        .containsExactly(saved.query());
+  }
+
+  @Test
+  void aRankingNeverReplacesAUsersQuery() {
+    String id = StandingQuery.RANKING_PREFIX + "q";
+    apply(request(Check.STRICT, new PutQuery(id, put("1%").query())));
+
+    PutQuery ranking = new PutQuery(id, put("5%").query(), StandingQuery.RANKING_OWNER);
+
+    assertThat(apply(new Request("own", ranking))).isEqualTo(Kind.CONFLICT);
   }
 
   private static PutQuery put(String bound) {

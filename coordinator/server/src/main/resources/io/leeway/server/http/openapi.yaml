@@ -763,7 +763,7 @@ components:
       in: header
       description: >-
         The Leeway-Sequence header of an earlier reply, or 0. This try is then refused as stale_write
-        if what it writes has been written since.
+        if what it writes has been written since with the same token.
       schema: {type: integer, format: int64}
     Stale:
       name: stale

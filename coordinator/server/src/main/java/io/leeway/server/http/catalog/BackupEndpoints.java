@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
@@ -66,13 +65,8 @@ public final class BackupEndpoints {
         .compose(copy -> routes.offLoop(request, () -> Reply.json(copy.get())));
   }
 
+  /** A restore is judged before it begins, so that one that is refused overtakes no other write. */
   private Future<Reply> restore(ApiRequest request, Restoration restoration) {
-    return gateway
-        .begin(request, BeginWrite.Scope.EVERYTHING)
-        .compose(begun -> restore(request, begun, restoration));
-  }
-
-  private Future<Reply> restore(ApiRequest request, OptionalLong begun, Restoration restoration) {
     Backup backup = restoration.backup();
     int sources = backup.zones().stream().mapToInt(zone -> zone.sources().size()).sum();
     return gateway
@@ -80,8 +74,9 @@ public final class BackupEndpoints {
         .compose(
             present -> {
               requireAllInBackup(present, backup);
-              return gateway.writeAll(request, begun, restoration.commands());
+              return gateway.begin(request, BeginWrite.Scope.EVERYTHING);
             })
+        .compose(begun -> gateway.writeAll(request, begun, restoration.commands()))
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));
   }
 

@@ -29,6 +29,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Reads and writes what users register: queries, metrics and settings. All are linearizable, but
@@ -147,11 +148,6 @@ public final class CatalogEndpoints {
 
   private Future<Reply> putQuery(ApiRequest request, Routes routes) {
     String id = request.id("query id");
-    if (id.startsWith(StandingQuery.RANKING_PREFIX)) {
-      throw ApiException.badRequest(
-          "ids that begin with %s are reserved for the rankings of alerts; choose another"
-              .formatted(StandingQuery.RANKING_PREFIX));
-    }
     return request
         .body("query", "labels", "annotations")
         .compose(
@@ -159,12 +155,30 @@ public final class CatalogEndpoints {
                 isShortAndTrusted(request)
                     ? Future.succeededFuture(putOf(id, body, request.owner()))
                     : routes.offLoop(request, () -> putOf(id, body, request.owner())))
+        .compose(put -> requireUnreserved(id).map(put))
         .compose(put -> awaitTurn(request, put))
         .compose(
             put ->
                 gateway
                     .write(request, put)
                     .compose(done -> acknowledge(request, put, done.revision())));
+  }
+
+  /** A user's query from before the prefix was reserved can still be changed. */
+  private Future<?> requireUnreserved(String id) {
+    if (!id.startsWith(StandingQuery.RANKING_PREFIX)) {
+      return Future.succeededFuture();
+    }
+    return gateway
+        .read(catalog -> Optional.ofNullable(catalog.queries().get(id)))
+        .map(
+            old ->
+                old.filter(query -> !query.isAlertRanking())
+                    .orElseThrow(
+                        () ->
+                            ApiException.badRequest(
+                                "ids that begin with %s are reserved for the rankings of alerts; choose another"
+                                    .formatted(StandingQuery.RANKING_PREFIX))));
   }
 
   private static Command.PutQuery putOf(String id, Body body, String owner) {

@@ -52,22 +52,18 @@ public final class InventoryEndpoints {
         .compose(listed -> replace(request, listed, forced));
   }
 
+  /** A load is judged before it begins, so that one that is refused overtakes no other. */
   private Future<Reply> replace(
       ApiRequest request, SortedMap<String, Member> listed, boolean forced) {
-    return gateway
-        .begin(request, BeginWrite.Scope.INVENTORY)
-        .compose(begun -> replace(request, begun, listed, forced));
-  }
-
-  private Future<Reply> replace(
-      ApiRequest request, OptionalLong begun, SortedMap<String, Member> listed, boolean forced) {
-    return compare(request, listed)
+    Future<?> plausible =
+        forced
+            ? Future.succeededFuture()
+            : compare(request, listed)
+                .compose(change -> routes.offLoop(request, () -> requirePlausible(change)));
+    return plausible
+        .compose(judged -> gateway.begin(request, BeginWrite.Scope.INVENTORY))
         .compose(
-            change ->
-                forced
-                    ? Future.succeededFuture(change)
-                    : routes.offLoop(request, () -> requirePlausible(change)))
-        .compose(change -> apply(request, begun, change));
+            begun -> compare(request, listed).compose(change -> apply(request, begun, change)));
   }
 
   private Future<InventoryChange> compare(ApiRequest request, SortedMap<String, Member> listed) {

@@ -39,11 +39,6 @@ import java.util.function.Function;
 public final class CoordinatorGateway {
   private static final int MAX_WAITING = 20_000;
 
-  private static final Outcome OVERTAKEN =
-      Outcome.failed(
-          Outcome.Kind.CONFLICT,
-          "a later write has overtaken this one, which was not finished; send it with a new key if you still want it");
-
   /** As many as the coordinator can apply between two other pieces of work without being missed. */
   private static final int COMMANDS_AT_ONCE = 16;
 
@@ -235,8 +230,16 @@ public final class CoordinatorGateway {
 
   private Future<Outcome> writePart(ApiRequest request, OptionalLong begun, Command command) {
     return writes
-        .submit(request, command, begun.isPresent() ? Check.PART : Check.NONE, begun.orElse(0))
-        .map(outcome -> requireDone(outcome.kind() == Outcome.Kind.STALE ? OVERTAKEN : outcome));
+        .submit(request, command, Check.PART, begun.orElse(0))
+        .map(
+            outcome -> {
+              if (outcome.kind() == Outcome.Kind.STALE) {
+                throw new ApiException(
+                    Code.OVERTAKEN,
+                    "a later write has overtaken this one, of which some or all may have been made; send it with a new key if you still want it");
+              }
+              return requireDone(outcome);
+            });
   }
 
   /**

@@ -12,20 +12,21 @@ import io.leeway.server.http.request.WriteSequence;
 import io.vertx.core.Future;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.OptionalLong;
 import java.util.function.BiFunction;
 
 /**
  * Gives each of a client's commands the key by which {@link WriteOrder} judges it.
  *
- * <p>A client that says which writes it has seen makes its own retries. For any other, the
- * coordinator works out what it can, and retries only while the client is still connected.
+ * <p>A stale try is made again only while its client is still connected, and then yields only to
+ * writes of the same token. A client that says which writes it has seen is held to that. For any
+ * other, the coordinator works out what it can, and takes an open connection to mean that the
+ * client has not moved on.
  */
 final class OrderedWrites {
   private static final int KEY_BYTES = 16;
 
-  /** After these comes a lenient try, so that many writers of one subject cannot starve another. */
-  private static final int STRICT_TRIES = 2;
+  /** About as many clients of one token can write one subject at once, and none be refused. */
+  private static final int MAX_RETRIES = 16;
 
   private final WriteSequence sequence;
   private final BiFunction<WriteKey, Command, Future<Outcome>> catalog;
@@ -36,33 +37,29 @@ final class OrderedWrites {
   }
 
   Future<Outcome> submit(ApiRequest request, Command command) {
-    OptionalLong given = request.sequenceGiven();
-    return given.isPresent()
-        ? submit(request, command, Check.STRICT, given.getAsLong())
-        : submitWhileAwaited(request, command, request.sequenceInferred(), STRICT_TRIES);
+    long after = request.sequenceGiven().orElse(request.sequenceInferred());
+    int retries = request.sequenceGiven().isPresent() ? 1 : MAX_RETRIES;
+    return submit(request, command, Check.STRICT, after)
+        .compose(outcome -> retryWhileAwaited(request, command, outcome, retries));
   }
 
   Future<Outcome> submit(ApiRequest request, Command command, Check check, long after) {
-    return catalog.apply(new WriteKey(idOf(request, command), check, after), command);
+    WriteKey key = new WriteKey(idOf(request, command), check, after, request.owner());
+    return catalog.apply(key, command);
   }
 
-  private Future<Outcome> submitWhileAwaited(
-      ApiRequest request, Command command, long after, int strictTries) {
-    if (strictTries == 0) {
-      return submit(request, command, Check.LENIENT, request.sequenceInferred());
+  private Future<Outcome> retryWhileAwaited(
+      ApiRequest request, Command command, Outcome last, int retries) {
+    long latest = sequence.latest();
+    boolean keyIsKept = latest - request.sequenceInferred() <= WriteOrder.RECENT_WRITES;
+    if (last.kind() != Outcome.Kind.STALE
+        || retries == 0
+        || request.response().closed()
+        || (request.sequenceGiven().isEmpty() && !keyIsKept)) {
+      return Future.succeededFuture(last);
     }
-    return submit(request, command, Check.STRICT, after)
-        .compose(
-            outcome -> {
-              long latest = sequence.latest();
-              boolean mayRetry =
-                  outcome.kind() == Outcome.Kind.STALE
-                      && !request.response().closed()
-                      && latest - request.sequenceInferred() <= WriteOrder.RECENT_WRITES;
-              return mayRetry
-                  ? submitWhileAwaited(request, command, latest, strictTries - 1)
-                  : Future.succeededFuture(outcome);
-            });
+    return submit(request, command, Check.OWN, request.sequenceGiven().orElse(latest))
+        .compose(outcome -> retryWhileAwaited(request, command, outcome, retries - 1));
   }
 
   /**

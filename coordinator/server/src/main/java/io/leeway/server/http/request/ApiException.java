@@ -1,5 +1,7 @@
 package io.leeway.server.http.request;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /** Ends a request with an error that tells the client what to do. */
 public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -19,6 +21,11 @@ public final class ApiException extends RuntimeException {
     UNAVAILABLE(503),
     /** A write may or may not have been made. */
     UNCERTAIN(503),
+    /**
+     * A write of several parts may have been made in part, and no retry with its key can finish it.
+     */
+    @JsonProperty("uncertain")
+    OVERTAKEN(409),
     /** This try changed nothing, since it might have undone a later write. */
     STALE_WRITE(503);
 
