@@ -32,7 +32,7 @@ class WriteOrderTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"STRICT", "LENIENT"})
+  @EnumSource(names = {"STRICT", "OWN"})
   void aTryCannotUndoALaterWriteOnceItsKeyAndItsSubjectAreForgotten(Check check) {
     Request first = request(check, put("50%"));
     apply(first);
