@@ -4,6 +4,7 @@ import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.Truth;
@@ -35,7 +36,10 @@ final class OwnRanges implements Invariant {
         claim);
     for (Part part : claim.answer().result().coverage().missing().parts()) {
       require(
-          claim.matching().flatMap(MemberValues::sums).anyMatch(sum -> assumesNoMore(part, sum)),
+          claim
+              .matching()
+              .flatMap(MemberValues::sums)
+              .anyMatch(sum -> assumesNoMore(part, sum, claim.answer().timestampUs())),
           "it assumes more of " + part + " than their limits",
           claim);
     }
@@ -46,11 +50,30 @@ final class OwnRanges implements Invariant {
         && claim.assuming(unknown).anyMatch(assumed -> assumed.isAtMost(range.hi()));
   }
 
-  private boolean assumesNoMore(Part part, MemberValues sum) {
+  private boolean assumesNoMore(Part part, MemberValues sum, long instantUs) {
     return sum.metric().name().equals(part.assumed().name())
         && IntStream.range(0, part.sources().size())
             .allMatch(
-                member -> assumesNoMore(part, member, sum.metric(), sum.maxOf(part.id(member))));
+                member ->
+                    assumesNoMore(
+                        part, member, sum.metric(), limitOf(part.id(member), sum, instantUs)));
+  }
+
+  /** Between beats, a higher limit that is about to count is allowed for too. */
+  private double limitOf(String id, MemberValues sum, long instantUs) {
+    CatalogHistory history = truth.catalogHistory();
+    if (history.timetablesSince(instantUs).stream().allMatch(one -> one.isBeat(instantUs))) {
+      return sum.maxOf(id);
+    }
+    return history.enrolments().stream()
+        .filter(enrolment -> Math.max(enrolment.proposedUs(), enrolment.startUs()) > instantUs)
+        .flatMap(enrolment -> enrolment.roster().zones().stream())
+        .flatMap(zone -> zone.members().stream())
+        .filter(member -> member.id().equals(id))
+        .map(
+            member ->
+                member.limits().byMetric().getOrDefault(sum.metric().name(), sum.metric().max()))
+        .reduce(sum.maxOf(id), Math::max);
   }
 
   /** An end may be open only if the member has really been beyond it. */
