@@ -256,3 +256,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
 | [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
+| [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
+| [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |
+| [222](bug-222-missing-counted-twice.md) | `missing` could be too high, or name too few. |

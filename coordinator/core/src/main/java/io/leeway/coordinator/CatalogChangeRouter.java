@@ -53,6 +53,7 @@ record CatalogChangeRouter(
       syncChangedQueries();
     } else if (!(command instanceof Refuse
         || command instanceof RecordEpisodes
+        || command instanceof FleetChange.MarkOutliers
         || command instanceof TimeChange.SettleRoster)) {
       budget.setCapacity(capacity.get());
       syncPlacement();

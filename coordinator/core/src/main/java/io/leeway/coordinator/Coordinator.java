@@ -27,6 +27,7 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
@@ -89,7 +90,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final Sharing sharing;
   private final Rounds rounds;
   private final TimeBudget timeBudget;
-  private final OutlierRegistry outliers = new OutlierRegistry();
+  private final RecordedOutliers recordedOutliers;
+  private final OutlierRegistry outliers;
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
@@ -122,6 +124,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockError());
     this.replica = new CatalogReplica(log, clock, random, wiring);
+    this.recordedOutliers = new RecordedOutliers(replica, clock.monotonicUs());
+    this.outliers = new OutlierRegistry(recordedOutliers);
     this.peers = new Peers(config.id(), dialer);
     this.health = new Health(clock, replica, peers, wallClock);
     this.decisions = new Decisions(config.id(), replica);
@@ -143,7 +147,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    LatestAnswers latestAnswers = new LatestAnswers(estimator, clock, new EpisodeRecorder(replica));
+    LatestAnswers latestAnswers =
+        new LatestAnswers(estimator, clock, wallClock::steps, new EpisodeRecorder(replica));
     this.sharing =
         new Sharing(
             config.id(),
@@ -255,6 +260,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
+    recordedOutliers.poll(now.monotonicUs());
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));

@@ -47,7 +47,7 @@ public final class DigestChecker {
     this.budget = budget;
     this.assignment = assignment;
     this.layout = new Layout(assignment.sources().size(), keys);
-    this.outliers = new OutlierFinder(assignment.metrics());
+    this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
     this.columns = new Columns(layout, assignment.sources().size(), null);
   }
 
@@ -115,9 +115,10 @@ public final class DigestChecker {
     List<RangeCheck> checks = new ArrayList<>();
     for (int metric = 0; metric < assignment.metrics().size(); metric++) {
       RangeCheck ofGauges = reports.rangeCheck(metric);
-      Outliers all = ofGauges.outliers().and(outliers.found(metric).besides(ofGauges.measured()));
+      Outliers inSeries = outliers.found(metric);
+      Outliers all = ofGauges.outliers().and(inSeries.besides(ofGauges.measured()));
       if (!ofGauges.measured().isEmpty() || !all.isEmpty()) {
-        checks.add(new RangeCheck((BitSet) ofGauges.measured().clone(), all));
+        checks.add(new RangeCheck((BitSet) ofGauges.measured().clone(), all, inSeries));
       }
     }
     return checks;

@@ -1,10 +1,15 @@
 package io.leeway.relay.evidence;
 
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.KeyedValueCodec;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Finds the sources whose value of a server expression is one that the declared ranges rule out.
+ * Finds the sources whose value of a server expression is one that their assumed ranges rule out.
  * Only a relay can, since a tally hides its members' own values.
  */
 final class OutlierFinder {
@@ -23,37 +28,59 @@ final class OutlierFinder {
 
   private record End(int metric, boolean isUpper) {}
 
-  private static final Check NONE = new Check(Range.ALL, List.of(), List.of());
+  /** An agent rounds a value outwards by less than this share of it. */
+  private static final double ROUNDING = Math.scalb(4.0, -KeyedValueCodec.COARSEST_BITS);
 
-  private final List<String> names;
-  private final Map<String, Range> declared = new HashMap<>();
+  /** Beyond this many, checks are worked out anew, since each source may have limits of its own. */
+  private static final int MAX_CHECKS = 100_000;
+
+  /** An expression, and a source's own limits of the metrics in it. */
+  private record Case(Column column, Map<String, Double> limits) {}
+
+  private final List<Metric> metrics;
+  private final List<Enrolled> sources;
+  private final Map<String, Integer> indexByName = new HashMap<>();
   private final Map<Integer, Outliers> found = new TreeMap<>();
-  private Map<Column, Check> byColumn = Map.of();
+  private final Map<Case, Check> checks = new HashMap<>();
 
-  OutlierFinder(List<Metric> metrics) {
-    this.names = metrics.stream().map(Metric::name).toList();
-    metrics.forEach(metric -> declared.put(metric.name(), metric.range()));
+  /** The declared metrics that each watched expression names. */
+  private Map<Column, List<String>> watched = Map.of();
+
+  OutlierFinder(List<Metric> metrics, List<Enrolled> sources) {
+    this.metrics = metrics;
+    this.sources = sources;
+    for (int index = 0; index < metrics.size(); index++) {
+      indexByName.put(metrics.get(index).name(), index);
+    }
   }
 
   /** From now on only these are looked at. A gauge is judged by its own value instead. */
   void watch(List<Column> columns) {
-    Map<Column, Check> next = new IdentityHashMap<>();
+    watched = new IdentityHashMap<>();
     for (Column column : columns) {
       ServerExpression expression = column.expression();
       if (expression != null && column.isEvaluatedByAgents()) {
-        Check known = byColumn.get(column);
-        next.put(column, known == null ? checkOf(expression) : known);
+        watched.put(
+            column, expression.metrics().stream().filter(indexByName::containsKey).toList());
       }
     }
-    byColumn = next;
+    checks.keySet().removeIf(one -> !watched.containsKey(one.column()));
   }
 
+  /** A value counts as outside if it may be so by more than rounding, as an infinite one is. */
   void inspect(int source, Column column, List<KeyedValue> values) {
-    Check check = byColumn.getOrDefault(column, NONE);
+    List<String> names = watched.getOrDefault(column, List.of());
+    if (names.isEmpty()) {
+      return;
+    }
+    Check check = checkFor(column, names, sources.get(source).limits());
+    double lo = check.range().lo();
+    double hi = check.range().hi();
     for (KeyedValue value : values) {
-      if (value.hi() < check.range().lo()) {
+      if (value.hi() < lo || value.lo() < lo - ROUNDING * magnitudeOf(check.range())) {
         check.lowRestsOn().forEach(end -> note(source, end));
-      } else if (value.lo() > check.range().hi()) {
+      }
+      if (value.lo() > hi || value.hi() > hi + ROUNDING * magnitudeOf(check.range())) {
         check.highRestsOn().forEach(end -> note(source, end));
       }
     }
@@ -72,10 +99,31 @@ final class OutlierFinder {
     (end.isUpper() ? outliers.above() : outliers.below()).set(source);
   }
 
-  private Check checkOf(ServerExpression expression) {
+  private static double magnitudeOf(Range range) {
+    double lo = Double.isFinite(range.lo()) ? Math.abs(range.lo()) : 0;
+    return Math.max(lo, Double.isFinite(range.hi()) ? Math.abs(range.hi()) : 0);
+  }
+
+  private Check checkFor(Column column, List<String> names, Limits limits) {
+    Map<String, Double> own = Map.of();
+    if (!limits.isEmpty()) {
+      own = new HashMap<>(limits.byMetric());
+      own.keySet().retainAll(names);
+    }
+    if (checks.size() > MAX_CHECKS) {
+      checks.clear();
+    }
+    return checks.computeIfAbsent(
+        new Case(column, own),
+        absent -> checkOf(requireNonNull(column.expression()), names, limits));
+  }
+
+  private Check checkOf(ServerExpression expression, List<String> names, Limits limits) {
+    Map<String, Range> declared = new HashMap<>();
+    names.forEach(name -> declared.put(name, metrics.get(indexOf(name)).assumedRange(limits)));
     Range range = ExpressionRange.of(expression, declared);
     Check check = new Check(range, new ArrayList<>(), new ArrayList<>());
-    for (String name : expression.metrics().stream().filter(declared::containsKey).toList()) {
+    for (String name : names) {
       for (boolean isUpper : List.of(false, true)) {
         Map<String, Range> opened = new HashMap<>(declared);
         opened.computeIfPresent(
@@ -85,7 +133,7 @@ final class OutlierFinder {
                     ? new Range(closed.lo(), Range.ALL.hi())
                     : new Range(Range.ALL.lo(), closed.hi()));
         Range wider = ExpressionRange.of(expression, opened);
-        End end = new End(names.indexOf(name), isUpper);
+        End end = new End(indexOf(name), isUpper);
         if (wider.lo() < range.lo()) {
           check.lowRestsOn().add(end);
         }
@@ -95,5 +143,9 @@ final class OutlierFinder {
       }
     }
     return check;
+  }
+
+  private int indexOf(String metric) {
+    return requireNonNull(indexByName.get(metric));
   }
 }

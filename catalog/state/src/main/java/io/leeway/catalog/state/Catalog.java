@@ -271,7 +271,7 @@ public final class Catalog {
     } else if (command instanceof CompleteLeaseChange complete) {
       return complete(complete);
     } else if (command instanceof DeclareMetric declare) {
-      return rosters.declare(declare.metric(), effect);
+      return fleet.declare(declare.metric(), effect);
     } else if (command instanceof DeleteMetric delete) {
       return deleteMetric(delete.name(), effect);
     } else if (command instanceof Retire retire) {

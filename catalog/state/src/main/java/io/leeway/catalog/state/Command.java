@@ -4,6 +4,7 @@ import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
+import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
@@ -73,6 +74,7 @@ public interface Command extends MessageCodec.Message {
               in -> new RestoreMaintenance(MaintenanceWindow.read(in)))
           .with(34, RetireSilent.class, in -> new RetireSilent(in.texts()))
           .with(35, ConfirmRetirements.class, in -> new ConfirmRetirements())
+          .with(100, MarkOutliers.class, in -> new MarkOutliers(in.list(OutlierMarks.Change::read)))
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.StandIns;
@@ -25,6 +26,7 @@ public final class Fleet {
   private final RosterHistory rosters;
   private final Maintenance maintenance = new Maintenance();
   private final AutomaticRetirements retirements = new AutomaticRetirements();
+  private final OutlierMarks outliers = new OutlierMarks();
 
   /** Each of these is on the roster, enrolled or not. */
   private final SortedMap<String, Member> inventory = new TreeMap<>();
@@ -35,6 +37,10 @@ public final class Fleet {
 
   public Maintenance maintenance() {
     return maintenance;
+  }
+
+  public OutlierMarks outliers() {
+    return outliers;
   }
 
   public AutomaticRetirements retirements() {
@@ -77,6 +83,15 @@ public final class Fleet {
         : null;
   }
 
+  Outcome declare(Metric metric, Effect effect) {
+    boolean isNew = rosters.latest().metricIndex(metric.name()) < 0;
+    Outcome outcome = rosters.declare(metric, effect);
+    if (isNew && outcome.kind() == Kind.DONE) {
+      outliers.forgetMetric(rosters.latest().metricIndex(metric.name()));
+    }
+    return outcome;
+  }
+
   Outcome enrol(String zone, List<Member> applicants, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     if (zone.startsWith(Zone.NOT_ENROLLED)) {
@@ -88,6 +103,9 @@ public final class Fleet {
       Member member = afterEnrolment(applicant, zone);
       if (member != null && edit.put(zone, member)) {
         removeStandIn(member.id(), zone, edit);
+        if (!rosters.isEnrolled(member.id())) {
+          outliers.forgetSource(member.id());
+        }
         retirements.onReturned(member.id());
       }
     }
@@ -181,6 +199,7 @@ public final class Fleet {
     maintenance.write(out);
     retirements.write(out);
     out.texts(inventory.keySet());
+    outliers.write(out);
   }
 
   /** They end a snapshot, so that one from before they were kept can still be read. */
@@ -192,6 +211,7 @@ public final class Fleet {
     maintenance.read(in);
     retirements.read(in);
     in.texts().forEach(id -> inventory.put(id, new Member(id, new TreeMap<>())));
+    outliers.read(in);
   }
 
   void readExpectedLabels(WireReader in) {

@@ -9,7 +9,10 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A command about maintenance, automatic retirement or the inventory. {@link Fleet} applies it. */
+/**
+ * A command about maintenance, automatic retirement, the inventory or outliers. {@link Fleet}
+ * applies it.
+ */
 public sealed interface FleetChange extends Command {
   /**
    * Takes sources out of every query for a time. It replaces any window of the same name.
@@ -107,6 +110,19 @@ public sealed interface FleetChange extends Command {
     @Override
     public void write(WireWriter out) {
       out.list(sources, Member::write);
+    }
+  }
+
+  /** A zone's owner records who has been heard outside a range, or inside it again. */
+  record MarkOutliers(List<OutlierMarks.Change> changes) implements FleetChange {
+    @Override
+    public int minVersion() {
+      return Versions.V6;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.list(changes, OutlierMarks.Change::write);
     }
   }
 }

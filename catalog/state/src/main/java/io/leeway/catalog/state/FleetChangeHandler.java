@@ -4,6 +4,7 @@ import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
+import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
@@ -51,6 +52,8 @@ final class FleetChangeHandler {
       return fleet.restoreRetired(restore.sources(), effect);
     } else if (command instanceof StopExpecting stop) {
       return fleet.stopExpecting(stop.sources(), effect);
+    } else if (command instanceof MarkOutliers marks) {
+      fleet.outliers().apply(marks.changes(), rosters);
     } else if (command instanceof ConfirmRetirements) {
       fleet.retirements().confirmAll();
     }

@@ -1,6 +1,7 @@
 package io.leeway.link.evidence;
 
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -10,14 +11,27 @@ import java.util.BitSet;
  *
  * @param measured the sources whose gauge is known at the instant. Any that is not an outlier is
  *     inside its range
+ * @param inSeries the sources for which a server expression has shown a value outside, whatever
+ *     their gauges are now
  */
-public record RangeCheck(BitSet measured, Outliers outliers) {
+public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries) {
+  public RangeCheck(BitSet measured, Outliers outliers) {
+    this(measured, outliers, Outliers.none(outliers.metric()));
+  }
+
   void write(WireWriter out) {
     Runs.write(measured, out);
     outliers.write(out);
+    if (out.version() >= Versions.V6) {
+      out.bits(inSeries.above()).bits(inSeries.below());
+    }
   }
 
   static RangeCheck read(WireReader in) {
-    return new RangeCheck(Runs.read(in, Zone.MAX_SOURCES), Outliers.read(in));
+    BitSet measured = Runs.read(in, Zone.MAX_SOURCES);
+    Outliers outliers = Outliers.read(in);
+    return in.version() >= Versions.V6
+        ? new RangeCheck(measured, outliers, new Outliers(outliers.metric(), in.bits(), in.bits()))
+        : new RangeCheck(measured, outliers);
   }
 }

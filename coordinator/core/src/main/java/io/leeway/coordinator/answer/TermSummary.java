@@ -84,6 +84,11 @@ public record TermSummary(
     return Math.max(0, summary.listed().size() - ORDINARY_KEYS);
   }
 
+  /** Returns how many members it counts, or lists as absent. */
+  public int accountedFor() {
+    return reporting + absences.stream().mapToInt(absence -> absence.sources().size()).sum();
+  }
+
   /** Returns how many members are known not to be coming. */
   public int givenUp() {
     int members = 0;

@@ -24,13 +24,16 @@ public final class Health {
   private boolean checking;
   private int stepsSeen;
 
-  /** Its clock has been compared with another, or there was none to compare it with. */
+  /**
+   * Its clock has been compared with another since its last step, or there was none to compare it
+   * with.
+   */
   private boolean compared;
 
   /** Its clock has been stepped by more than is tolerable, and no peer has agreed with it since. */
   private boolean stepUnconfirmed;
 
-  private long loadedAtUs;
+  private long comparingSinceUs;
   private long checkedAtUs;
   private long lastCheckTookUs;
 
@@ -51,7 +54,7 @@ public final class Health {
   }
 
   public boolean trustsClock() {
-    return clockSound;
+    return clockSound && stepsSeen == wallClock.steps();
   }
 
   /** Whether its clock is sound, and another coordinator's has agreed with it. */
@@ -103,7 +106,7 @@ public final class Health {
   public long poll(TimeFix now) {
     long nowUs = now.monotonicUs();
     if (!loaded) {
-      loadedAtUs = nowUs;
+      comparingSinceUs = nowUs;
     }
     if (!loaded || isHealthy()) {
       healthyAtUs = nowUs;
@@ -113,7 +116,10 @@ public final class Health {
     }
     if (stepsSeen != wallClock.steps()) {
       stepsSeen = wallClock.steps();
-      peers.forgetAgreements();
+      // However small, a step may be all that shows of a long sleep and a step back.
+      compared = false;
+      comparingSinceUs = nowUs;
+      peers.forgetAgreements(nowUs);
     }
     clockSound = loaded && isClockSound(now);
     long beatUs = replica.catalog().settings().timetable().beatAtOrBefore(now.time().earliestUs());
@@ -144,7 +150,7 @@ public final class Health {
     compared |=
         agreeing > 0
             || peers.isAlone()
-            || now.monotonicUs() - loadedAtUs > ClockTimes.COMPARISON_WAIT_US;
+            || now.monotonicUs() - comparingSinceUs > ClockTimes.COMPARISON_WAIT_US;
     // Drift is left out, or a step that is tolerated now could cost an eviction many seconds later.
     long stepUs =
         now.time().widthUs()

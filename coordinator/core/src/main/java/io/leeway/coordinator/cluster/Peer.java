@@ -48,6 +48,7 @@ final class Peer {
   private long heardAtUs;
   private long dialledAtUs;
   private long inTouchAtUs;
+  private long steppedAtUs = Long.MIN_VALUE;
   private boolean everInTouch;
   private int heartbeatTurns = 1;
   private HistoryId history = HistoryId.UNKNOWN;
@@ -185,7 +186,8 @@ final class Peer {
 
   /**
    * An agreement counts only if the peer could have refuted a wrong clock. It could not if a step
-   * has left it unsure of the time, or if its heartbeat was long on the way.
+   * has left it unsure of the time, if its heartbeat was long on the way, or if the round trip
+   * began before our own last step.
    */
   private void compareClocks(Echo echo, TimeFix now) {
     TimeInterval onArrival = echo.arrivingAt(now.monotonicUs()).time();
@@ -195,12 +197,13 @@ final class Peer {
     boolean prompt = onArrival.widthUs() - uncertaintyUs <= ClockTimes.SLOWEST_COMPARISON_US;
     if (!onArrival.overlaps(now.time())) {
       comparison = Comparison.DISAGREES;
-    } else if (knowsTime && prompt) {
+    } else if (knowsTime && prompt && echo.askedAtUs() >= steppedAtUs) {
       comparison = Comparison.AGREES;
     }
   }
 
-  void forgetAgreement() {
+  void forgetAgreement(long nowUs) {
+    steppedAtUs = nowUs;
     if (comparison == Comparison.AGREES) {
       comparison = Comparison.NONE;
     }

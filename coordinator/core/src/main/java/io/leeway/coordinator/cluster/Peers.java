@@ -189,8 +189,8 @@ public final class Peers {
   }
 
   /** This coordinator's clock has been stepped, so those that agreed with it must do so again. */
-  void forgetAgreements() {
-    peers.values().forEach(Peer::forgetAgreement);
+  void forgetAgreements(long nowUs) {
+    peers.values().forEach(peer -> peer.forgetAgreement(nowUs));
   }
 
   boolean isAlone() {

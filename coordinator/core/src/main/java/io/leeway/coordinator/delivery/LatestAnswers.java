@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,8 @@ public final class LatestAnswers {
   private final List<AnswerListener> others;
   private final Map<String, Answer> latest = new HashMap<>();
   private final Clock clock;
+  private final IntSupplier steps;
+  private int stepsSeen;
 
   /** By query, on the monotonic clock, so that setting the wall clock back revives no answer. */
   private final Map<String, Long> expiresAtUs = new HashMap<>();
@@ -33,8 +36,13 @@ public final class LatestAnswers {
   /** The latest timestamp given to any deleted query, since its id may be put again. */
   private long floorUs = Long.MIN_VALUE;
 
-  /** The first listener is the clients'. The others are told only of answers and deletions. */
-  public LatestAnswers(AnswerListener answerListener, Clock clock, AnswerListener... others) {
+  /**
+   * Creates one that keeps no answer current through a step of the clock, which it counts by {@code
+   * steps}. The first listener is the clients'. The others are told only of answers and deletions.
+   */
+  public LatestAnswers(
+      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerListener... others) {
+    this.steps = steps;
     this.others = List.of(others);
     this.clock = clock;
     this.answerListener = answerListener;
@@ -105,6 +113,7 @@ public final class LatestAnswers {
   }
 
   public void flush(TimeFix now) {
+    expireAllIfStepped();
     if (!batch.isEmpty()) {
       batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
       others.forEach(other -> other.onAnswers(batch));
@@ -113,7 +122,16 @@ public final class LatestAnswers {
     }
   }
 
+  /** The host may have slept for any time, and neither clock need show how long. */
+  private void expireAllIfStepped() {
+    if (stepsSeen != steps.getAsInt()) {
+      stepsSeen = steps.getAsInt();
+      expiresAtUs.replaceAll((query, atUs) -> Long.MIN_VALUE);
+    }
+  }
+
   private boolean isCurrent(Answer answer, StandingQuery query, long nowUs) {
+    expireAllIfStepped();
     return nowUs < answer.expiresUs()
         && clock.monotonicUs() < expiresAtUs.getOrDefault(answer.query(), Long.MAX_VALUE)
         && answer.timestampUs() >= query.sinceUs()

@@ -1,21 +1,13 @@
 package io.leeway.coordinator.evidence;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.MemberSet;
-import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
-import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  * most when a coordinator is already late, and keep it late.
  */
 final class AssumedRanges {
-  private final Roster roster;
   private final List<Metric> metrics;
   private final OutlierRegistry outliers;
+  private final OutlierRegistry.Scope scope;
 
   /** By zone, the range of each metric if all its sources have the same, or else null. */
   private final List<@Nullable List<Range>> commonByZone = new ArrayList<>();
@@ -38,11 +30,15 @@ final class AssumedRanges {
   private List<Range> inSilentZones = List.of();
 
   AssumedRanges(
-      Roster roster, List<Metric> metrics, PartialMerger merger, OutlierRegistry outliers) {
-    this.roster = roster;
+      OutlierRegistry.Scope scope,
+      List<Metric> metrics,
+      PartialMerger merger,
+      OutlierRegistry outliers) {
+    this.scope = scope;
+
     this.metrics = metrics;
     this.outliers = outliers;
-    for (Zone zone : roster.zones()) {
+    for (Zone zone : scope.roster().zones()) {
       List<Range> common = findCommon(zone);
       commonByZone.add(common);
       boolean isSilent = !merger.covers(zone.number()) && !zone.isOfUnenrolled();
@@ -74,35 +70,16 @@ final class AssumedRanges {
       return member -> range;
     }
     List<IntFunction<Range>> byMetric =
-        metrics.stream().map(metric -> outliers.assume(zone, metric)).toList();
+        metrics.stream().map(metric -> outliers.assume(zone, metric, scope)).toList();
     return member ->
         term.assumedRange(
             metrics, byMetric.stream().map(ranges -> ranges.apply(sources.get(member))).toList());
   }
 
-  /** Returns a range that holds for every member of a term. */
-  Range widest(ResolvedTerm term) {
-    MemberSet members = term.resolveMembers(roster);
-    Set<List<Range>> common = new HashSet<>();
-    List<Range> ranges = new ArrayList<>();
-    for (int zone : members.zoneNumbers()) {
-      if (commonByZone.get(zone) != null) {
-        common.add(commonByZone.get(zone));
-      } else {
-        Slice slice = requireNonNull(members.slice(zone));
-        IntStream.range(0, slice.positions().size())
-            .mapToObj(of(term, slice.zone(), slice.positions()))
-            .forEach(ranges::add);
-      }
-    }
-    common.forEach(some -> ranges.add(term.assumedRange(metrics, some)));
-    return ranges.stream().reduce(Range::hull).orElseThrow();
-  }
-
   private @Nullable List<Range> findCommon(Zone zone) {
     List<Range> common = new ArrayList<>(metrics.size());
     for (Metric metric : metrics) {
-      Range range = outliers.assumeOfAll(zone, metric);
+      Range range = outliers.assumeOfAll(zone, metric, scope);
       if (range == null) {
         return null;
       }

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDeciders;
@@ -122,7 +124,17 @@ public final class Certifier {
 
     private Batch(Roster answeredBy, AbsentZones absentZones) {
       this.answeredBy = answeredBy;
-      this.results = new TermResults(instantUs, answeredBy, merger, outliers, absentZones);
+      this.results =
+          new TermResults(
+              instantUs, answeredBy, rosterOfSessions(answeredBy), merger, outliers, absentZones);
+    }
+
+    /** Between beats, relays may already have the roster of the next beat. */
+    private Roster rosterOfSessions(Roster atInstant) {
+      return timetable.isBeat(instantUs)
+          ? atInstant
+          : requireNonNullElse(
+              view.catalog().rosters().at(timetable.beatAfter(instantUs)), atInstant);
     }
 
     public boolean isConfirmed() {

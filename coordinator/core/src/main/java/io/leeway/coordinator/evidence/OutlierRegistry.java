@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Remembers which sources were last heard outside their assumed range. If one of them goes missing,
  * the range is not assumed of it on that side. Every coordinator learns this from the partials, so
- * it outlasts a change of relay or of a zone's owner.
+ * it outlasts a change of relay or of a zone's owner. The owner also records it in the catalog, so
+ * it outlasts a restart of every coordinator, and a new declaration of the metric.
  */
 public final class OutlierRegistry {
   private static final Logger LOG = LoggerFactory.getLogger(OutlierRegistry.class);
@@ -43,10 +44,29 @@ public final class OutlierRegistry {
   private record Entry(
       Zone zone, long instantUs, boolean hasLateNews, Map<Metric, Outliers> byMetric) {}
 
+  /**
+   * What ranges are assumed for.
+   *
+   * @param next the roster by which relays may already have judged values at the instant
+   * @param ofSeries whether it is for server expressions, which may look back in time
+   */
+  record Scope(Roster roster, Roster next, boolean ofSeries) {}
+
   /** By zone number. */
   private final Map<Integer, Entry> entries = new HashMap<>();
 
   private final Set<Metric> logged = new HashSet<>();
+
+  private final @Nullable RecordedOutliers recorded;
+
+  /** Remembers only in memory. */
+  public OutlierRegistry() {
+    this.recorded = null;
+  }
+
+  public OutlierRegistry(RecordedOutliers recorded) {
+    this.recorded = recorded;
+  }
 
   /** For each metric that has outliers. */
   public List<Breach> breaches(Roster roster) {
@@ -54,7 +74,7 @@ public final class OutlierRegistry {
     for (Metric metric : roster.metrics()) {
       List<String> sources = new ArrayList<>();
       for (Zone zone : roster.zones()) {
-        Outliers outliers = remembered(zone, metric);
+        Outliers outliers = known(zone, metric, new Scope(roster, roster, false));
         if (outliers != null) {
           outliers.all().stream().forEach(source -> sources.add(zone.members().get(source).id()));
         }
@@ -82,6 +102,12 @@ public final class OutlierRegistry {
       Outliers earlier =
           requireNonNullElse(remembered(inSession, metrics.get(metric)), Outliers.none(metric));
       Outliers found = find(checks[metric], inSession, metrics.get(metric), earlier);
+      if (recorded != null) {
+        RangeCheck check = checks[metric];
+        BitSet measured = isLate(evidence) ? new BitSet() : check.measured();
+        Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
+        recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
+      }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
       }
@@ -107,16 +133,68 @@ public final class OutlierRegistry {
    * Returns where each of a zone's sources is taken to be if it is missing: in its range, but for
    * what is known here.
    */
-  IntFunction<Range> assume(Zone zone, Metric metric) {
-    List<Range> ranges = zone.assumedRanges(metric);
-    Outliers outliers = remembered(zone, metric);
+  IntFunction<Range> assume(Zone zone, Metric metric, Scope scope) {
+    List<Range> ranges = rangesOf(zone, metric, scope.next());
+    Outliers outliers = known(zone, metric, scope);
     return source ->
         outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
   }
 
   /** The range in which every source of a zone is taken to be; null if they differ. */
-  @Nullable Range assumeOfAll(Zone zone, Metric metric) {
-    return remembered(zone, metric) == null ? zone.commonAssumedRange(metric) : null;
+  @Nullable Range assumeOfAll(Zone zone, Metric metric, Scope scope) {
+    boolean isPlain =
+        known(zone, metric, scope) == null
+            && rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric));
+    return isPlain ? zone.commonAssumedRange(metric) : null;
+  }
+
+  /**
+   * Returns the sources' own ranges. Where the next roster raises a limit, the relay no longer
+   * tells of values above the old one, so the new one is allowed for.
+   */
+  private static List<Range> rangesOf(Zone zone, Metric metric, Roster next) {
+    Zone later = next.zone(zone.number());
+    if (later == null || later.version() == zone.version()) {
+      return zone.assumedRanges(metric);
+    }
+    List<Range> ranges = new ArrayList<>(zone.assumedRanges(metric));
+    for (int source = 0; source < zone.size(); source++) {
+      Member member = zone.members().get(source);
+      int position = later.positionOf(member.id());
+      if (position >= 0) {
+        ranges.set(source, ranges.get(source).hull(later.assumedRanges(metric).get(position)));
+      }
+    }
+    return ranges;
+  }
+
+  /** Returns the outliers in memory and in the catalog together, or null if there are none. */
+  private @Nullable Outliers known(Zone zone, Metric metric, Scope scope) {
+    Outliers inMemory = remembered(zone, metric);
+    if (recorded == null) {
+      return inMemory;
+    }
+    int index = scope.roster().metricIndex(metric.name());
+    Outliers inCatalog =
+        scope.ofSeries() ? recorded.everHeard(zone, index) : recorded.lastHeard(zone, index);
+    if (inCatalog.isEmpty()) {
+      return inMemory;
+    }
+    return inMemory == null ? inCatalog : inMemory.and(inCatalog);
+  }
+
+  private static BitSet withoutGauge(Outliers outliers, Zone zone, Metric metric) {
+    BitSet without = new BitSet();
+    outliers.all().stream()
+        .filter(source -> !zone.members().get(source).metrics().includes(metric.name()))
+        .forEach(without::set);
+    return without;
+  }
+
+  /** Returns whether a later instant of the zone has been described. */
+  private boolean isLate(ZoneEvidence evidence) {
+    Entry known = entries.get(evidence.relaySession().zone().number());
+    return known != null && evidence.instantUs() < known.instantUs();
   }
 
   /**
@@ -196,7 +274,9 @@ public final class OutlierRegistry {
     return byMetric;
   }
 
-  /** By the positions of this version of the zone. Declaring a metric anew forgets its outliers. */
+  /**
+   * By the positions of this version of the zone. It is only of the metric as it is declared now.
+   */
   private @Nullable Outliers remembered(Zone zone, Metric metric) {
     Entry entry = entries.get(zone.number());
     Outliers outliers = entry == null ? null : entry.byMetric().get(metric);

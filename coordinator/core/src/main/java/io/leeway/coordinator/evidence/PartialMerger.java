@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
@@ -139,6 +140,37 @@ public final class PartialMerger {
     TermSummary.Builder merged = new TermSummary.Builder(term.question().combination());
     parts.forEach(merged::add);
     return merged.build(Listing.ALL);
+  }
+
+  /**
+   * Merges so that each member in a covered zone is counted or listed as absent. A partial may have
+   * no summary yet, or one from before it covered all its zones. It is not known whom that lacks,
+   * so all its members are awaited.
+   */
+  TermSummary mergeNamingAll(ResolvedTerm term, MemberSet members) {
+    TermSummary plain = merge(term);
+    if (plain.reporting() == members.members()
+        || plain.accountedFor() >= members.membersIn(countedZones)) {
+      return plain;
+    }
+    TermSummary.Builder merged = new TermSummary.Builder(term.question().combination());
+    for (PeerPartial peerPartial : countedPartials) {
+      Entry entry = peerPartial.entries.get(term.key());
+      TermSummary summary = entry == null ? TermSummary.NOTHING : entry.summary();
+      boolean isWhole = summary.accountedFor() >= members.membersIn(peerPartial.zones);
+      merged.add(isWhole ? summary : allAwaited(members, peerPartial.zones));
+    }
+    return merged.build(Listing.ALL);
+  }
+
+  private static TermSummary allAwaited(MemberSet members, BitSet zones) {
+    return TermSummary.ofAbsent(
+        members.slicesIn(zones).stream()
+            .map(
+                slice ->
+                    new Absence(
+                        slice.zone().number(), slice.positions(), Reason.SOURCE_SILENT, true))
+            .toList());
   }
 
   private List<TermSummary> summariesOf(ResolvedTerm term) {

@@ -167,7 +167,7 @@ public final class RelaySession {
       require(
           lastMetric < outliers.metric() && outliers.metric() < metrics.size(),
           "an unknown metric");
-      require(outliers.all().length() <= zone.size(), "an unknown outlier");
+      require(outliers.and(check.inSeries()).all().length() <= zone.size(), "an unknown outlier");
       lastMetric = outliers.metric();
     }
   }

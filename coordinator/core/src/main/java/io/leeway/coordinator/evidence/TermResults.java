@@ -29,17 +29,22 @@ import org.jspecify.annotations.Nullable;
  * while partials arrive.
  */
 final class TermResults {
+  /** The same ranges are assumed for all terms of one kind. */
+  private record Kind(List<Metric> metrics, boolean ofSeries) {}
+
   private final long instantUs;
   private final Roster roster;
+  private final Roster next;
   private final PartialMerger merger;
   private final OutlierRegistry outliers;
   private final AbsentZones absentZones;
   private final Map<ResolvedTerm, TermResult> results = new HashMap<>();
-  private final Map<List<Metric>, AssumedRanges> assumedByMetrics = new HashMap<>();
+  private final Map<Kind, AssumedRanges> assumedByKind = new HashMap<>();
 
   TermResults(
       long instantUs,
       Roster roster,
+      Roster next,
       PartialMerger merger,
       OutlierRegistry outliers,
       AbsentZones absentZones) {
@@ -48,13 +53,15 @@ final class TermResults {
     }
     this.instantUs = instantUs;
     this.roster = roster;
+    this.next = next;
     this.merger = merger;
     this.outliers = outliers;
     this.absentZones = absentZones;
   }
 
   TermResult of(ResolvedTerm term) {
-    return results.computeIfAbsent(term, absent -> complete(term, merger.merge(term)));
+    return results.computeIfAbsent(
+        term, absent -> complete(term, merger.mergeNamingAll(term, term.resolveMembers(roster))));
   }
 
   /**
@@ -70,8 +77,7 @@ final class TermResults {
   }
 
   /**
-   * Every member that the summary does not count is taken to be missing, whether it is listed or
-   * not.
+   * Adds the members that the summary lists as absent, and those in zones that it does not cover.
    */
   private TermResult complete(ResolvedTerm term, TermSummary summary) {
     MemberSet scope = term.resolveMembers(roster);
@@ -89,9 +95,8 @@ final class TermResults {
           overReported);
     }
     AssumedRanges assumed =
-        assumedByMetrics.computeIfAbsent(
-            term.declaredIn(roster),
-            metrics -> new AssumedRanges(roster, metrics, merger, outliers));
+        assumedByKind.computeIfAbsent(
+            new Kind(term.declaredIn(roster), !term.term().isOfGauge()), this::assume);
     MissingMembers inSilentZones = addSilentZones(term, assumed, values);
     int elsewhere = missing - inSilentZones.count();
     int unlisted = elsewhere;
@@ -107,11 +112,9 @@ final class TermResults {
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }
-    if (unlisted < 0) {
-      throw new IllegalStateException("more members were counted than " + term.term() + " has");
-    } else if (unlisted > 0) {
-      // A partial may cover a zone and have no summary yet. Then it is not known who is missing.
-      values.add(assumed.widest(term), unlisted);
+    if (unlisted != 0) {
+      throw new IllegalStateException(
+          "the counted and the absent are not the members of " + term.term());
     }
     MissingMembers all =
         MissingMembers.ofDisjoint(List.of(new MissingMembers(elsewhere, parts), inSilentZones));
@@ -123,6 +126,11 @@ final class TermResults {
         givenUp == missing,
         values.with(summary.values()),
         overReported);
+  }
+
+  private AssumedRanges assume(Kind kind) {
+    return new AssumedRanges(
+        new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, outliers);
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */

@@ -108,6 +108,10 @@ public final class ZoneEvidence {
     }
   }
 
+  long instantUs() {
+    return latest.instantUs();
+  }
+
   /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */
   List<RangeCheck> ranges() {
     return latest.ranges();

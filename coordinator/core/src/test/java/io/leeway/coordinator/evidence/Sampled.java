@@ -137,7 +137,8 @@ final class Sampled {
       merger.add("c" + sender, WireReader.decode(ByteBuffer.wrap(out.toBytes()), Partial::read));
     }
     merger.choose(roster.version(), (coordinator, zone) -> true, null);
-    return new TermResults(0, roster, merger, outliers, Certifier.AbsentZones.SILENT).of(term);
+    return new TermResults(0, roster, roster, merger, outliers, Certifier.AbsentZones.SILENT)
+        .of(term);
   }
 
   private Claims claimsOf(Zone zone, ResolvedTerm term, Listing listing) {

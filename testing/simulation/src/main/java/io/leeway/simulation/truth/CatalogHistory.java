@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
@@ -113,7 +114,10 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     return Collections.unmodifiableList(enrolments);
   }
 
-  /** When anything but a query was last changed, such as the roster or who owns a zone. */
+  /**
+   * When anything but a query or the marks of outliers was last changed, such as the roster or who
+   * owns a zone.
+   */
   public long clusterChangedUs() {
     return clusterChangedUs;
   }
@@ -162,7 +166,9 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     } else if (command instanceof TimeChange.RescheduleQueries) {
       catalog().queries().values().forEach(this::noteDate);
     }
-    if (!(command instanceof Command.PutQuery || command instanceof Command.DeleteQuery)) {
+    if (!(command instanceof Command.PutQuery
+        || command instanceof Command.DeleteQuery
+        || command instanceof FleetChange.MarkOutliers)) {
       clusterChangedUs = timeline.nowUs();
     }
     Roster latest = catalog().rosters().latest();

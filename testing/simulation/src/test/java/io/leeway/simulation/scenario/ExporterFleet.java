@@ -13,6 +13,7 @@ import io.leeway.coordinator.allocation.Allocator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.SourceHost;
@@ -79,6 +80,12 @@ final class ExporterFleet {
 
   void show(SourceHost server, Scrape page) {
     pages.put(server, page);
+  }
+
+  void declare(Metric metric) {
+    writes.submit(
+        new Command.DeclareMetric(metric),
+        outcome -> assertThat(outcome.kind()).isEqualTo(Outcome.Kind.DONE));
   }
 
   /** Lets the servers enrol, and then registers a query. */

@@ -2,18 +2,27 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutlierTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -62,5 +71,111 @@ class OutlierTest {
                 .map(Answer::range))
         .isNotEmpty()
         .allMatch(range -> range.hi() == Double.POSITIVE_INFINITY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSilentOutlierIsRememberedThroughARestartOfEverythingOrANewUnit(boolean restarts) {
+    SourceHost source = scene.startRun("a3", "a", 1, 60_000);
+    scene.run(4 * BEAT_US);
+    source.kill();
+    scene.run(2 * BEAT_US);
+
+    if (restarts) {
+      restartEverything();
+    } else {
+      scene.submit(new Command.DeclareMetric(new Metric("load", "requests", 0, 1_000, 0.1)));
+    }
+    assertThat(upperEnds("all", 8)).containsOnly(Double.POSITIVE_INFINITY);
+    assertThat(scene.ownerOf("a").coordinatorApi().overview().outOfRange())
+        .containsExactly(new Breach("load", List.of("a3")));
+
+    scene.set("a3", 100);
+    source.start();
+    scene.run(2 * BEAT_US);
+    source.kill();
+    restartEverything();
+    assertThat(upperEnds("all", 8)).allMatch(Double::isFinite);
+  }
+
+  /** The gauge is back inside its range, and the expression still gives what it was, or will. */
+  @ParameterizedTest
+  @CsvSource({
+    "max(max_over_time(load[30s])), 1000, 5000, 1200",
+    "max(max_over_time(load[30s])), 200, 900, 1200",
+    "max(load offset 30s), 1000, 5000, 3600"
+  })
+  void aSpikeIsRememberedByAnExpressionThatLooksBack(
+      String expression, double limit, double spike, long forMs) {
+    SourceHost source = scene.startWithLimit("a3", "a", limit, 100);
+    scene.put("past", expression + " within 1%");
+    scene.run(22 * BEAT_US);
+    scene.runPastBeat(300_000);
+    scene.set("a3", spike);
+    scene.run(forMs * 1_000);
+    scene.set("a3", 100);
+    scene.run(3 * BEAT_US);
+    source.kill();
+    scene.run(BEAT_US);
+
+    assertThat(upperEnds("past", 3)).containsOnly(Double.POSITIVE_INFINITY);
+    assertThat(upperEnds("all", 1)).allMatch(Double::isFinite);
+  }
+
+  @Test
+  void anInfiniteSeriesIsOutsideItsRange() {
+    ExporterFleet fleet = new ExporterFleet(1);
+    fleet.declare(new Metric("x", "", 0, 100, 1));
+    SourceHost infinite = fleet.addServer("infinite", "a");
+    SourceHost atItsMaximum = fleet.addServer("full", "a");
+    fleet.show(infinite, "x", "disk", Map.of("sda", Double.POSITIVE_INFINITY));
+    fleet.show(atItsMaximum, "x", "disk", Map.of("sda", 100.0));
+    fleet.show(fleet.addServer("calm", "a"), "x", "disk", Map.of("sda", 50.0));
+    fleet.put("worst", "max(x / 3) within 1%");
+    fleet.runBeats(4);
+    assertThat(fleet.world.coordinators().get(0).coordinatorApi().overview().outOfRange())
+        .containsExactly(new Breach("x", List.of("infinite")));
+
+    infinite.kill();
+    assertThat(fleet.answers("worst", 3))
+        .allMatch(answer -> answer.range().hi() == Double.POSITIVE_INFINITY);
+  }
+
+  /** Its relay compares it with the new limit, while the old one counts until the next beat. */
+  @Test
+  void aValueBeyondTheOldLimitIsAllowedForWhileTheLimitRises() {
+    Timetable timetable = new Timetable(20 * SECOND_US);
+    scene.submit(new Command.Configure(new Settings(timetable, 0)));
+    scene.startWithLimit("a3", "a", 200, 100);
+    scene.put("site", "sum(load{site=\"a\"}) within 10% every 1s");
+    scene.run(timetable.beatAfter(scene.nowUs() + 3 * timetable.beatUs()) - scene.nowUs());
+    scene.run(SECOND_US);
+    scene.source("a3").kill();
+    scene.startWithLimit("a3", "a", 900, 800);
+    scene.run(5 * SECOND_US);
+    scene.source("a3").kill();
+
+    assertThat(answersTo("site", scene.run(8 * SECOND_US)))
+        .anyMatch(answer -> answer.missing() == 1)
+        .allMatch(answer -> answer.range().hi() >= 1_000);
+  }
+
+  private void restartEverything() {
+    List<Host> hosts = new ArrayList<>(scene.world.coordinators());
+    hosts.addAll(scene.world.relays());
+    hosts.forEach(Host::kill);
+    hosts.forEach(Host::start);
+  }
+
+  /** Of the answers of the next beats that have a true value's interval. */
+  private List<Double> upperEnds(String query, int beats) {
+    List<Double> ends =
+        answersTo(query, scene.run(beats * BEAT_US)).stream()
+            .map(Answer::range)
+            .filter(range -> range != null && !range.equals(Range.ALL))
+            .map(Range::hi)
+            .toList();
+    assertThat(ends).isNotEmpty();
+    return ends;
   }
 }

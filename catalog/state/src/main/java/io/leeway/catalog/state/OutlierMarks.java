@@ -1,0 +1,101 @@
+package io.leeway.catalog.state;
+
+import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which sources have been heard outside their assumed ranges. It is in the catalog so that it
+ * outlasts a restart of every coordinator, and a new declaration of the metric.
+ */
+public final class OutlierMarks {
+  /** The marks of retired sources are dropped in bulk, since one may still count for a beat. */
+  private static final int SPARE_SOURCES = 1_000;
+
+  /** What is known of one source in one metric. The order is part of the wire format. */
+  public enum Mark {
+    /** It was last heard above its range. */
+    ABOVE,
+    /** It was last heard below its range. */
+    BELOW,
+    /** It has been above its range, which a window or an offset may still show. */
+    WAS_ABOVE,
+    /** It has been below its range. */
+    WAS_BELOW;
+
+    private static final int COUNT = values().length;
+
+    /** Returns its place among a source's marks, for the metric with this index. */
+    public int bitFor(int metric) {
+      return metric * COUNT + ordinal();
+    }
+  }
+
+  /** Takes some marks from a source, and then gives it some. */
+  public record Change(String source, BitSet cleared, BitSet set) {
+    void write(WireWriter out) {
+      out.text(source).bits(cleared).bits(set);
+    }
+
+    static Change read(WireReader in) {
+      return new Change(in.text(), in.bits(), in.bits());
+    }
+  }
+
+  private final Map<String, BitSet> bySource = new LinkedHashMap<>();
+  private long changes;
+
+  /** Returns null if the source has no marks. The caller must not change the set. */
+  public @Nullable BitSet of(String source) {
+    return bySource.get(source);
+  }
+
+  /** Rises whenever a mark may have changed. */
+  public long changes() {
+    return changes;
+  }
+
+  void apply(List<Change> all, RosterHistory rosters) {
+    changes++;
+    for (Change change : all) {
+      if (rosters.isEnrolled(change.source())) {
+        BitSet marks = bySource.computeIfAbsent(change.source(), first -> new BitSet());
+        marks.andNot(change.cleared());
+        marks.or(change.set());
+      }
+    }
+    if (bySource.size() > rosters.sources() + SPARE_SOURCES) {
+      bySource.keySet().removeIf(source -> !rosters.isEnrolled(source));
+    }
+  }
+
+  /** A source that enrols anew starts without marks. */
+  void forgetSource(String source) {
+    if (bySource.remove(source) != null) {
+      changes++;
+    }
+  }
+
+  /** A new metric may take the index of one that was deleted. */
+  void forgetMetric(int metric) {
+    changes++;
+    bySource.values().forEach(marks -> marks.clear(metric * Mark.COUNT, (metric + 1) * Mark.COUNT));
+  }
+
+  void write(WireWriter out) {
+    if (out.version() >= Versions.V6) {
+      out.list(bySource.entrySet(), (one, o) -> o.text(one.getKey()).bits(one.getValue()));
+    }
+  }
+
+  void read(WireReader in) {
+    for (int left = in.version() >= Versions.V6 ? in.length() : 0; left > 0; left--) {
+      bySource.put(in.text(), in.bits());
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.FleetChange.MarkOutliers;
+import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.OutlierMarks;
+import io.leeway.catalog.state.OutlierMarks.Change;
+import io.leeway.catalog.state.OutlierMarks.Mark;
+import io.leeway.link.evidence.Outliers;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.wire.Versions;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the catalog's {@link OutlierMarks} by zone and position, and proposes changes to them. */
+public final class RecordedOutliers {
+  private static final int SOURCES_PER_COMMAND = 300;
+
+  /** So that values which keep crossing the end of a range cannot crowd out other writes. */
+  private static final int COMMANDS_IN_A_BURST = 100;
+
+  private static final int COMMANDS_PER_SECOND = 5;
+
+  private final CatalogReplica replica;
+  private final TokenBucket commands;
+  private final Map<String, Change> unsent = new LinkedHashMap<>();
+
+  /** For each zone, the positions that have each mark. It is of one state of the marks. */
+  private final Map<Zone, Map<Integer, BitSet>> byZone = new WeakHashMap<>();
+
+  private @Nullable OutlierMarks indexed;
+  private long indexedChanges;
+  private boolean isProposing;
+
+  public RecordedOutliers(CatalogReplica replica, long nowUs) {
+    this.replica = replica;
+    this.commands = new TokenBucket(COMMANDS_IN_A_BURST, COMMANDS_PER_SECOND, nowUs);
+  }
+
+  /** Proposes some of the changes that are waiting, unless others are under way. */
+  public void poll(long nowUs) {
+    if (unsent.isEmpty()
+        || isProposing
+        || replica.catalog().version() < Versions.V6
+        || !commands.tryTake(nowUs)) {
+      return;
+    }
+    List<Change> batch = unsent.values().stream().limit(SOURCES_PER_COMMAND).toList();
+    batch.forEach(change -> unsent.remove(change.source()));
+    isProposing = true;
+    replica.submit(
+        "",
+        new MarkOutliers(batch),
+        outcome -> {
+          isProposing = false;
+          if (outcome.kind() != Outcome.Kind.DONE) {
+            // A mark is cleared only on fresh evidence, so only those to be set are tried again.
+            batch.forEach(change -> changeOf(change.source()).set().or(change.set()));
+          }
+        });
+  }
+
+  /** Returns the sources that were last heard outside a metric's range. */
+  Outliers lastHeard(Zone zone, int metric) {
+    return new Outliers(
+        metric, having(zone, Mark.ABOVE.bitFor(metric)), having(zone, Mark.BELOW.bitFor(metric)));
+  }
+
+  /** Returns the sources that have been outside it since they enrolled. */
+  Outliers everHeard(Zone zone, int metric) {
+    return new Outliers(
+        metric,
+        having(zone, Mark.WAS_ABOVE.bitFor(metric)),
+        having(zone, Mark.WAS_BELOW.bitFor(metric)));
+  }
+
+  /**
+   * Notes where the catalog differs from what a zone's relay has said of one metric.
+   *
+   * @param measured the sources that are inside the range unless they are among {@code lastHeard}
+   */
+  void update(Zone zone, Outliers lastHeard, BitSet measured, Outliers inSeries) {
+    int metric = lastHeard.metric();
+    Outliers ever = lastHeard.and(inSeries);
+    update(zone, Mark.ABOVE.bitFor(metric), lastHeard.above(), measured);
+    update(zone, Mark.BELOW.bitFor(metric), lastHeard.below(), measured);
+    update(zone, Mark.WAS_ABOVE.bitFor(metric), ever.above(), new BitSet());
+    update(zone, Mark.WAS_BELOW.bitFor(metric), ever.below(), new BitSet());
+  }
+
+  private void update(Zone zone, int bit, BitSet marked, BitSet clearable) {
+    BitSet differing = (BitSet) marked.clone();
+    differing.xor(having(zone, bit));
+    for (int source : differing.stream().toArray()) {
+      String id = zone.members().get(source).id();
+      if (marked.get(source)) {
+        changeOf(id).set().set(bit);
+      } else if (clearable.get(source)) {
+        changeOf(id).cleared().set(bit);
+      }
+    }
+  }
+
+  private Change changeOf(String source) {
+    return unsent.computeIfAbsent(source, id -> new Change(id, new BitSet(), new BitSet()));
+  }
+
+  private BitSet having(Zone zone, int bit) {
+    OutlierMarks marks = replica.catalog().fleet().outliers();
+    if (marks != indexed || marks.changes() != indexedChanges) {
+      indexed = marks;
+      indexedChanges = marks.changes();
+      byZone.clear();
+    }
+    return byZone
+        .computeIfAbsent(zone, absent -> index(zone, marks))
+        .getOrDefault(bit, new BitSet());
+  }
+
+  private static Map<Integer, BitSet> index(Zone zone, OutlierMarks marks) {
+    Map<Integer, BitSet> byBit = new HashMap<>();
+    for (int position = 0; position < zone.size() && !zone.isOfUnenrolled(); position++) {
+      BitSet ofSource = marks.of(zone.members().get(position).id());
+      for (int bit : ofSource == null ? new int[0] : ofSource.stream().toArray()) {
+        byBit.computeIfAbsent(bit, first -> new BitSet()).set(position);
+      }
+    }
+    return byBit;
+  }
+}

@@ -1,0 +1,14 @@
+# Bug 217: a coordinator that slept and was stepped back served an expired answer
+
+**How it showed.** In seed 3500602571 a coordinator slept for 3.728 s, and its wall clock was set back by 3.693 s. It served a bounded answer 2.4 s after it had expired.
+
+**Cause.** It saw a step of 35 ms, which it tolerates. But a step is only the difference between a sleep and a correction, and says nothing of their size.
+
+**Fix.** After any step, `LatestAnswers` treats every answer as expired, and `Health` waits for a peer's clock as it does at a start. An agreement counts only
+if its round trip began after the step, since heartbeats from before the sleep wait in the socket.
+
+**Test.** `ShortSleepTest.aCoordinatorThatSleptAndWasSteppedBackServesNothingThatHasExpired`.
+
+**Cost.** After a small step a coordinator has no current answers for up to two beats. It keeps its zones.
+
+**What stays an assumption.** A coordinator that hears no peer trusts its clock again after 1.5 s, and a lone one at once.

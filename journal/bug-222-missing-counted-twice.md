@@ -1,0 +1,13 @@
+# Bug 222: `missing` could be too high, or name too few
+
+**How it showed.** A few widened answers named fewer members than they counted as missing. In a ratio, such members were counted once for each sum,
+so `act_on` could be withheld although the missing were within the tolerance.
+
+**Cause.** A partial may cover a zone before it has a summary of a term, or keep a summary from before it covered the zone. The members that it lacked
+were only counted, so nothing could tell whether two terms lacked the same ones.
+
+**Fix.** `PartialMerger.mergeNamingAll` lists all of such a partial's members as awaited. Every missing member now has a name, and its own range.
+
+**Test.** `UncountedServersTest.theMembersOfAZoneWithoutASummaryAreNamedAndCountedOnce`.
+
+**Cost.** A summary that is out of date is not used for `reported` until its amendment arrives.
