@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,7 @@ class TrialTest {
   private static final int SEEDS_WITH_ESTIMATES = 150;
   private static final int LARGE_SEEDS = 60;
   private static final int SERIES_SEEDS = 20;
+  private static final int FREEZING_SEEDS = 25;
 
   @Test
   void everyPromiseHoldsAndTheClusterRecovers() throws InterruptedException {
@@ -64,6 +66,15 @@ class TrialTest {
 
     assertThat(findings.failures())
         .as("replay one with ./leeway simulate --seed S --series --trace")
+        .isEmpty();
+  }
+
+  @Test
+  void theyHoldWhenVirtualMachinesArePaused() {
+    assertThat(
+            LongStream.rangeClosed(1, FREEZING_SEEDS)
+                .mapToObj(seed -> Trial.runWithFreezes(seed, null))
+                .flatMap(results -> results.failures().stream()))
         .isEmpty();
   }
 
