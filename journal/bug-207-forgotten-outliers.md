@@ -13,12 +13,12 @@ A relay that had the next roster compared values with the new limit, while the o
 
 **Fix.** The zone's owner records marks in the catalog (`RecordedOutliers`, `OutlierMarks`), by source and metric. One kind says that a gauge was last heard
 outside, and is cleared when it is heard inside. The other says that the source has ever been outside, and applies to queries of series. `OutlierFinder`
-uses each source's own limits, and names a value that may be outside by more than rounding. Between beats the higher of the two limits is assumed,
+uses each source's own limits, and names a value that may be outside by more than rounding. `MovedOutliers` names a source whose only word of it was a spike between beats. Between beats the higher of the two limits is assumed,
 and the simulation's `OwnRanges` allows exactly that.
 
 **Test.** `OutlierTest`.
 
-**Cost.** Protocol version 6 adds two sets to a digest's check of a range, the command `MarkOutliers`, and a list to snapshots. A coordinator makes at most five such
+**Cost.** Protocol version 6 adds the outliers of expressions and of moves to a digest's check of a range, the command `MarkOutliers`, and a list to snapshots. A coordinator makes at most five such
 writes a second after a burst of 100. In queries of series, a server that has once been outside is open on that side whenever it is missing, until it is retired.
 To widen the metric's range no longer ends that, since nothing records how far outside it was.
 

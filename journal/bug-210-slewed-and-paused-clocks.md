@@ -11,7 +11,7 @@ alike, so the relay tells the time and asks again, and counts the report that a 
 nobody knows whether the clock went wrong before or after the instant, so `ClockSync` gives the hull of both readings. The clock is then doubted, and
 each report is confirmed, until a later round trip agrees. The relay extends the span of a move to its arrival, and a doubted agent sends no moves.
 
-**Test.** `WrongRateTest`.
+**Test.** `WrongRateTest`, and `TrialTest.theyHoldWhenVirtualMachinesArePaused`.
 
 **Cost.** A report grows by about 12 bytes. Each report that a relay reads over 15 ms late, as after a pause of the relay itself, costs a round trip
 and a second report, and its source is missing if those come too late. A notice's span is longer, and ends when the relay received the news.

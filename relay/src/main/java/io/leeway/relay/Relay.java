@@ -285,11 +285,14 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!source.isTrusted(move.incarnation(), nowUs) || !source.limits().mayMove(move, nowUs)) {
       return;
     }
+    List<String> gauges = requireNonNull(source.incarnation()).gauges();
+    if (session != null && move.gauge() < gauges.size()) {
+      session.checker().onMove(source.position(), gauges.get(move.gauge()), move);
+    }
     // Agents keep their rules through a failover, when moves are of no use until a plan comes.
     if (!move.isAlarm() && (moves == null || !moves.isPlanned())) {
       pause(source);
     } else if (moves != null) {
-      List<String> gauges = requireNonNull(source.incarnation()).gauges();
       moves
           .onMove(source.tracked(), gauges, move, now)
           .forEach(position -> pause(sourceTable.roster().get(position)));

@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -40,6 +42,10 @@ final class SourceState {
               hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()));
       return new Incarnation(
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
+    }
+
+    Incarnation withoutExpressions() {
+      return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
     }
   }
 
@@ -109,7 +115,10 @@ final class SourceState {
 
   /** Looks for twins in a report or a piece of one, whose address also tells clones apart. */
   void detectDuplicate(long incarnation, InetSocketAddress from, long nowUs, Timetable timetable) {
-    twins.onReport(incarnation, from, nowUs, timetable);
+    if (twins.onReport(incarnation, from, nowUs, timetable) && isCurrent(incarnation)) {
+      // It may be a clone, which gives the same numbers to other keys.
+      current = requireNonNull(current).withoutExpressions();
+    }
     detectDuplicate(incarnation, nowUs, timetable);
   }
 

@@ -44,8 +44,11 @@ final class TwinDetector {
     remember(replacedIncarnations, incarnation, nowUs, timetable);
   }
 
-  /** Hellos do not count here, since an agent may send one to each of a relay's addresses. */
-  void onReport(long incarnation, InetSocketAddress from, long nowUs, Timetable timetable) {
+  /**
+   * Returns whether the incarnation has changed its address. Hellos do not count here, since an
+   * agent may send one to each of a relay's addresses.
+   */
+  boolean onReport(long incarnation, InetSocketAddress from, long nowUs, Timetable timetable) {
     Speaker speaker = new Speaker(incarnation, from);
     if (reporter != null && !reporter.equals(speaker)) {
       Long replacedAtUs = replacedReporters.remove(speaker);
@@ -55,7 +58,10 @@ final class TwinDetector {
       }
       remember(replacedReporters, reporter, nowUs, timetable);
     }
+    boolean moved =
+        reporter != null && reporter.incarnation() == incarnation && !reporter.equals(speaker);
     reporter = speaker;
+    return moved;
   }
 
   /** More twins than are remembered show themselves by how quickly they replace each other. */

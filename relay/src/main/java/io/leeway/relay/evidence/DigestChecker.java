@@ -13,6 +13,7 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;
+import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.keyed.KeyPool;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,6 +37,7 @@ public final class DigestChecker {
   private final Assignment assignment;
   private final Layout layout;
   private final OutlierFinder outliers;
+  private final MovedOutliers moved;
   private final ZoneBudget budget;
   private Columns columns;
 
@@ -46,6 +48,7 @@ public final class DigestChecker {
   public DigestChecker(Assignment assignment, KeyPool keys, ZoneBudget budget) {
     this.budget = budget;
     this.assignment = assignment;
+    this.moved = new MovedOutliers(assignment);
     this.layout = new Layout(assignment.sources().size(), keys);
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
     this.columns = new Columns(layout, assignment.sources().size(), null);
@@ -58,6 +61,11 @@ public final class DigestChecker {
 
   public Columns columns() {
     return columns;
+  }
+
+  /** A move is no evidence of a value, but it can show that a range is not to be assumed. */
+  public void onMove(int source, String gauge, Move move) {
+    moved.onMove(source, gauge, move);
   }
 
   public void follow(Plan plan) {
@@ -117,8 +125,9 @@ public final class DigestChecker {
       RangeCheck ofGauges = reports.rangeCheck(metric);
       Outliers inSeries = outliers.found(metric);
       Outliers all = ofGauges.outliers().and(inSeries.besides(ofGauges.measured()));
-      if (!ofGauges.measured().isEmpty() || !all.isEmpty()) {
-        checks.add(new RangeCheck((BitSet) ofGauges.measured().clone(), all, inSeries));
+      Outliers inMoves = moved.remaining(metric, ofGauges.measured(), reports.instantUs());
+      if (!ofGauges.measured().isEmpty() || !all.isEmpty() || !inMoves.isEmpty()) {
+        checks.add(new RangeCheck((BitSet) ofGauges.measured().clone(), all, inSeries, inMoves));
       }
     }
     return checks;

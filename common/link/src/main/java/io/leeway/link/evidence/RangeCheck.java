@@ -13,17 +13,20 @@ import java.util.BitSet;
  *     inside its range
  * @param inSeries the sources for which a server expression has shown a value outside, whatever
  *     their gauges are now
+ * @param inMoves the sources that have told of a gauge outside between beats, and not reported it
+ *     since
  */
-public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries) {
+public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries, Outliers inMoves) {
   public RangeCheck(BitSet measured, Outliers outliers) {
-    this(measured, outliers, Outliers.none(outliers.metric()));
+    this(measured, outliers, Outliers.none(outliers.metric()), Outliers.none(outliers.metric()));
   }
 
   void write(WireWriter out) {
     Runs.write(measured, out);
     outliers.write(out);
     if (out.version() >= Versions.V6) {
-      out.bits(inSeries.above()).bits(inSeries.below());
+      writeIfAny(inSeries, out);
+      writeIfAny(inMoves, out);
     }
   }
 
@@ -31,7 +34,19 @@ public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries) 
     BitSet measured = Runs.read(in, Zone.MAX_SOURCES);
     Outliers outliers = Outliers.read(in);
     return in.version() >= Versions.V6
-        ? new RangeCheck(measured, outliers, new Outliers(outliers.metric(), in.bits(), in.bits()))
+        ? new RangeCheck(
+            measured, outliers, readIfAny(outliers.metric(), in), readIfAny(outliers.metric(), in))
         : new RangeCheck(measured, outliers);
+  }
+
+  private static void writeIfAny(Outliers outliers, WireWriter out) {
+    out.flag(!outliers.isEmpty());
+    if (!outliers.isEmpty()) {
+      out.bits(outliers.above()).bits(outliers.below());
+    }
+  }
+
+  private static Outliers readIfAny(int metric, WireReader in) {
+    return in.flag() ? new Outliers(metric, in.bits(), in.bits()) : Outliers.none(metric);
   }
 }

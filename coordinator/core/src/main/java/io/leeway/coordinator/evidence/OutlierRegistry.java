@@ -209,7 +209,11 @@ public final class OutlierRegistry {
                 !check.measured().get(source)
                     && zone.members().get(source).metrics().includes(metric.name()))
         .forEach(withGauge::set);
-    return check.outliers().besides(withGauge).and(earlier.besides(check.measured()));
+    return check
+        .outliers()
+        .besides(withGauge)
+        .and(earlier.besides(check.measured()))
+        .and(check.inMoves());
   }
 
   /**

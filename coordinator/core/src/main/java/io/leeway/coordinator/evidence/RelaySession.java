@@ -167,7 +167,9 @@ public final class RelaySession {
       require(
           lastMetric < outliers.metric() && outliers.metric() < metrics.size(),
           "an unknown metric");
-      require(outliers.and(check.inSeries()).all().length() <= zone.size(), "an unknown outlier");
+      require(
+          outliers.and(check.inSeries()).and(check.inMoves()).all().length() <= zone.size(),
+          "an unknown outlier");
       lastMetric = outliers.metric();
     }
   }

@@ -160,6 +160,23 @@ class OutlierTest {
         .allMatch(answer -> answer.range().hi() >= 1_000);
   }
 
+  @Test
+  void aSpikeThatWasHeardOnlyBetweenBeatsIsRemembered() {
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(SECOND_US);
+    scene.set("a3", 60_000);
+    scene.run(100_000);
+    source.kill();
+    assertThat(upperEnds("a", 3)).containsOnly(Double.POSITIVE_INFINITY);
+
+    scene.set("a3", 100);
+    source.start();
+    scene.run(2 * BEAT_US);
+    source.kill();
+    assertThat(upperEnds("a", 3)).allMatch(Double::isFinite);
+  }
+
   private void restartEverything() {
     List<Host> hosts = new ArrayList<>(scene.world.coordinators());
     hosts.addAll(scene.world.relays());

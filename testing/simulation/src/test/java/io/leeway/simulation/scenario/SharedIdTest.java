@@ -15,6 +15,7 @@ import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,35 @@ class SharedIdTest {
     original.kill();
     scene.run(4 * BEAT_US);
     assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
+  /**
+   * Clones number their keys alike, so the relay must not read one's reports by the other's names.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theCloneThatIsLeftHasItsOwnKeys(int left) {
+    ExporterFleet fleet = new ExporterFleet(1);
+    List<SourceHost> clones = List.of(fleet.addServer("s", "a"), fleet.addServer("s", "a"));
+    for (SourceHost clone : clones) {
+      clone.kill();
+      clone.startWithSeed(7);
+      fleet.show(clone, "used", "disk", Map.of("sda", 1.0));
+    }
+    fleet.put("disks", "max by (disk) (used) within 1%");
+    fleet.runBeats(6);
+    for (int clone = 0; clone < 2; clone++) {
+      fleet.show(clones.get(clone), "used", "disk", Map.of("disk" + clone, 1.0));
+    }
+    fleet.runBeats(3);
+    clones.get(1 - left).kill();
+    fleet.runBeats(6);
+
+    Answer answer = fleet.latest("disks");
+    assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+    assertThat(answer.groups())
+        .extracting(group -> group.labels().get("disk"))
+        .containsExactly("disk" + left);
   }
 
   @Test
