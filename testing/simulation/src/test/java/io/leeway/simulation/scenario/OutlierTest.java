@@ -3,6 +3,7 @@ package io.leeway.simulation.scenario;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -138,7 +139,7 @@ class OutlierTest {
 
     infinite.kill();
     assertThat(fleet.answers("worst", 3))
-        .allMatch(answer -> answer.range().hi() == Double.POSITIVE_INFINITY);
+        .allMatch(answer -> requireNonNull(answer.range()).hi() == Double.POSITIVE_INFINITY);
   }
 
   /** Its relay compares it with the new limit, while the old one counts until the next beat. */
@@ -157,7 +158,7 @@ class OutlierTest {
 
     assertThat(answersTo("site", scene.run(8 * SECOND_US)))
         .anyMatch(answer -> answer.missing() == 1)
-        .allMatch(answer -> answer.range().hi() >= 1_000);
+        .allMatch(answer -> requireNonNull(answer.range()).hi() >= 1_000);
   }
 
   @Test
