@@ -86,7 +86,8 @@ class BadDisksTest {
         LocalMembers other = new LocalMembers(dir.resolve("other"), 1)) {
       members.runEpoch("ours");
       other.runEpoch(hasEntries ? new String[] {"theirs"} : new String[0]);
-      Files.writeString(other.files(1).resolve("currentEpoch"), "50");
+      Files.writeString(other.files(1).resolve("acceptedEpoch"), "50");
+      other.runEpoch();
       members.replaceFolder(3, other.folder(1));
 
       members.start(3, 2, 1);

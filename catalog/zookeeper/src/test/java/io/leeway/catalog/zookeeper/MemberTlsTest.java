@@ -103,7 +103,7 @@ class MemberTlsTest {
         Client client = new Client(Addresses.format(addresses.get(2)), coordinator)) {
       for (int id = 1; id <= 2; id++) {
         strangers.call(configs.get(0).statusAddress(id), 40);
-        strangers.call(configs.get(0).electionAddress(id), 1);
+        strangers.call(configs.get(0).electionAddress(id), 40);
       }
       members.get(2).close();
       members.set(2, CatalogMember.start(configs.get(2)));
