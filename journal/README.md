@@ -259,3 +259,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
 | [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |
 | [222](bug-222-missing-counted-twice.md) | `missing` could be too high, or name too few. |
+| [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |
+| [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
+| [703](bug-703-dropped-write-comes-back.md) | A catalog member served a write that the others had dropped. |
+| [704](bug-704-lone-catalog-answers-first.md) | A new coordinator took a lone catalog at one member's address for its own. |

@@ -171,6 +171,10 @@ public final class CatalogMember implements AutoCloseable {
   }
 
   private void onDiskFailure(IOException cause) {
+    if (cause instanceof ShortHistoryException) {
+      fail(cause.getMessage() + ". Start it again, and it will catch up.");
+      return;
+    }
     if (cause instanceof DamagedFolderException) {
       fail(
           "%s is damaged (%s): %s"

@@ -52,7 +52,9 @@ final class GuardedPeer extends QuorumPeer {
     LogTail.repair(disk.getSnapDir(), config.members().size() == 1);
     // A copy to throw away: the server loads its own when it starts, and cannot load it twice.
     MemberDatabase copy = new MemberDatabase(disk, config.dataDir());
-    settleAt(copy.loadDataBase());
+    long lastZxid = copy.loadDataBase();
+    settleAt(lastZxid);
+    forgetEpochsAfter(lastZxid);
     this.catalogIdAtStart = copy.catalogId();
   }
 
@@ -128,6 +130,8 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+    // Coordinators read the ensemble's size there. A follower fills it in by itself.
+    initConfigInZKDatabase();
     return DiskAwareLeader.of(this, log, getZkDb());
   }
 
@@ -199,6 +203,18 @@ final class GuardedPeer extends QuorumPeer {
       setCurrentEpoch(epoch);
     }
     promiseAtLeast(getCurrentEpoch());
+  }
+
+  /**
+   * The epoch's file may outlive the log, and would then make a short history seem the longest. No
+   * client has seen anything in an epoch without a transaction, since a session begins with one. So
+   * only those count. The first epoch stays, because it shows that the catalog has been founded.
+   */
+  private void forgetEpochsAfter(long lastZxid) throws IOException {
+    long epoch = Math.max(1, ZxidUtils.getEpochFromZxid(lastZxid));
+    if (getCurrentEpoch() > epoch) {
+      setCurrentEpoch(epoch);
+    }
   }
 
   private void promiseAtLeast(long epoch) throws IOException {

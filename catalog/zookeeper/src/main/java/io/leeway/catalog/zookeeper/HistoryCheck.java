@@ -24,11 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class HistoryCheck {
   private record Delivered(long index, @Nullable Stat entry) {}
 
+  private final int members;
   private final AtomicReference<HistoryId> history = new AtomicReference<>(HistoryId.UNKNOWN);
   private volatile Delivered last = new Delivered(0, null);
 
   /** What had been delivered when each shunned member last failed the check. */
   private final Map<String, Delivered> shunned = new ConcurrentHashMap<>();
+
+  HistoryCheck(int members) {
+    this.members = members;
+  }
 
   /** The latest that a member has shown, of those that continue what has been delivered. */
   HistoryId history() {
@@ -55,6 +60,7 @@ final class HistoryCheck {
   OptionalLong lastIndexIfUnchanged(String name, ZooKeeper member)
       throws KeeperException, InterruptedException {
     Delivered delivered = last;
+    CompletableFuture<Long> ensembleSize = Request.ensembleSize().sendTo(member);
     // A write, so that a member that only lags is not taken for one that has lost writes. The read
     // is handled after it.
     CompletableFuture<Stat> written = Request.confirmation().sendTo(member);
@@ -63,6 +69,12 @@ final class HistoryCheck {
     Stat log = Request.await(written);
     long epoch = ZxidUtils.getEpochFromZxid(Request.await(root).getMzxid());
     HistoryId shown = new HistoryId(log.getCtime(), epoch / StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS);
+    // The first to answer names the history, so it must not be a catalog apart from most members.
+    long size = Request.await(ensembleSize);
+    if (size > 0 && 2 * size < members) {
+      shunned.put(name, delivered);
+      return OptionalLong.empty();
+    }
     history.compareAndSet(HistoryId.UNKNOWN, shown);
     Stat then = delivered.entry();
     // Once the entry has been dropped it cannot be compared. That is harmless, unless there has

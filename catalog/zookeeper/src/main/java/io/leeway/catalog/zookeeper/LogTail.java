@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.Adler32;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * | "ZKLG" (4) | version (4) | database id (8) | records | zeros |
  * a record: | Adler-32 (8) | length (4) | transaction | "B" (1) |
+ * a transaction: | session (8) | request (4) | zxid (8) | the rest |
  * </pre>
  *
  * <p>If whole records follow the damage, they may have been acknowledged. A member that has others
@@ -32,25 +34,48 @@ final class LogTail {
   private static final Logger LOG = LoggerFactory.getLogger(LogTail.class);
   private static final int FILE_HEADER_BYTES = 16;
   private static final int RECORD_HEADER_BYTES = 12;
+  private static final int ZXID_OFFSET = RECORD_HEADER_BYTES + 12;
   private static final byte END_OF_RECORD = 'B';
   private static final int NO_RECORD = -1;
 
   private LogTail() {}
 
   static void repair(File folder, boolean isOnlyCopy) throws IOException {
-    for (File log : Util.sortDataDir(folder.listFiles(), FileTxnLog.LOG_FILE_PREFIX, false)) {
-      if (cutDamage(log.toPath(), isOnlyCopy) > FILE_HEADER_BYTES) {
+    for (Path log : newestFirst(folder)) {
+      if (cutDamage(log, isOnlyCopy) > FILE_HEADER_BYTES) {
         return;
       }
-      Files.delete(log.toPath());
+      Files.delete(log);
     }
+  }
+
+  /** Removes every transaction that follows the given one, which the log itself need not hold. */
+  static void cutAfter(long zxid, File folder) throws IOException {
+    for (Path log : newestFirst(folder)) {
+      try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
+        int kept = soundLength(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size()), zxid);
+        if (kept > FILE_HEADER_BYTES) {
+          file.truncate(kept);
+          file.force(true);
+          return;
+        }
+      }
+      Files.delete(log);
+    }
+  }
+
+  private static List<Path> newestFirst(File folder) {
+    File[] logs = folder.listFiles(file -> Util.isLogFileName(file.getName()));
+    return Util.sortDataDir(logs, FileTxnLog.LOG_FILE_PREFIX, false).stream()
+        .map(File::toPath)
+        .toList();
   }
 
   /** Returns how many bytes of the file are sound. */
   private static int cutDamage(Path log, boolean isOnlyCopy) throws IOException {
     try (FileChannel file = FileChannel.open(log, READ, WRITE)) {
       ByteBuffer bytes = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
-      int sound = soundLength(bytes);
+      int sound = soundLength(bytes, Long.MAX_VALUE);
       if (IntStream.range(sound, bytes.limit()).allMatch(at -> bytes.get(at) == 0)) {
         return sound;
       }
@@ -67,13 +92,15 @@ final class LogTail {
     }
   }
 
-  private static int soundLength(ByteBuffer bytes) {
+  private static int soundLength(ByteBuffer bytes, long lastZxid) {
     if (bytes.limit() < FILE_HEADER_BYTES || bytes.getInt(0) != FileTxnLog.TXNLOG_MAGIC) {
       return 0;
     }
     int sound = FILE_HEADER_BYTES;
-    for (int end = endOf(sound, bytes); end != NO_RECORD; end = endOf(sound, bytes)) {
+    int end = endOf(sound, bytes);
+    while (end != NO_RECORD && bytes.getLong(sound + ZXID_OFFSET) <= lastZxid) {
       sound = end;
+      end = endOf(sound, bytes);
     }
     return sound;
   }

@@ -9,8 +9,11 @@ import org.apache.jute.Record;
 import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnDigest;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>A difference is innocent in one case. A snapshot is taken while writes go on, so it may hold
  * parts of later transactions, and it differs until those have been replayed. Once the digests have
  * agreed, that is over. A member's own snapshot says how far it reaches. One that came from a
- * leader does not, so a file marks the folder until the digests have agreed.
+ * leader does not, so a file marks the folder until the digests have agreed. Whatever the cause, a
+ * copy that differs serves no client.
  */
 final class MemberDatabase extends ZKDatabase {
   private static final Logger LOG = LoggerFactory.getLogger(MemberDatabase.class);
@@ -48,6 +52,7 @@ final class MemberDatabase extends ZKDatabase {
 
   // One thread at a time loads or applies transactions, and the rest belongs to that one.
   private boolean markedAsCatchingUp;
+  private boolean snapshotMayBeAhead;
   private @Nullable TxnHeader firstAgreement;
   private volatile @Nullable TxnHeader differsSince;
 
@@ -76,7 +81,7 @@ final class MemberDatabase extends ZKDatabase {
 
   /** Stops the member if its copy is known to differ. Called while nothing is being applied. */
   void requireIntact() throws IOException {
-    if (firstAgreement != null) {
+    if (!isDifferenceInnocent()) {
       failIfDifferent();
     }
   }
@@ -94,18 +99,41 @@ final class MemberDatabase extends ZKDatabase {
   public long loadDataBase() throws IOException {
     long lastZxid = super.loadDataBase();
     DataTree.ZxidDigest endOfSnapshot = getDataTree().getDigestFromLoadedSnapshot();
-    boolean snapshotMayBeAhead =
+    snapshotMayBeAhead =
         markedAsCatchingUp || (endOfSnapshot != null && endOfSnapshot.getZxid() > lastZxid);
-    if (firstAgreement != null || !snapshotMayBeAhead) {
-      failIfDifferent();
-    }
+    requireIntact();
     return lastZxid;
+  }
+
+  /** The leader does not have what follows this transaction, so it was never committed. */
+  @Override
+  public boolean truncateLog(long zxid) throws IOException {
+    clear();
+    disk.dropAfter(zxid);
+    disk.perform(
+        () -> {
+          // The beginning of an epoch is no transaction, so no file need reach it.
+          if (loadDataBase() < zxid && ZxidUtils.getCounterFromZxid(zxid) > 0) {
+            throw new ShortHistoryException();
+          }
+        });
+    return true;
+  }
+
+  /** A session begins with a transaction, so this turns a client away before it reads anything. */
+  @Override
+  public void addCommittedProposal(Request request) {
+    super.addCommittedProposal(request);
+    if (differsSince != null && request.cnxn != null) {
+      request.cnxn.close(ServerCnxn.DisconnectReason.SERVER_SHUTDOWN);
+    }
   }
 
   @Override
   public void deserializeSnapshot(InputArchive fromLeader) throws IOException {
     disk.perform(() -> WholeFiles.writeDurably(catchingUpFile, ""));
     markedAsCatchingUp = true;
+    snapshotMayBeAhead = true;
     super.deserializeSnapshot(fromLeader);
   }
 
@@ -138,7 +166,7 @@ final class MemberDatabase extends ZKDatabase {
     try {
       maybeUnmark();
       TxnHeader since = differsSince;
-      long allowedMs = firstAgreement == null ? SNAPSHOT_DIFFERENCE_MS : DIFFERENCE_MS;
+      long allowedMs = isDifferenceInnocent() ? SNAPSHOT_DIFFERENCE_MS : DIFFERENCE_MS;
       if (since != null && header.getTime() - since.getTime() > allowedMs) {
         failIfDifferent();
       }
@@ -146,6 +174,10 @@ final class MemberDatabase extends ZKDatabase {
       LOG.debug("The disk has reported this, and the member is stopping", e);
     }
     return result;
+  }
+
+  private boolean isDifferenceInnocent() {
+    return snapshotMayBeAhead && firstAgreement == null;
   }
 
   private void onCompared(TxnHeader header, boolean agrees) {

@@ -83,10 +83,22 @@ final class MemberDisk extends FileTxnSnapLog {
     betweenLogs = true;
   }
 
-  @Override
-  public boolean truncateLog(long zxid) {
-    betweenLogs = true;
-    return super.truncateLog(zxid);
+  /**
+   * Removes what follows a transaction. ZooKeeper's own truncation would leave it in snapshots, and
+   * would keep one transaction too many if only a snapshot holds the given one.
+   */
+  void dropAfter(long zxid) throws IOException {
+    rollLog();
+    performAndSyncFolder(
+        () -> {
+          for (File file : Objects.requireNonNull(getSnapDir().listFiles())) {
+            if (Util.getZxidFromName(file.getName(), "snapshot") > zxid) {
+              Files.delete(file.toPath());
+            }
+          }
+          LogTail.cutAfter(zxid, getSnapDir());
+        });
+    settleAt(zxid);
   }
 
   @Override

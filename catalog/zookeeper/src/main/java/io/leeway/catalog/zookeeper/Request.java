@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import java.util.List;
@@ -55,6 +56,18 @@ interface Request<T> {
             path,
             false,
             (code, at, context, data, stat) -> settle(reply, code, at, new Content(data, stat)),
+            null);
+  }
+
+  /** How many servers the member's own ensemble has, or zero if it does not say. */
+  static Request<Long> ensembleSize() {
+    return (session, reply) ->
+        session.getConfig(
+            false,
+            (code, at, context, config, stat) -> {
+              String text = config == null ? "" : new String(config, UTF_8);
+              reply.complete(text.lines().filter(line -> line.startsWith("server.")).count());
+            },
             null);
   }
 

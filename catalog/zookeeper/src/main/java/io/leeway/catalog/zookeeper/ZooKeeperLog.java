@@ -54,7 +54,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
-  private final HistoryCheck historyCheck = new HistoryCheck();
+  private final HistoryCheck historyCheck;
   private final Executor listenerThread;
   private final List<MemberLink> links = new ArrayList<>();
   private final List<MemberCheck> checks = new ArrayList<>();
@@ -86,6 +86,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     this.listenerThread = listenerThread;
+    this.historyCheck = new HistoryCheck(parsed.getServerAddresses().size());
     for (InetSocketAddress member : parsed.getServerAddresses()) {
       MemberCheck check = new MemberCheck(member, settings.tls());
       checks.add(check);

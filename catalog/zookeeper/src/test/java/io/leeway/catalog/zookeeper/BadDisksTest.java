@@ -14,8 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,6 +161,98 @@ class BadDisksTest {
     }
   }
 
+  /** A member that has copied from a leader has no log until the next write. */
+  @Test
+  void membersThatHoldTheCatalogOnlyInASnapshotKeepIt() throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("kept");
+      for (int id = 1; id <= 3; id++) {
+        saveSnapshot(members.folder(id));
+        for (Path log : members.logs(id)) {
+          Files.delete(log);
+        }
+      }
+
+      members.start(1, 2, 3);
+
+      members.assertAllHave("kept");
+    }
+  }
+
+  /** The first two hold as much as ever, and the third was alone in joining a later epoch. */
+  @Test
+  void aMemberThatHasLostItsLastLogDoesNotLeadOnTheStrengthOfItsEpoch() throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("early");
+      Path old = members.copyFolder(3);
+      members.runEpoch("late");
+      members.replaceFolder(3, old);
+      Files.writeString(members.files(3).resolve("currentEpoch"), "9");
+
+      members.start(1, 2, 3);
+
+      members.assertAllHave("early", "late");
+    }
+  }
+
+  /** A leader saves a snapshot when it is elected, with whatever it had logged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteThatTheOthersDroppedLeavesNoTraceInAMemberThatHadIt(boolean inASnapshot)
+      throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("kept");
+      List<Path> old = List.of(members.copyFolder(1), members.copyFolder(2));
+      members.runEpoch("dropped");
+      if (inASnapshot) {
+        saveSnapshot(members.folder(3));
+      }
+      members.replaceFolder(1, old.get(0));
+      members.replaceFolder(2, old.get(1));
+      try (MemberStatusServer third =
+          new MemberStatusServer(3, members.config(3).statusAddress(3), null)) {
+        third.serve(() -> new MemberStatus(1, 9, 0));
+        members.start(1, 2);
+        members.awaitCaughtUp(1, 2);
+      }
+      // A port that is being closed may take one more caller.
+      MemberStatusServer.ask(3, members.config(3).statusAddress(3), null);
+
+      members.start(3);
+      members.awaitCaughtUp(3);
+
+      try (Client client = members.clientOf(3)) {
+        client.write("after");
+        assertThat(client.read()).containsOnly("kept", "after");
+      }
+    }
+  }
+
+  /** Its zxids are among the leader's, so it is sent only the writes that follow them. */
+  @Test
+  void aMemberWhoseCopyDiffersServesNobody() throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("ours");
+      saveSnapshot(members.folder(3), tree -> tree.setData(Nodes.entry(1), new byte[1], 0, 0, 0));
+      Files.createFile(members.folder(3).resolve("catching-up"));
+      members.start(1, 2);
+      try (MemberStatusServer third =
+          new MemberStatusServer(3, members.config(3).statusAddress(3), null)) {
+        third.serve(() -> new MemberStatus(1, 1, 0));
+        members.assertAllHave("ours");
+      }
+      MemberStatusServer.ask(3, members.config(3).statusAddress(3), null);
+
+      members.start(3);
+      members.awaitCaughtUp(3);
+
+      try (Client client = members.clientOf(3)) {
+        assertThat(client.tryConfirm(Duration.ofSeconds(1))).isFalse();
+        assertThat(client.delivered()).isEmpty();
+      }
+    }
+  }
+
   /** The JVM's flight recorder shows what was synced, and in which order. */
   @Test
   void aMemberSyncsItsFolderAfterEachNewFile() throws IOException {
@@ -179,9 +273,15 @@ class BadDisksTest {
   }
 
   private static void saveSnapshot(Path folder) throws IOException {
+    saveSnapshot(folder, tree -> {});
+  }
+
+  private static void saveSnapshot(Path folder, ThrowingConsumer<DataTree> change)
+      throws IOException {
     FileTxnSnapLog files = new FileTxnSnapLog(folder.toFile(), folder.toFile());
     ZKDatabase database = new ZKDatabase(files);
     database.loadDataBase();
+    change.accept(database.getDataTree());
     files.save(database.getDataTree(), database.getSessionWithTimeOuts(), false);
     database.close();
   }

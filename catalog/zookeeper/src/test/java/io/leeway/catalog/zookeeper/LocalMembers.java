@@ -1,6 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -59,6 +60,14 @@ final class LocalMembers implements AutoCloseable {
   void start(int... ids) throws IOException {
     for (int id : ids) {
       running.put(id, CatalogMember.start(config(id)));
+    }
+  }
+
+  /** Unlike a client's session, this writes nothing to the catalog. */
+  void awaitCaughtUp(int... ids) {
+    for (int id : ids) {
+      CatalogMember member = Objects.requireNonNull(running.get(id));
+      assertThat(assertTimeoutPreemptively(Client.PATIENCE, member::awaitCaughtUp)).isTrue();
     }
   }
 

@@ -175,6 +175,28 @@ class ZooKeeperLogTest {
     assertThat(veteran.read()).containsOnly("before", "after");
   }
 
+  /** The package's default is a catalog of one, which a host may run where a member should be. */
+  @Test
+  void aNewcomerWritesNothingToALoneCatalogAtOneMembersAddress() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    startMembers(addresses, "data");
+    try (Client writer = new Client(connectString)) {
+      writer.write("before");
+    }
+    String all = connectString;
+    members.forEach(CatalogMember::close);
+    startMembers(addresses.subList(2, 3), "other");
+    newClient().read();
+
+    try (Client newcomer = new Client(all)) {
+      assertThat(newcomer.tryWrite("astray", Duration.ofSeconds(1))).isFalse();
+
+      members.get(3).close();
+      startMembers(addresses, "data");
+      assertThat(newcomer.read()).contains("before");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void aRolledBackCatalogConfirmsNothingToThoseWhoReadTheLostWrites(int laterWrites)
