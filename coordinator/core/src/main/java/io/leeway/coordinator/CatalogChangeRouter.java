@@ -91,6 +91,11 @@ record CatalogChangeRouter(
   private void syncQuery(String id) {
     StandingQuery query = replica.catalog().queries().get(id);
     if (query != null) {
+      LiveQuery known = registry.query(id);
+      if (known != null
+          && !known.standing().query().asStored().asksTheSameAs(query.query().asStored())) {
+        latestAnswers.withdraw(query);
+      }
       LiveQuery live = registry.put(query);
       registry.findMembers(live);
       rounds.onQueryChanged(live, clock.monotonicUs());

@@ -8,13 +8,14 @@ import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.wire.Versions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Settles each change of the roster, and brings back to the present whatever a wrong clock has
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * first proposal change nothing.
  */
 final class CatalogTimekeeper {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogTimekeeper.class);
+
   /** So many names fit one entry of the log. Any further windows keep their stated ends. */
   private static final int MAX_WINDOWS_MOVED = 4_000;
 
@@ -29,6 +32,7 @@ final class CatalogTimekeeper {
   private final CatalogReplica replica;
   private final Health health;
   private boolean proposing;
+  private boolean wasFrozen;
 
   CatalogTimekeeper(String self, CatalogReplica replica, Health health) {
     this.self = self;
@@ -45,10 +49,13 @@ final class CatalogTimekeeper {
   }
 
   void poll(TimeFix now) {
-    if (proposing || replica.catalog().version() < Versions.V6 || !speaksForCluster()) {
+    Catalog catalog = replica.catalog();
+    long nowUs = now.time().latestUs();
+    noteFrozen(health.isHealthy() && isFrozen(catalog, nowUs) && !mayTurnBack(catalog));
+    if (proposing || catalog.version() < Versions.V6 || !speaksForCluster()) {
       return;
     }
-    TimeChange change = findNeeded(replica.catalog(), now.time().latestUs());
+    TimeChange change = findNeeded(catalog, nowUs);
     if (change != null) {
       proposing = true;
       replica.submit("", change, outcome -> proposing = false);
@@ -63,19 +70,40 @@ final class CatalogTimekeeper {
         .equals(List.of(self));
   }
 
-  private static @Nullable TimeChange findNeeded(Catalog catalog, long nowUs) {
+  /**
+   * To a clock that is behind, the whole catalog seems to be dated ahead. So one clock may turn
+   * nothing back if the cluster has any other, even one that is down.
+   */
+  private boolean mayTurnBack(Catalog catalog) {
+    return catalog.version() >= Versions.V6
+        && (health.isClockConfirmed() || catalog.placement().coordinators().size() == 1);
+  }
+
+  private static boolean isFrozen(Catalog catalog, long nowUs) {
+    return catalog.rosters().latestStartUs() > catalog.latestSoundStartUs(nowUs);
+  }
+
+  private void noteFrozen(boolean frozen) {
+    if (frozen && !wasFrozen) {
+      LOG.warn(
+          "{} bounds no answer, since the roster is dated far ahead of its clock. If the clock is"
+              + " right, start and upgrade the other coordinators, or forget those that are gone",
+          self);
+    }
+    wasFrozen = frozen;
+  }
+
+  private @Nullable TimeChange findNeeded(Catalog catalog, long nowUs) {
     RosterHistory rosters = catalog.rosters();
-    // Until a change of the lease is complete, a start may rightly be as far off as the old beat.
-    long limitUs =
-        catalog.leaseChange() == null
-            ? CatalogTimes.latestSoundStartUs(nowUs, catalog.settings().timetable())
-            : Long.MAX_VALUE;
-    if (rosters.latestStartUs() > limitUs) {
-      return new TimeChange.RescheduleRoster(
-          rosters.latestStartUs(), findPostponedWindows(catalog, nowUs));
+    if (isFrozen(catalog, nowUs)) {
+      return mayTurnBack(catalog)
+          ? new TimeChange.RescheduleRoster(
+              rosters.latestStartUs(), findPostponedWindows(catalog, nowUs))
+          : null;
     } else if (!rosters.isSettledUpTo(catalog.revision())) {
       return new TimeChange.SettleRoster(catalog.revision(), nowUs);
-    } else if (catalog.latestSinceUs() > limitUs) {
+    } else if (catalog.latestSinceUs() > catalog.latestSoundStartUs(nowUs)
+        && mayTurnBack(catalog)) {
       return new TimeChange.RescheduleQueries(catalog.revision());
     }
     return null;

@@ -27,6 +27,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.SchemaChecker;
 import io.leeway.model.roster.Schemas;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -135,6 +136,15 @@ public final class Catalog {
   /** No query has a later {@link StandingQuery#sinceUs} than this. */
   public long latestSinceUs() {
     return queries.latestSinceUs();
+  }
+
+  /** No right clock has given a change of the roster, or a query, a later start than this. */
+  public long latestSoundStartUs(long nowUs) {
+    long limitUs = CatalogTimes.latestSoundStartUs(nowUs, settings.timetable());
+    // Until a change of the lease is complete, a start may rightly be as far off as the old beat.
+    return leaseChange == null
+        ? limitUs
+        : Math.max(limitUs, CatalogTimes.latestSoundStartUs(nowUs, leaseChange.slowest()));
   }
 
   public RosterHistory rosters() {
@@ -337,7 +347,8 @@ public final class Catalog {
     if (version >= Versions.V6 && isUsers && put.owner().equals(StandingQuery.RANKING_OWNER)) {
       return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
     }
-    String problem = problemWith(put, old, ofFirstRelease);
+    boolean costsNoMore = version >= Versions.V6 && old != null && old.costsNoLessThan(query);
+    String problem = costsNoMore ? null : problemWith(put, ofFirstRelease);
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
@@ -345,19 +356,18 @@ public final class Catalog {
     if (old != null && !old.query().asksTheSameAs(query)) {
       episodes.forget(put.id());
     }
-    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, put.owner(), put.metadata()));
+    // A token takes a query over only if it has room for one more.
+    String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
+    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata()));
     return Outcome.done(revision);
   }
 
-  private @Nullable String problemWith(
-      PutQuery put, @Nullable StandingQuery old, boolean ofFirstRelease) {
+  private @Nullable String problemWith(PutQuery put, boolean ofFirstRelease) {
     Expression expression = put.query().expression();
     if (ofFirstRelease && FirstReleaseRules.differFor(expression)) {
       return FirstReleaseRules.accept(expression, rosters.latest())
           ? queries.problemWithCount(put)
           : "release 0.1.0 refused it";
-    } else if (version >= Versions.V6 && old != null && old.costsNoLessThan(put.query())) {
-      return queries.problemWithCount(put);
     }
     String problem = problemWith(expression);
     return problem != null

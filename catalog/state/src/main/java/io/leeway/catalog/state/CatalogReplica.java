@@ -168,9 +168,16 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
   }
 
-  /** Calls back with true once the roster of an instant is settled, or with false after a time. */
-  public void whenSettledAt(long instantUs, Consumer<Boolean> done) {
-    await(state -> state.rosters().isSettledAt(instantUs), done);
+  /**
+   * Calls back with true once the roster of an instant is settled, or with false after a time. It
+   * is not while a wrong clock has dated a change far ahead, since every later one waits for that.
+   */
+  public void whenSettledAt(long instantUs, long nowUs, Consumer<Boolean> done) {
+    await(
+        state ->
+            state.rosters().isSettledAt(instantUs)
+                && state.rosters().latestStartUs() <= state.latestSoundStartUs(nowUs),
+        done);
   }
 
   /** Calls back with the outcome once the beat from which it counts is settled. */

@@ -9,8 +9,10 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * by maintenance. docs/membership.md states the rules.
  */
 public final class Fleet {
+  private static final Outcome FULL = Outcome.failed(Kind.INVALID, "the roster is full");
+
   private final RosterHistory rosters;
   private final Maintenance maintenance = new Maintenance();
   private final AutomaticRetirements retirements = new AutomaticRetirements();
@@ -132,7 +136,10 @@ public final class Fleet {
       Member expected = inventory.get(source);
       if (expected != null) {
         // The inventory's labels win, or a zone that took the id would go on saying where it is.
-        edit.putUnenrolled(requireNonNull(rosters.member(source)).withLabels(expected.labels()));
+        Member member = requireNonNull(rosters.member(source)).withLabels(expected.labels());
+        if (!edit.putUnenrolled(member) && effect.version() >= Versions.V6) {
+          return FULL;
+        }
       } else {
         edit.remove(source);
       }
@@ -151,19 +158,22 @@ public final class Fleet {
 
   Outcome expect(List<Member> expected, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
-    boolean allFit = true;
+    List<Member> fitting = new ArrayList<>();
     for (Member member : expected) {
       if (rosters.isEnrolled(member.id())
           || member.equals(rosters.member(member.id()))
           || edit.putUnenrolled(member)) {
-        inventory.put(member.id(), member);
-        retirements.onReturned(member.id());
-      } else {
-        allFit = false;
+        fitting.add(member);
+      } else if (effect.version() >= Versions.V6) {
+        return FULL;
       }
     }
+    for (Member member : fitting) {
+      inventory.put(member.id(), member);
+      retirements.onReturned(member.id());
+    }
     Outcome outcome = commit(edit, effect);
-    return allFit ? outcome : Outcome.failed(Kind.INVALID, "the roster is full");
+    return fitting.size() == expected.size() ? outcome : FULL;
   }
 
   Outcome restoreRetired(List<Member> saved, Effect effect) {

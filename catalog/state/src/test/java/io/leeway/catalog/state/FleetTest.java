@@ -25,6 +25,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -271,6 +272,28 @@ class FleetTest {
     Query looser = Query.parse("sum(load) within 5% every 900ms");
     assertThat(apply(new Command.PutQuery("q", looser)).kind()).isEqualTo(Kind.DONE);
     assertThat(apply(new Command.PutQuery("new", looser)).kind()).isEqualTo(Kind.INVALID);
+  }
+
+  @Test
+  void aRosterWithNoRoomForAnotherZoneRefusesAndChangesNothing() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    apply(new Expect(List.of(listed("z0-0", "z0"))));
+    Catalog full = withEveryZoneOpen();
+    Command load = new Expect(List.of(listed("z0-1", "z0"), listed("new", "z0")));
+    Command retire = new Retire(List.of("z0-2", "z0-0"));
+
+    assertThat(full.apply(new Request("", load), nowUs).kind()).isEqualTo(Kind.INVALID);
+    assertThat(full.apply(new Request("", retire), nowUs).kind()).isEqualTo(Kind.INVALID);
+
+    assertThat(full.fleet().inventory()).containsOnlyKeys("z0-0");
+    assertThat(full.rosters().isEnrolled("z0-2")).isTrue();
+  }
+
+  private Catalog withEveryZoneOpen() {
+    RosterEdit edit = new RosterEdit(catalog.rosters());
+    IntStream.range(0, Roster.MAX_ZONES).forEach(number -> edit.open("empty" + number));
+    catalog.rosters().commit(edit, Map.of(), new RosterHistory.Effect(99, nowUs, Versions.V6));
+    return catalog;
   }
 
   private void restart() {

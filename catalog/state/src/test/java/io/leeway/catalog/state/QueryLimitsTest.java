@@ -86,6 +86,23 @@ class QueryLimitsTest {
   }
 
   @Test
+  void aTokenThatHasUsedItsQuotaCanStillChangeTheBoundOfAnothersQuery() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    Query query = Query.parse("sum(load) within 1");
+    for (int number = 0; number < Queries.MAX_PER_OWNER; number++) {
+      apply(new PutQuery("q" + number, query, "greedy"));
+    }
+    apply(new PutQuery("other", query, "modest"));
+    Query looser = Query.parse("sum(load) within 2");
+
+    Outcome outcome = apply(new PutQuery("other", looser, "greedy"));
+
+    assertThat(catalog.queries())
+        .containsEntry(
+            "other", new StandingQuery("other", looser, outcome.revision(), NOW_US, "modest"));
+  }
+
+  @Test
   void aRestoredQueryWaitsForTheRestoredRoster() {
     StandingQuery saved = new StandingQuery("q", Query.parse("sum(load) within 1"), 70, 0, "");
 

@@ -1,11 +1,13 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.formula.Labels;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.CatalogTimes;
@@ -14,6 +16,7 @@ import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -34,7 +37,13 @@ public final class RandomCommands {
           "sum(%s) within 1%%",
           "max(%s{site=~'a.*'}) by (instance) > 90",
           "avg(%s) by (l0, l1) within 1 every 900ms",
-          "topk(2, rate(%s[5s])) within 1");
+          "topk(2, rate(%s[5s])) within 1",
+          "sum by (id, k0) (%s{l1!='v', site='a'} * 2) within 1",
+          "topk(3, %1$s{k1='v'} / m1) within 1",
+          "sum(%s{l0='v'}) by (site) / sum(m0{k0=~'v|w'}) by (site) > 1 for 5s tolerate 1",
+          "quantile(0.5, %s{l1='v'}) by (k1) within 1",
+          "histogram_quantile(0.9, sum by (le, l0) (rate(%s[5s]))) within 1",
+          "count(%s{instance=~'s.*', l0!=''} > 3) < 1");
 
   private final SplittableRandom random;
   private final LongSupplier nowUs;
@@ -110,7 +119,30 @@ public final class RandomCommands {
             new TimeChange.RescheduleRoster(
                 Timetable.DEFAULT.beatAfter(stampUs() + CatalogTimes.ROSTER_NOTICE_US),
                 some(() -> name("w"))),
-        () -> new TimeChange.RescheduleQueries(revision()));
+        () -> new TimeChange.RescheduleQueries(revision()),
+        () -> new Command.Enrol(zone(), some(() -> StandIns.of(member(), zone()))));
+  }
+
+  /** Begins, narrows or ends an episode of one of a catalog's queries. */
+  public Command ofEpisodes(Catalog catalog) {
+    List<RecordEpisodes.Change> changes = new ArrayList<>();
+    for (StandingQuery query : catalog.queries().values()) {
+      SortedMap<String, String> group = new TreeMap<>(Map.of("site", pick("a", "", LONGEST)));
+      Map<String, Set<String>> excused = Map.of(metricName(), Set.copyOf(sources()));
+      Episode old = catalog.episodes().of(query.id()).get(Labels.of(group));
+      Episode next =
+          old == null || !old.isOpen()
+              ? Episode.after(old, group, instantUs(), excused)
+              : pick(old, old.excusing(excused), old.endedAt(instantUs()));
+      changes.add(RecordEpisodes.Change.of(query, next));
+    }
+    return new RecordEpisodes(changes);
+  }
+
+  /** A client's key, which may have been used before, and may name any place in the sequence. */
+  public WriteKey key(long sequence) {
+    long after = pick(sequence, sequence, sequence / 2, 0L, Long.MAX_VALUE);
+    return new WriteKey("k" + random.nextInt(1_000), pick(WriteKey.Check.values()), after);
   }
 
   /** What is beyond the limits of a constructor cannot reach the log, so another is drawn. */

@@ -8,6 +8,7 @@ import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.wire.Versions;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,6 +30,31 @@ class RandomCommandsTest {
       for (int step = 0; step < COMMANDS; step++) {
         nowUs += 300_000;
         check(replayed, commands.ofAnyone(), commands.stampUs(), "seed " + seed);
+      }
+    }
+  }
+
+  @Test
+  void episodesKeysAndCorrectedQueriesAreTheSameAfterASnapshot() {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      RandomCommands commands = new RandomCommands(seed, () -> nowUs);
+      Catalog replayed = new Catalog(new RosterScanner(Progress.IGNORED));
+      apply(replayed, new Command.Announce("c0", "a0", "h0"), nowUs);
+      for (int step = 0; step < COMMANDS; step++) {
+        nowUs += 300_000;
+        Request request =
+            step % 4 == 0
+                ? new Request("", commands.ofEpisodes(replayed))
+                : new Request(commands.key(replayed.writeSequence()), commands.ofUsers());
+        Catalog restarted = read(replayed.toSnapshot());
+
+        Outcome outcome = apply(replayed, request, nowUs);
+
+        String where = "seed %d, step %d".formatted(seed, step);
+        assertThat(outcome.problem()).as(where).doesNotContain("not be applied");
+        assertThat(apply(restarted, request, nowUs)).as(where).isEqualTo(outcome);
+        assertThat(restarted.toSnapshot()).as(where).isEqualTo(replayed.toSnapshot());
+        assertThat(restarted.queries()).as(where).isEqualTo(replayed.queries());
       }
     }
   }
@@ -58,11 +84,14 @@ class RandomCommandsTest {
     }
   }
 
-  /** The command goes through the wire format, as it would through the log. */
   private static Outcome apply(Catalog catalog, Command command, long stampUs) {
-    byte[] entry = new LogEntry(0, stampUs, List.of(new Request("", command))).encode(Versions.V6);
-    Request request = LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0);
-    return catalog.apply(request, stampUs);
+    return apply(catalog, new Request("", command), stampUs);
+  }
+
+  /** The request goes through the wire format, as it would through the log. */
+  private static Outcome apply(Catalog catalog, Request request, long stampUs) {
+    byte[] entry = new LogEntry(0, stampUs, List.of(request)).encode(Versions.V6);
+    return catalog.apply(LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0), stampUs);
   }
 
   private static Catalog read(byte[] snapshot) {

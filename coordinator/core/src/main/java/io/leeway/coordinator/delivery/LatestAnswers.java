@@ -79,6 +79,20 @@ public final class LatestAnswers {
     return last != null && last.status() != Status.BOUNDED;
   }
 
+  /**
+   * The query now asks something else. A put that was committed late, or stamped by a slow clock,
+   * is dated before the last answer to the former question, which must not pass for current.
+   */
+  public void withdraw(StandingQuery query) {
+    Answer last = latest.get(query.id());
+    if (last != null && last.timestampUs() >= query.sinceUs()) {
+      latest.put(
+          query.id(),
+          Answer.unavailable(
+              query, last.timestampUs(), last.timestampUs(), Reason.NO_CURRENT_ANSWER));
+    }
+  }
+
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);

@@ -36,7 +36,7 @@ public final class CatalogConfirmations {
     replica.whenCurrent(
         current -> {
           if (current) {
-            replica.whenSettledAt(askedAtUs, finish);
+            replica.whenSettledAt(askedAtUs, clock.read().time().latestUs(), finish);
           } else {
             finish.accept(false);
           }

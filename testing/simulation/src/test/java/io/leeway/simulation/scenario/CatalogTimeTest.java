@@ -36,13 +36,7 @@ class CatalogTimeTest {
     List<Outcome> outcomes = new ArrayList<>();
     Command end = new FleetChange.EndMaintenance("a1", "");
 
-    Runnable mend =
-        scene
-            .world
-            .log()
-            .impair(
-                (host, way) -> host == slow && way == SimulatedLog.Way.WRITING,
-                Conditions.delayed(3_400_000, 0));
+    Runnable mend = delayWritesOf(slow, 3_400_000);
     slow.request(api -> api.submit("end", end, outcome -> {}));
     List<Told> told = new ArrayList<>(scene.run(3_500_000));
     mend.run();
@@ -92,6 +86,82 @@ class CatalogTimeTest {
     assertThat(scene.catalog().rosters().latestStartUs()).isGreaterThan(beforeUs);
     scene.run(3 * BEAT_US);
     assertAllBounded("all", 7);
+  }
+
+  @Test
+  void theFirstCoordinatorBackCannotTurnTheCatalogBackByItself() {
+    scene.submit(maintenanceOf("a1", DAY_US / 2));
+    scene.run(3 * BEAT_US);
+    long startUs = scene.catalog().rosters().latestStartUs();
+    long sinceUs = scene.catalog().latestSinceUs();
+    long endUs = scene.catalog().fleet().maintenance().firstEndUs();
+
+    List<CoordinatorHost> others = List.copyOf(scene.world.coordinators());
+    startAloneWithClockOffBy(-DAY_US).kill();
+    others.forEach(CoordinatorHost::start);
+    scene.run(10 * BEAT_US);
+
+    assertThat(scene.catalog().fleet().maintenance().firstEndUs()).isEqualTo(endUs);
+    assertThat(scene.catalog().rosters().latestStartUs()).isEqualTo(startUs);
+    assertThat(scene.catalog().latestSinceUs()).isEqualTo(sinceUs);
+    assertAllBounded("all", 7);
+  }
+
+  @Test
+  void nothingIsBoundedWhileTheRosterIsFrozenAndNoTwoClocksAgree() {
+    List<CoordinatorHost> others = List.copyOf(scene.world.coordinators());
+    CoordinatorHost wrong = startAloneWithClockOffBy(DAY_US);
+    wrong.request(api -> api.submit("w", maintenanceOf("a1", 2 * DAY_US), outcome -> {}));
+    scene.run(SECOND_US);
+    wrong.kill();
+
+    others.get(0).start();
+    scene.startRun("c3", "c", 1);
+    scene.startRun("c4", "c", 1);
+    assertThat(ScenarioCluster.answersTo("all", scene.run(15 * BEAT_US)))
+        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 8);
+
+    others.get(1).start();
+    scene.run(10 * BEAT_US);
+    assertAllBounded("all", 9);
+  }
+
+  @Test
+  void aPutThatIsCommittedLateWithdrawsTheAnswerToTheFormerExpression() {
+    CoordinatorHost slow = scene.world.coordinators().get(1);
+    Command put = new Command.PutQuery("all", Query.parse("min(load{site='b'}) within 1"));
+    scene.runPastBeat(600_000);
+    Runnable mend = delayWritesOf(slow, 2_000_000);
+    List<Answer> read = new ArrayList<>();
+
+    slow.request(api -> api.submit("put", put, outcome -> read.add(scene.read(slow, "all"))));
+    scene.run(2_200_000);
+    scene.world.coordinators().forEach(host -> read.add(scene.read(host, "all")));
+
+    assertThat(read).hasSize(4).noneMatch(answer -> answer.members() == 8);
+    mend.run();
+    scene.run(3 * BEAT_US);
+    assertAllBounded("all", 2);
+  }
+
+  private Runnable delayWritesOf(CoordinatorHost slow, long byUs) {
+    return scene
+        .world
+        .log()
+        .impair(
+            (host, way) -> host == slow && way == SimulatedLog.Way.WRITING,
+            Conditions.delayed(byUs, 0));
+  }
+
+  /** Every coordinator stops, and one with a wrong clock takes over. */
+  private CoordinatorHost startAloneWithClockOffBy(long errorUs) {
+    scene.world.coordinators().forEach(CoordinatorHost::kill);
+    CoordinatorHost wrong = scene.addUncheckedCoordinator();
+    wrong.clock().stepWall(errorUs);
+    wrong.start();
+    scene.run(15 * SECOND_US);
+    assertThat(scene.catalog().placement().isActive(wrong.config().id())).isTrue();
+    return wrong;
   }
 
   /**
