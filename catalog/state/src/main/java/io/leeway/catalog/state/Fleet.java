@@ -106,7 +106,7 @@ public final class Fleet {
     for (Member applicant : applicants) {
       Member member = afterEnrolment(applicant, zone);
       if (member != null && edit.put(zone, member)) {
-        removeStandIn(member.id(), zone, edit);
+        removeStandIn(member.id(), zone, edit, effect);
         if (!rosters.isEnrolled(member.id())) {
           outliers.forgetSource(member.id());
         }
@@ -116,9 +116,9 @@ public final class Fleet {
     return commit(edit, effect);
   }
 
-  private void removeStandIn(String source, String zone, RosterEdit edit) {
+  private void removeStandIn(String source, String zone, RosterEdit edit, Effect effect) {
     String standIn = StandIns.idOf(source, zone);
-    if (!inventory.containsKey(standIn)) {
+    if (effect.version() >= Versions.V6 && !inventory.containsKey(standIn)) {
       edit.remove(standIn);
     }
   }

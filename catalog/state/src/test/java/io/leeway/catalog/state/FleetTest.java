@@ -23,6 +23,7 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
@@ -287,6 +288,20 @@ class FleetTest {
 
     assertThat(full.fleet().inventory()).containsOnlyKeys("z0-0");
     assertThat(full.rosters().isEnrolled("z0-2")).isTrue();
+  }
+
+  @Test
+  void anEnrolmentRemovesAStandInOnlyOnceEveryCoordinatorWould() {
+    Member server = agent("new", "z0", "load");
+    Member standIn = StandIns.of(server, "z0");
+    apply(new Enrol("z0", List.of(standIn)));
+
+    apply(new Enrol("z0", List.of(server)));
+    assertThat(catalog.rosters().isEnrolled(standIn.id())).isTrue();
+
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    apply(new Enrol("z0", List.of(agent("new", "z0", "gpu"))));
+    assertThat(catalog.rosters().isEnrolled(standIn.id())).isFalse();
   }
 
   private Catalog withEveryZoneOpen() {
