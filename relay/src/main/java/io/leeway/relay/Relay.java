@@ -59,6 +59,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final KeyPool keys = new KeyPool();
   private final RosterBatcher rosterBatcher;
   private final UnclaimedStandIns standIns;
+  private final StandbyCheck standbyCheck;
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
@@ -82,6 +83,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
+    this.standbyCheck = new StandbyCheck(port);
     this.rosterBatcher = new RosterBatcher(sourceTable, uplink);
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
@@ -90,6 +92,9 @@ public final class Relay implements StateMachine, Link.Listener {
     SourceState sender = sourceTable.find(datagram.source());
     if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
       return;
+    }
+    if (assignment != null && sender != null && sender.position() >= 0) {
+      standbyCheck.onAgentHeard(clock.monotonicUs(), assignment.timetable());
     }
     TimeFix now = time.read();
     if (assignment != null && !assignment.active() && isReport(datagram)) {
@@ -131,7 +136,12 @@ public final class Relay implements StateMachine, Link.Listener {
   public long poll() {
     TimeFix now = time.read();
     long nowUs = clock.monotonicUs();
-    long nextUs = uplink.poll(now, nowUs);
+    long nextUs = Long.MAX_VALUE;
+    if (assignment != null && !assignment.active()) {
+      nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable());
+    }
+    uplink.noteDeafness(!isActive() && standbyCheck.isDeaf());
+    nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }

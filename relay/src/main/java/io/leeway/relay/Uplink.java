@@ -54,6 +54,7 @@ final class Uplink {
   private long reviewAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
+  private boolean deaf;
 
   /** Since when the owner has been answering and the successor has not. */
   private long successorSilentSinceUs;
@@ -133,6 +134,11 @@ final class Uplink {
     return reviewAtUs;
   }
 
+  /** Says whether the relay stands by and hears no agent, which its next heartbeats tell. */
+  void noteDeafness(boolean isDeaf) {
+    deaf = isDeaf;
+  }
+
   /** The listener is not told. */
   void closeLinks() {
     links.all().forEach(links::close);
@@ -170,7 +176,7 @@ final class Uplink {
           Math.min(
               nextUs,
               link.pollHeartbeat(
-                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs)),
+                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs), deaf),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

@@ -221,6 +221,8 @@ public final class Source implements StateMachine {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
       sendHello(relays);
+    } else if (datagram instanceof StandbyReply) {
+      port.send(from, datagram);
     }
   }
 

@@ -175,6 +175,15 @@ class SourceTest {
   }
 
   @Test
+  void itAnswersAStandbyAndGoesOnReportingToItsRelay() {
+    fixture.deliver(OTHER_RELAY, new StandbyReply("s1"));
+    assertThat(fixture.take()).containsExactly(new Sent(OTHER_RELAY, new StandbyReply("s1")));
+
+    fixture.pass(2 * SECOND);
+    assertThat(fixture.take()).extracting(Sent::to).containsOnly(RELAY);
+  }
+
+  @Test
   void withNoWordFromItsRelayItAsksTheTimeAndThenTriesTheOther() {
     assertThat(nextReport().wantsTime()).isFalse();
     fixture.pass(25 * SECOND);

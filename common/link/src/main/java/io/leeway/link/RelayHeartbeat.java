@@ -1,6 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,10 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    * @param rosterHash of the roster that it holds, or empty
    * @param unreachable the address of a coordinator that the relay cannot reach, or empty. The
    *     owner is told of the successor, and any other coordinator of the owner
+   * @param deaf it stands by, and no agent answers it
    */
-  public record Status(boolean active, String rosterHash, String unreachable) {
-    public static final Status NEW = new Status(false, "", "");
+  public record Status(boolean active, String rosterHash, String unreachable, boolean deaf) {
+    public static final Status NEW = new Status(false, "", "", false);
 
     public Status {
       if (Math.max(rosterHash.length(), unreachable.length()) > RelayHello.MAX_NAME_LENGTH) {
@@ -36,13 +38,16 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
+    if (out.version() >= Versions.V6) {
+      out.flag(status.deaf);
+    }
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
 
   static RelayHeartbeat read(WireReader in) {
     return new RelayHeartbeat(
         in.signed(),
-        new Status(in.flag(), in.text(), in.text()),
+        new Status(in.flag(), in.text(), in.text(), in.version() >= Versions.V6 && in.flag()),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

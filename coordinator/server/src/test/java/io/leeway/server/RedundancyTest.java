@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status of a real cluster, as its processes stop and start. */
 class RedundancyTest {
@@ -98,7 +98,6 @@ class RedundancyTest {
 
   @Test
   @ResourceLock(SecureCluster.LOCK)
-  @ExpectedToFail("Bug 602: a standby is judged only by its link to the coordinator")
   void aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey() throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {
       Path stale = copyOf(cluster.keys.relay(SecureCluster.ZONE));
@@ -116,6 +115,14 @@ class RedundancyTest {
                       .anyMatch(
                           one -> one.name().equals("ams/b") && !one.state().equals("starting")));
       assertThat(safe(status)).doesNotContain("ams/a");
+      assertThat(status.problems())
+          .contains("relay ams/b can hear no agent: check its zone key and its port");
+
+      Files.copy(
+          cluster.keys.relay(SecureCluster.ZONE).resolve("zone.key"),
+          stale.resolve("zone.key"),
+          StandardCopyOption.REPLACE_EXISTING);
+      await(cluster.admin::status, seen -> safe(seen).contains("ams/a"));
     }
   }
 

@@ -3,7 +3,10 @@ package io.leeway.protocol.datagram;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
-/** "You are reporting to a relay that only stands by: say hello to the others." */
+/**
+ * "This relay only stands by." An agent that reports to it says hello to the others. Any other
+ * agent sends the message back, which shows the relay that it could take over.
+ */
 public record StandbyReply(String source) implements Datagram {
   @Override
   public void write(WireWriter out) {

@@ -2,6 +2,7 @@ package io.leeway.coordinator.frame;
 
 import io.leeway.link.Frame;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -27,7 +28,8 @@ public record SurveyReply(
   /** A relay that is connected. */
   public record RelayReport(String id, Duty duty, List<Expiry> keys) {
     void write(WireWriter out) {
-      out.text(id).choice(duty).list(keys, Expiry::write);
+      Duty known = duty == Duty.DEAF && out.version() < Versions.V6 ? Duty.STARTING : duty;
+      out.text(id).choice(known).list(keys, Expiry::write);
     }
 
     static RelayReport read(WireReader in) {
@@ -41,7 +43,9 @@ public record SurveyReply(
     /** It could take over now. */
     STANDBY,
     /** It may not have the roster, the time or the agents' addresses yet. */
-    STARTING
+    STARTING,
+    /** It stands by, but hears no agent, although the active relay does. */
+    DEAF
   }
 
   @Override

@@ -225,7 +225,11 @@ public final class OwnedZone {
       return Duty.ACTIVE;
     }
     boolean started = nowUs - relay.arrivedAtUs() >= BEATS_TO_START * timetable.beatUs();
-    return started ? Duty.STANDBY : Duty.STARTING;
+    if (!started) {
+      return Duty.STARTING;
+    }
+    boolean agentsRun = active != null && isRecent(choice.sourcesHeardAtUs(), active, nowUs);
+    return relay.status().deaf() && agentsRun ? Duty.DEAF : Duty.STANDBY;
   }
 
   private boolean isRecent(long atUs, RelayConnection relay, long nowUs) {

@@ -24,7 +24,7 @@ final class RelayChoice {
   private @Nullable RelayConnection active;
   private boolean everActive;
   private long activatedAtUs;
-  private long sourcesHeardAtUs = Long.MIN_VALUE;
+  private long sourcesHeardAtUs = Long.MIN_VALUE / 2;
   private @Nullable SilentBeat silentBeat;
   private Backoff replacements = Backoff.UNUSED;
 
@@ -45,6 +45,10 @@ final class RelayChoice {
     if (relay == active) {
       active = null;
     }
+  }
+
+  long sourcesHeardAtUs() {
+    return sourcesHeardAtUs;
   }
 
   void onSourcesHeard(long nowUs) {

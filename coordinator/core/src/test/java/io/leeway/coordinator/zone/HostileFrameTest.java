@@ -42,6 +42,6 @@ class HostileFrameTest {
         .isThrownBy(() -> new AgentAddresses.Listing(tooLong, new InetSocketAddress(1)));
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, 0, 0));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new RelayHeartbeat.Status(true, "", tooLong));
+        .isThrownBy(() -> new RelayHeartbeat.Status(true, "", tooLong, false));
   }
 }

@@ -32,7 +32,7 @@ public record ProcessStatus(
     /** A relay that could take over now. */
     STANDBY,
     STARTING,
-    /** A coordinator that replies, but cannot answer queries. */
+    /** A coordinator that replies, but cannot answer queries, or a standby that hears no agent. */
     UNHEALTHY,
     DOWN,
     /** The coordinator that would know did not reply. */
@@ -54,6 +54,9 @@ public record ProcessStatus(
 
   /** Such as "relay ams/a is down". */
   String condition() {
+    if (role == Role.RELAY && state == State.UNHEALTHY) {
+      return title() + " can hear no agent: check its zone key and its port";
+    }
     return title()
         + (state == State.UNKNOWN ? " is in an unknown state" : " is " + lowerCase(state));
   }

@@ -75,7 +75,7 @@ public record Redundancy(
       return List.of("zone %s has no relay".formatted(zone.name()));
     }
     return relays.stream()
-        .filter(relay -> !isConnected(relay))
+        .filter(relay -> !isConnected(relay) || relay.state() == State.UNHEALTHY)
         .map(ProcessStatus::condition)
         .toList();
   }

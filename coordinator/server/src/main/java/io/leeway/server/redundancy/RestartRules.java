@@ -146,6 +146,7 @@ final class RestartRules {
       case ACTIVE -> State.UP;
       case STANDBY -> State.STANDBY;
       case STARTING -> State.STARTING;
+      case DEAF -> State.UNHEALTHY;
     };
   }
 }

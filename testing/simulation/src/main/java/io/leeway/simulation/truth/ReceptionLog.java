@@ -2,6 +2,7 @@ package io.leeway.simulation.truth;
 
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
@@ -47,7 +48,8 @@ public final class ReceptionLog implements Wiretap {
 
   @Override
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
-    if (from instanceof SourceHost source) {
+    // An answer to a standby renews no lease.
+    if (from instanceof SourceHost source && !(message instanceof StandbyReply)) {
       timesOf(source.config().id()).add(timeline.nowUs());
     } else if (message instanceof Order order) {
       beatsToldUs

@@ -1,0 +1,16 @@
+# Bug 602: a relay was safe to restart although its partner could hear no agent
+
+**How it showed.** A rotation's files never reached the standby. The status was healthy and called the active relay safe to restart. When that stopped, the whole zone was missing.
+
+**Cause.** No agent speaks to a standby, so it was judged only by its link to the coordinator. A stale key or a blocked port showed only when it took over.
+
+**Fix.** `StandbyCheck` sends a `StandbyReply` to one agent in turn every two beats, and to eight after a miss. An agent that reports elsewhere sends it back. That is the path of a takeover, with the same key and port.
+A standby that has had no answer in three rounds says so in its heartbeat. It is then `unhealthy`, which is a problem in the status, and its partner is not safe to restart.
+That holds only while the active relay hears agents, so a zone whose servers are all down does not hold up a restart.
+
+Comparing hashes of the two relays' keys would have been cheaper, but would not find a blocked port.
+
+**Tests.** `RedundancyTest.aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey`, which also shows the recovery, and `SourceTest.itAnswersAStandbyAndGoesOnReportingToItsRelay`.
+
+**Cost.** One datagram each way for each zone every two beats, which adds a quarter of a percent to what 200 sources send. The heartbeat has one more field in version 6.
+Older agents do not answer, so an upgraded standby among only those is `unhealthy`. A standby that hears some agents but not others is still taken to be ready.
