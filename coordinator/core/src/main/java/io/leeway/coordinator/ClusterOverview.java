@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param answers how many queries now have each status
  * @param usableAnswers how many may be acted on, the bounded ones included
  * @param outOfRange the metrics whose declared ranges are exceeded
+ * @param slowedQueries those whose {@code every} would poll too much, and their answers a beat
  */
 public record ClusterOverview(
     String coordinator,
@@ -29,7 +30,8 @@ public record ClusterOverview(
     MemoryUse queryMemory,
     List<CoordinatorStatus> coordinators,
     List<ZoneState> zones,
-    List<Breach> outOfRange) {
+    List<Breach> outOfRange,
+    Map<String, Integer> slowedQueries) {
 
   /**
    * Automatic retirement.

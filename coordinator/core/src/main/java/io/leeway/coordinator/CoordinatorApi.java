@@ -315,7 +315,8 @@ public final class CoordinatorApi {
         admission.use(),
         coordinatorStatuses,
         zones,
-        rounds.outliers().breaches(silentSources.roster()));
+        rounds.outliers().breaches(silentSources.roster()),
+        catalog().slowedQueries());
   }
 
   /** Empty if there is no such query. It draws on the same budget as an explanation. */

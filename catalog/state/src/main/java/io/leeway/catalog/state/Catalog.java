@@ -34,6 +34,7 @@ import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -145,6 +146,11 @@ public final class Catalog {
     return leaseChange == null
         ? limitUs
         : Math.max(limitUs, CatalogTimes.latestSoundStartUs(nowUs, leaseChange.slowest()));
+  }
+
+  /** The queries whose {@code every} would poll too much, and the answers a beat that they get. */
+  public Map<String, Integer> slowedQueries() {
+    return queries.slowed(rosters.latest(), settings.timetable());
   }
 
   public RosterHistory rosters() {

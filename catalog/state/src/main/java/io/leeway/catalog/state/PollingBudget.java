@@ -1,14 +1,20 @@
 package io.leeway.catalog.state;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +59,48 @@ final class PollingBudget {
           .formatted(total - spent, spent, budget);
     }
     return null;
+  }
+
+  /**
+   * The queries that no longer fit since their selectors gained members, and how many answers a
+   * beat each gets instead. A query's pace is halved until it fits beside the older ones.
+   */
+  Map<String, Integer> slowDown(
+      List<StandingQuery> oldestFirst, Roster roster, Timetable timetable) {
+    long budget = roster.sources() + SPARE_REPORTS;
+    Map<String, Integer> slowed = new TreeMap<>();
+    Map<Selector, Integer> granted = new HashMap<>();
+    long spent = 0;
+    for (StandingQuery standing : oldestFirst) {
+      Set<Selector> selectors = selectorsOf(standing.query());
+      int parts = timetable.partsNoLongerThan(standing.query().everyUs());
+      while (moreReports(selectors, parts - 1, Map.of(), roster) > budget / 2
+          || spent + moreReports(selectors, parts - 1, granted, roster) > budget) {
+        parts /= 2;
+        slowed.put(standing.id(), parts);
+      }
+      spent += moreReports(selectors, parts - 1, granted, roster);
+      for (Selector selector : selectors) {
+        granted.merge(selector, parts - 1, Math::max);
+      }
+    }
+    membersBySelector.keySet().retainAll(granted.keySet());
+    return slowed;
+  }
+
+  /** What it takes to poll some selectors at extra instants, beyond those that are granted. */
+  private long moreReports(
+      Set<Selector> selectors, int extra, Map<Selector, Integer> granted, Roster roster) {
+    long reports = 0;
+    for (Selector selector : selectors) {
+      long more = Math.max(0, extra - granted.getOrDefault(selector, 0));
+      reports += more * countMembers(selector, roster);
+    }
+    return reports;
+  }
+
+  private static Set<Selector> selectorsOf(Query query) {
+    return query.expression().terms().stream().map(Term::selector).collect(toSet());
   }
 
   private static Map<Selector, Integer> addInstants(

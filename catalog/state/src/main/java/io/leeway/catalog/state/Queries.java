@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.PutQuery;
@@ -21,6 +22,8 @@ final class Queries {
   static final int MAX_PER_OWNER = 10_000;
   private static final int MAX_IN_ALL = 200_000;
 
+  private record Slowed(Roster roster, Timetable timetable, Map<String, Integer> answersPerBeat) {}
+
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
 
   /** The same queries, with their schemas corrected for {@link #correctedFor}. */
@@ -30,6 +33,9 @@ final class Queries {
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
   private long latestSinceUs = Long.MIN_VALUE;
+
+  /** A cache, which is null once the frequent queries have changed. */
+  private @Nullable Slowed slowed;
 
   private final SchemaChecker schemas;
   private Roster correctedFor = Roster.EMPTY;
@@ -94,6 +100,19 @@ final class Queries {
     return polling.problemWith(put.query(), others.values(), roster, timetable);
   }
 
+  /** See {@link PollingBudget#slowDown}. */
+  Map<String, Integer> slowed(Roster roster, Timetable timetable) {
+    if (slowed == null || slowed.roster() != roster || !slowed.timetable().equals(timetable)) {
+      List<StandingQuery> oldestFirst =
+          frequent.keySet().stream()
+              .map(id -> requireNonNull(byId.get(id)))
+              .sorted(comparingLong(StandingQuery::sinceUs).thenComparing(StandingQuery::id))
+              .toList();
+      slowed = new Slowed(roster, timetable, polling.slowDown(oldestFirst, roster, timetable));
+    }
+    return Collections.unmodifiableMap(slowed.answersPerBeat());
+  }
+
   void put(StandingQuery query) {
     remove(query.id());
     byId.put(query.id(), query);
@@ -103,6 +122,7 @@ final class Queries {
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(query.id(), query.query());
+      slowed = null;
     }
   }
 
@@ -113,6 +133,7 @@ final class Queries {
 
   /** Dates those queries up to a revision that are dated after an instant to that instant. */
   void redate(long revision, long sinceUs) {
+    slowed = null;
     latestSinceUs = Long.MIN_VALUE;
     for (Map.Entry<String, StandingQuery> entry : byId.entrySet()) {
       StandingQuery query = entry.getValue();
@@ -129,7 +150,9 @@ final class Queries {
     StandingQuery old = byId.remove(id);
     if (old != null) {
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
-      frequent.remove(id);
+      if (frequent.remove(id) != null) {
+        slowed = null;
+      }
     }
   }
 

@@ -53,6 +53,20 @@ class QueryLimitsTest {
   }
 
   @Test
+  void theNewestQueriesAreSlowedWhenTheirMembersJoinAndResumeWhenThereIsRoom() {
+    List<String> sites = List.of("w", "x", "y", "z", "zz");
+    sites.forEach(site -> assertThat(pollFast(site).kind()).isEqualTo(Kind.DONE));
+    assertThat(catalog.slowedQueries()).isEmpty();
+
+    sites.forEach(site -> apply(enrol(site)));
+
+    // Four take 28,000 of the 29,000 reports, which leaves one extra instant for the fifth.
+    assertThat(catalog.slowedQueries()).isEqualTo(Map.of("zz", 2));
+    apply(new DeleteQuery("w"));
+    assertThat(catalog.slowedQueries()).isEmpty();
+  }
+
+  @Test
   void whatPollsNothingMoreIsLetIn() {
     List.of("a", "b", "c").forEach(this::pollFast);
 

@@ -232,7 +232,8 @@ public final class Rounds {
     long dueUs = scheduledUntilUs;
     scheduledUntilUs = timetable().beatAfter(earliestUs);
     for (StandingQuery query : registry.frequent()) {
-      int parts = timetable().partsNoLongerThan(query.query().everyUs());
+      int wanted = timetable().partsNoLongerThan(query.query().everyUs());
+      int parts = context.catalog().slowedQueries().getOrDefault(query.id(), wanted);
       if (isAlive(dueUs, now) && timetable().subBeatAfter(dueUs - 1, parts) == dueUs) {
         want(new Refresh(dueUs, query.id()), now);
       }

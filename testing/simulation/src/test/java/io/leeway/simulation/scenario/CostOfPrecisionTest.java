@@ -27,7 +27,6 @@ class CostOfPrecisionTest {
   private int reports;
 
   @Test
-  @ExpectedToFail("Bug 606: the budget of polls is checked only when a query is put")
   void aFrequentQueryKeepsToItsBudgetAsServersJoin() {
     int servers = 800;
     fleet.put("fast", "sum(load) within 1% every 200ms");

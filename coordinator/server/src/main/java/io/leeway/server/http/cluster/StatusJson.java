@@ -94,6 +94,7 @@ record StatusJson(
   }
 
   private static final int MAX_STAND_INS = 10;
+  private static final int MAX_SLOWED_QUERIES = 10;
 
   static StatusJson of(ClusterOverview overview, Redundancy redundancy, long nowUs) {
     List<ZoneJson> zones =
@@ -108,7 +109,9 @@ record StatusJson(
         overview.problem() == null,
         overview.problem(),
         redundancy.problems(),
-        Stream.concat(standIns(overview), redundancy.warnings().stream()).toList(),
+        Stream.of(standIns(overview), slowedQueries(overview), redundancy.warnings().stream())
+            .flatMap(warnings -> warnings)
+            .toList(),
         nowUs,
         zones.stream().mapToInt(ZoneJson::sources).sum(),
         zones.stream().mapToInt(ZoneJson::silent).sum(),
@@ -139,6 +142,15 @@ record StatusJson(
             id ->
                 id
                     + " is missing, since its server has the id of one in another zone: rename the server, or retire the other if the server has moved");
+  }
+
+  private static Stream<String> slowedQueries(ClusterOverview overview) {
+    return overview.slowedQueries().entrySet().stream()
+        .limit(MAX_SLOWED_QUERIES)
+        .map(
+            query ->
+                "query %s has gained too many members for its \"every\", so its answers a beat are cut to %d"
+                    .formatted(query.getKey(), query.getValue()));
   }
 
   private static ZoneJson describe(ZoneState state) {

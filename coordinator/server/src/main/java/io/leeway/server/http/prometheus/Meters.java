@@ -57,7 +57,8 @@ public final class Meters implements AnswerListener {
           new MemoryUse(0, 0, 0, 0),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          Map.of());
 
   private int openStreams;
 
