@@ -12,10 +12,11 @@ import io.leeway.simulation.invariant.Violation;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * With a few servers dead and no other fault, every query that tolerates them is usable, and every
@@ -72,16 +73,38 @@ final class LivingWithMissing {
     }
     if (value.coverage().tolerated()
         && value.actOn() == null
-        && !isTooWideByClocks(query, labels, value, value.reported(), answer.timestampUs())) {
+        && !isUnusableByClocks(query, labels, value, answer.timestampUs())) {
       throw new Violation(this, query + " tolerates its dead, yet is not usable: " + answer);
     }
     if (TrueValue.isModelled(query)
         && !value.withinBound()
         && !isAnyOutlier(value)
-        && !isTooWideByClocks(query, labels, value, value.range(), answer.timestampUs())
+        && !isTooWideByClocks(
+            query,
+            labels,
+            value,
+            value.range(),
+            requireNonNullElse(value.reported(), value.range()),
+            answer.timestampUs())
         && leaveRoom(TrueValue.ofGroup(query, labels), value, answer.timestampUs())) {
       throw new Violation(this, query + " has room for its dead, yet is too wide: " + answer);
     }
+  }
+
+  /**
+   * A ranking is usable only if each leader fits the bound, so each that does not needs an excuse.
+   */
+  private boolean isUnusableByClocks(
+      Query query, Map<String, String> labels, Result value, long instantUs) {
+    List<Range> tooWide =
+        Stream.concat(
+                Stream.ofNullable(value.reported()),
+                value.ranking().stream().flatMap(leader -> Stream.ofNullable(leader.reported())))
+            .filter(range -> range.width() > query.bound().allowedWidth(range))
+            .toList();
+    return !tooWide.isEmpty()
+        && tooWide.stream()
+            .allMatch(range -> isTooWideByClocks(query, labels, value, range, range, instantUs));
   }
 
   /**
@@ -93,14 +116,14 @@ final class LivingWithMissing {
       Query query,
       Map<String, String> labels,
       Result value,
-      @Nullable Range range,
+      Range range,
+      Range reported,
       long instantUs) {
-    if (range == null || context.timetable().isBeat(instantUs) || !TrueValue.isModelled(query)) {
+    if (context.timetable().isBeat(instantUs) || !TrueValue.isModelled(query)) {
       return false;
     }
     int reporting = value.coverage().members() - value.missing();
     double excess = range.width() - query.bound().allowedWidth(range);
-    Range reported = requireNonNullElse(value.reported(), range);
     double room = reported.width() - excess;
     return context.truth().moments(TrueValue.ofGroup(query, labels), instantUs).stream()
         .mapToDouble(moment -> doubts.widthOf(context.truth(), moment, range, reporting, instantUs))
