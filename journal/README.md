@@ -263,3 +263,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
 | [703](bug-703-dropped-write-comes-back.md) | A catalog member served a write that the others had dropped. |
 | [704](bug-704-lone-catalog-answers-first.md) | A new coordinator took a lone catalog at one member's address for its own. |
+| [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
+| [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |

@@ -8,6 +8,8 @@ although trials declare errors of 50 ms and have round trips of 400 ms. It excus
 **Fix.** `ClockDoubts` allows each source its own doubt, worked out from the declared errors and the network, and never from what the source says. A count is excused by one for each such reading
 that is on both sides of its threshold. As before, the source must truly have held both values, and only instants between beats are excused.
 
+A ranking is usable only if every leader fits the bound, and the check looked only at the last. It now asks for such an excuse of each leader that is too wide (seed 3400000127).
+
 **Test.** `ClockDoubtsTest`, which also shows that a jump outside that doubt excuses nothing. With this check on the code of `bbc28c73`, seeds 818, 886, 4100001553 and 4100008139 pass.
 
 **Still open.** There, seeds 878, 4100004803 and 4100006435 still fail, and have not been traced.
