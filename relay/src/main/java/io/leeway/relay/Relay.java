@@ -56,6 +56,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
   private final ZoneBudget budget;
+  private final ReportMemory memory;
   private final KeyPool keys = new KeyPool();
   private final RosterBatcher rosterBatcher;
   private final UnclaimedStandIns standIns;
@@ -84,6 +85,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.standbyCheck = new StandbyCheck(port);
+    this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.rosterBatcher = new RosterBatcher(sourceTable, uplink);
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
@@ -226,7 +228,10 @@ public final class Relay implements StateMachine, Link.Listener {
         || incarnation.expressions().isOutdated(report)) {
       return;
     }
-    ReadingsDecoder.Readings readings = incarnation.expressions().accept(report, keys);
+    ReadingsDecoder.Readings readings =
+        report.expressions() == null || memory.admits(source, report.expressions())
+            ? incarnation.expressions().accept(report, keys)
+            : incarnation.expressions().refuse();
     if (readings == null) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
@@ -275,6 +280,7 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     source.detectDuplicate(fragment.incarnation(), from, now.monotonicUs(), assigned.timetable());
+    memory.onFragment(fragment);
     Report report = source.reassembler().add(fragment);
     if (report != null) {
       onReport(from, report, assigned, now);

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The instants that a relay is collecting reports for: each beat, and whatever is polled. */
@@ -76,9 +77,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     Report report = sourceReport.report();
     long instantUs = report.instantUs();
     if (report.expressions() != null && report.expressions().hasNewNames()) {
-      Readings.limit(
-          byInstant.descendingMap().values().stream().map(one -> one.readingsOf(source)).toList(),
-          MAX_BYTES_OF_NAMES);
+      Readings.limit(readingsOf(source).toList(), MAX_BYTES_OF_NAMES);
     }
     if (instantUs < now.time().earliestUs() - timetable.answerLifetimeUs()) {
       // No instant so old is collected, and arithmetic on an extreme one could overflow.
@@ -97,6 +96,11 @@ final class ReportCollectors implements ReportCollector.Requester {
       collector.onReport(source, sourceReport, now.monotonicUs());
     }
     return true;
+  }
+
+  /** Returns what is kept of a source's series, the latest instant first. */
+  Stream<Readings> readingsOf(SourceState source) {
+    return byInstant.descendingMap().values().stream().map(one -> one.readingsOf(source));
   }
 
   /** Asks again for a report that was set aside for its time, unless another has counted. */

@@ -9,6 +9,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.Echo;
@@ -24,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a relay knows of one source id: where its agent is, its lease, and its orders. */
@@ -152,6 +154,13 @@ final class SourceState {
       return null;
     }
     return new RunningAgent(id, position, address, current.id(), current.expressions());
+  }
+
+  /** Returns the last readings of each run of its agent that is remembered. */
+  Stream<Readings> latestReadings() {
+    return Stream.of(current, previous)
+        .filter(Objects::nonNull)
+        .map(run -> run.expressions().latest());
   }
 
   Reassembler reassembler() {

@@ -145,7 +145,7 @@ class DigestSizeTest {
               member,
               0,
               List.of("load"),
-              requireNonNull(new ReadingsDecoder().accept(encoded, key -> key))));
+              requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool()))));
     }
     return new InstantDigests(reports, session)
         .next(reports.presence(new BitSet(), true), new BitSet(), 0);

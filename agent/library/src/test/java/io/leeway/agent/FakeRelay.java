@@ -13,6 +13,7 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Echo;
@@ -66,7 +67,7 @@ public final class FakeRelay implements AutoCloseable {
         readings =
             report.expressions() == null
                 ? ReadingsDecoder.Readings.NONE
-                : requireNonNull(decoder.accept(report.expressions(), key -> key));
+                : requireNonNull(decoder.accept(report.expressions(), new KeyPool()));
       }
       if (datagram instanceof Report report && wanted.test(report)) {
         return report;

@@ -16,6 +16,7 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -300,7 +301,9 @@ public final class TrueTallies {
       int source, Column column, Map<Long, ExpressionReading> evaluated) {
     ExpressionReading reading =
         column.read(reports.report(source), evaluated, reports.enrolled(source));
-    if (reading == null) {
+    if (reading == null && reports.report(source).expressions() == Readings.NO_ROOM) {
+      return ExpressionReading.unknown(Unknown.TOO_MUCH_WORK);
+    } else if (reading == null) {
       boolean isOrdered = columns.isOrderedOf(source, column.encoded().id());
       return ExpressionReading.unknown(
           isOrdered ? Unknown.NOT_EVALUATED : Unknown.TOO_MANY_EXPRESSIONS);

@@ -26,9 +26,20 @@ public final class AgentExpressions {
   /** Returns a report's readings, or null if they use names from a report that was lost. */
   public @Nullable Readings accept(Report report, KeyPool keys) {
     EncodedReadings encoded = report.expressions();
-    Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded, keys::intern);
+    Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded, keys);
     latest = readings == null ? latest : readings;
     return readings;
+  }
+
+  /** Forgets all that it keeps, and returns what stands for a report that there is no room for. */
+  public Readings refuse() {
+    decoder.forget();
+    latest = Readings.NO_ROOM;
+    return latest;
+  }
+
+  public Readings latest() {
+    return latest;
   }
 
   /** The ids of the expressions in its last report. */

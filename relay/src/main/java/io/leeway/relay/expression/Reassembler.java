@@ -40,6 +40,19 @@ public final class Reassembler {
         : null;
   }
 
+  /** Returns the bytes of the pieces that wait for others. */
+  public int footprint() {
+    return unfinished.values().stream()
+        .flatMap(pieces -> pieces.values().stream())
+        .mapToInt(Bytes::length)
+        .sum();
+  }
+
+  /** Forgets the pieces that wait, as if they had been lost. */
+  public void forget() {
+    unfinished.clear();
+  }
+
   private static @Nullable Datagram decode(SortedMap<Integer, Bytes> pieces) {
     ByteArrayOutputStream joined = new ByteArrayOutputStream();
     pieces.values().forEach(piece -> joined.writeBytes(piece.toArray()));

@@ -224,7 +224,7 @@ class TrueTalliesTest {
             declared,
             declared.fingerprint(),
             List.of(LOAD.name()),
-            requireNonNull(new ReadingsDecoder().accept(encoded, key -> key))));
+            requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool()))));
   }
 
   private TrueTallies tally() {

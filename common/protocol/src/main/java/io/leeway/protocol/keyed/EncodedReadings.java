@@ -28,11 +28,21 @@ public record EncodedReadings(
     int end() {
       return first + names.size();
     }
+
+    /** Returns the names from this number on, which must not be before the first. */
+    List<T> from(int number) {
+      return names.subList(Math.min(number - first, names.size()), names.size());
+    }
   }
 
   /** Returns whether it adds to either dictionary. */
   public boolean hasNewNames() {
     return !expressions.names().isEmpty() || !keys.names().isEmpty();
+  }
+
+  /** Returns about how much memory it adds at a relay. */
+  public int footprint() {
+    return size() + Integer.BYTES * keys.names().size();
   }
 
   /** The bytes that count towards {@link #MAX_BYTES}. */

@@ -1,7 +1,6 @@
 package io.leeway.protocol.keyed;
 
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.keyed.EncodedReadings.NewNames;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
@@ -11,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,27 +18,37 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadingsDecoder {
   private static final Unknown[] REASONS = Unknown.values();
+  private static final int BYTES_PER_EXPRESSION = 32;
 
   /** The dictionaries, from when the agent empties them until it next does. */
   private static final class Edition {
     final int number;
     final List<Long> expressions = new ArrayList<>();
-    final List<Key> keys = new ArrayList<>();
+    final SpeltKeys keys = new SpeltKeys();
     int bytesOfNames;
 
     Edition(int number) {
       this.number = number;
     }
+
+    int footprint() {
+      return keys.footprint() + BYTES_PER_EXPRESSION * expressions.size();
+    }
   }
 
   /** A report's readings, left encoded until they are needed: decoded, they take 15 times more. */
   public static final class Readings {
-    public static final Readings NONE = new Readings(Bytes.EMPTY, new Edition(-1));
+    public static final Readings NONE = new Readings(Bytes.EMPTY, new Edition(-1), new KeyPool());
 
+    /** Stands for readings that the relay had no room to keep. */
+    public static final Readings NO_ROOM = new Readings(Bytes.EMPTY, NONE.edition, NONE.pool);
+
+    private final KeyPool pool;
     private Bytes body;
     private Edition edition;
 
-    private Readings(Bytes body, Edition edition) {
+    private Readings(Bytes body, Edition edition, KeyPool pool) {
+      this.pool = pool;
       this.body = body;
       this.edition = edition;
     }
@@ -54,11 +62,22 @@ public final class ReadingsDecoder {
       int bytes = 0;
       for (Readings readings : kept) {
         bytes += editions.add(readings.edition) ? readings.edition.bytesOfNames : 0;
-        if (bytes > mostBytes && readings != NONE) {
+        if (bytes > mostBytes && readings.edition != NONE.edition) {
           readings.body = NONE.body;
           readings.edition = NONE.edition;
         }
       }
+    }
+
+    /** Returns about how much memory some readings keep, with their dictionaries. */
+    public static long footprintOf(List<Readings> kept) {
+      Set<Object> counted = new HashSet<>(List.of(NONE.edition));
+      long bytes = 0;
+      for (Readings readings : kept) {
+        bytes += counted.add(readings) ? readings.body.length() : 0;
+        bytes += counted.add(readings.edition) ? readings.edition.footprint() : 0;
+      }
+      return bytes;
     }
 
     /** The ids of the expressions that the agent has. None if the report is malformed. */
@@ -93,19 +112,20 @@ public final class ReadingsDecoder {
 
     private Map<Long, ExpressionReading> read(WireReader in) {
       Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
+      List<Key> keys = edition.keys.decodedIn(pool);
       for (Long id : readIds(in)) {
-        readings.put(id, readOne(in));
+        readings.put(id, readOne(in, keys));
       }
       return readings;
     }
 
-    private ExpressionReading readOne(WireReader in) {
+    private static ExpressionReading readOne(WireReader in, List<Key> keys) {
       int state = in.octet();
       WireReader.require(state <= REASONS.length, "an unknown reason");
       if (state > 0) {
         return ExpressionReading.unknown(REASONS[state - 1]);
       }
-      List<KeyedValue> values = KeyedValueCodec.read(in, edition.keys);
+      List<KeyedValue> values = KeyedValueCodec.read(in, keys);
       for (KeyedValue value : values) {
         WireReader.require(value.possibly() == 1, "one server counts as several");
       }
@@ -123,14 +143,14 @@ public final class ReadingsDecoder {
   /**
    * Takes in a report's new names. Null if it relies on names that are not here.
    *
-   * @param intern gives an equal key that other agents' dictionaries share
+   * @param pool keeps the decoded keys, and shares them with other agents' dictionaries
    */
-  public @Nullable Readings accept(EncodedReadings encoded, UnaryOperator<Key> intern) {
+  public @Nullable Readings accept(EncodedReadings encoded, KeyPool pool) {
     if (encoded.edition() > edition.number) {
       edition = new Edition(encoded.edition());
     }
     List<Long> expressions = edition.expressions;
-    List<Key> keys = edition.keys;
+    SpeltKeys keys = edition.keys;
     if (isOutdated(encoded)
         || encoded.expressions().first() > expressions.size()
         || encoded.keys().first() > keys.size()) {
@@ -142,15 +162,14 @@ public final class ReadingsDecoder {
         return null;
       }
       edition.bytesOfNames = bytesOfNames;
-      append(encoded.expressions(), expressions, UnaryOperator.identity());
-      append(encoded.keys(), keys, intern);
+      expressions.addAll(encoded.expressions().from(expressions.size()));
+      keys.addAll(encoded.keys().from(keys.size()));
     }
-    return new Readings(encoded.body(), edition);
+    return new Readings(encoded.body(), edition, pool);
   }
 
-  private static <T> void append(NewNames<T> added, List<T> names, UnaryOperator<T> intern) {
-    for (int number = names.size(); number < added.end(); number++) {
-      names.add(intern.apply(added.names().get(number - added.first())));
-    }
+  /** Forgets the names, so that the agent must send them again. */
+  public void forget() {
+    edition = new Edition(edition.number);
   }
 }

@@ -1,7 +1,6 @@
 package io.leeway.protocol.keyed;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +38,7 @@ class ReadingsCodecTest {
       truths.add(randomReadings(random));
       sent.add(encoder.encode(truths.get(report)));
       int arriving = random.nextInt(4) > 0 ? report : random.nextInt(report + 1);
-      Readings read = decoder.accept(sent.get(arriving), identity());
+      Readings read = decoder.accept(sent.get(arriving), new KeyPool());
       if (read == null) {
         encoder.startAgain();
       } else {
@@ -77,7 +76,7 @@ class ReadingsCodecTest {
 
     readings.put(1L, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS));
     assertHolds(
-        requireNonNull(new ReadingsDecoder().accept(encoded, identity())).decode(), readings);
+        requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool())).decode(), readings);
   }
 
   @Example
@@ -100,7 +99,7 @@ class ReadingsCodecTest {
     WireWriter huge = new WireWriter();
     new Key(Collections.nCopies(6_000, "x")).write(huge);
 
-    assertThat(requireNonNull(new ReadingsDecoder().accept(encoded, identity())).decode())
+    assertThat(requireNonNull(new ReadingsDecoder().accept(encoded, new KeyPool())).decode())
         .containsEntry(1L, ExpressionReading.unknown(Unknown.KEY_TOO_LARGE));
     assertThatThrownBy(() -> Bytes.of(huge.toBytes()).decode(Key::read))
         .hasMessage("a key is too large");
@@ -144,7 +143,7 @@ class ReadingsCodecTest {
   void aMalformedBodyHasNoReadingsOrValidOnes(@ForAll byte[] body) {
     EncodedReadings good = new ReadingsEncoder().encode(randomReadings(new Random(2)));
     EncodedReadings bad = new EncodedReadings(0, good.expressions(), good.keys(), Bytes.of(body));
-    Readings read = requireNonNull(new ReadingsDecoder().accept(bad, identity()));
+    Readings read = requireNonNull(new ReadingsDecoder().accept(bad, new KeyPool()));
 
     assertThat(read.expressions()).containsAll(read.decode().keySet());
   }

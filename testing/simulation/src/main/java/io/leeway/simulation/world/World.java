@@ -8,6 +8,7 @@ import io.leeway.coordinator.share.Answering;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.RelayConfig;
+import io.leeway.relay.evidence.ZoneBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -91,9 +92,15 @@ public final class World {
 
   /** The relay is told of the coordinators that have been added so far. */
   public RelayHost addRelay(String zone, OptionalLong clockErrorUs) {
+    return addRelay(zone, clockErrorUs, ZoneBudget.USUAL_HEAP_BYTES);
+  }
+
+  /** The same, for a relay whose limits follow from another heap. */
+  public RelayHost addRelay(String zone, OptionalLong clockErrorUs, long heapBytes) {
     String id = zone + "-relay" + (relaysOf(zone).size() + 1);
     List<String> addresses = coordinators.stream().map(host -> host.config().address()).toList();
-    RelayHost host = new RelayHost(this, new RelayConfig(zone, id, addresses, () -> clockErrorUs));
+    RelayHost host =
+        new RelayHost(this, new RelayConfig(zone, id, addresses, () -> clockErrorUs, heapBytes));
     relays.add(host);
     return host;
   }

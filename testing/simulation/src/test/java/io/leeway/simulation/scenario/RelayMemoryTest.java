@@ -1,0 +1,58 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A relay keeps no more of its zone's reports than its heap allows. */
+class RelayMemoryTest {
+  private static final int HEAP_BYTES = 1 << 20;
+  private static final int SERVERS = 24;
+  private static final int KEYS = 20;
+
+  private final ExporterFleet fleet = new ExporterFleet(1);
+
+  @Test
+  void largeReportsThatDoNotFitAreOverTheLimitUntilTheyShrinkAndASmallOneIsNot() {
+    fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
+    fleet.show(fleet.addServer("small", "a"), "n", "k", Map.of("x", 7.0));
+    List<SourceHost> large =
+        IntStream.range(0, SERVERS).mapToObj(n -> fleet.addServer("s" + n, "a")).toList();
+    large.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(800)));
+    fleet.put("bystander", "max(sum by (k) (n{instance='small'})) within 1");
+    fleet.put("large", "max(sum by (k) (m)) within 1");
+    fleet.runBeats(3);
+
+    assertThat(fleet.answers("large", 4))
+        .extracting(Answer::reason)
+        .containsOnly(Reason.OVER_LIMIT);
+    assertThat(fleet.answers("bystander", 4)).allSatisfy(answer -> assertBoundedAround(answer, 7));
+
+    large.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(1)));
+    fleet.runBeats(6);
+
+    assertThat(fleet.answers("large", 4))
+        .allSatisfy(answer -> assertBoundedAround(answer, SERVERS));
+  }
+
+  private static void assertBoundedAround(Answer answer, double truth) {
+    assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+    assertThat(answer.result().range()).matches(range -> range.contains(Range.exactly(truth)));
+  }
+
+  private static Map<String, Double> valuesWithKeysOf(int length) {
+    return IntStream.range(0, KEYS)
+        .boxed()
+        .collect(Collectors.toMap(n -> n + "x".repeat(length), n -> 1.0));
+  }
+}
