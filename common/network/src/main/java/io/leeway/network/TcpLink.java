@@ -116,6 +116,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
   @Override
   public void onMessage(SocketChannel channel, ByteBuffer bytes) {
     if (authorization == null) {
+      links.newcomers().forget(channel);
       authorization = LinkAuthorization.of(channel, links);
       peerAddress = channel.remoteAddress();
       LinkTls tls = links.tls();

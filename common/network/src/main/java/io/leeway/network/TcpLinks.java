@@ -42,6 +42,7 @@ public final class TcpLinks implements Link.Dialer {
   private final TrafficCounter traffic;
   private final @Nullable LinkTls tls;
   private final ChannelGroup channels;
+  private final Newcomers newcomers = new Newcomers();
 
   // The rest belongs to the loop.
   /** By zone. A certificate names one zone, so a relay cannot add entries. */
@@ -79,6 +80,7 @@ public final class TcpLinks implements Link.Dialer {
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.AUTO_READ, false)
+            .handler(newcomers)
             .childHandler(acceptor())
             .bind(address)
             .awaitUninterruptibly();
@@ -137,6 +139,10 @@ public final class TcpLinks implements Link.Dialer {
 
   @Nullable LinkTls tls() {
     return tls;
+  }
+
+  Newcomers newcomers() {
+    return newcomers;
   }
 
   FrameEncoder encoder() {

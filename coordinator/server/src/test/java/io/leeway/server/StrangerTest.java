@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.client.Answer;
 import io.leeway.client.TlsTrust;
+import io.leeway.network.Newcomers;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client with no token makes the API hold is limited, and only strangers pay for it. */
 @Timeout(120)
@@ -60,6 +64,34 @@ class StrangerTest {
       slow.getOutputStream().write(body.getBytes(US_ASCII));
       assertThat(new String(slow.getInputStream().readNBytes(10), US_ASCII))
           .isEqualTo("HTTP/1.1 2");
+      await(
+          () -> cluster.admin.answer("bystander"),
+          answer -> answer.status() == Answer.Status.BOUNDED && answer.members() == 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ofUnfinishedHandshakesTheBusiestHostsOldestIsCutOff(boolean atLinkPort) throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.start(cluster.config("s1", cluster.relay.address()), 42);
+      cluster.admin.putQuery("bystander", "sum(load) within 1");
+      int port =
+          atLinkPort
+              ? URI.create("//" + cluster.coordinator.address()).getPort()
+              : cluster.coordinator.httpAddress().getPort();
+      InetAddress loopback = InetAddress.getByName("127.0.0.1");
+      InetAddress elsewhere = InetAddress.getByName("127.0.0.2");
+
+      Socket older = cluster.own(new Socket(loopback, port));
+      List<Socket> strangers = new ArrayList<>();
+      while (strangers.size() < Newcomers.MOST) {
+        strangers.add(cluster.own(new Socket(loopback, port, elsewhere, 0)));
+      }
+
+      await(() -> isClosed(strangers.get(0)), closed -> closed);
+      // Only the limit can close the later one first, since all have the same time to finish.
+      assertThat(isClosed(older)).isFalse();
       await(
           () -> cluster.admin.answer("bystander"),
           answer -> answer.status() == Answer.Status.BOUNDED && answer.members() == 1);

@@ -4,6 +4,7 @@ import io.leeway.catalog.zookeeper.MemberHealth;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.network.Addresses;
+import io.leeway.network.Newcomers;
 import io.leeway.network.TrafficMeter;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
@@ -88,16 +89,20 @@ public final class HttpApi implements AutoCloseable {
   /** For bodies and replies in transit, likewise. */
   private static final long HELD_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 10);
 
+  private final Newcomers newcomers = new Newcomers();
   private final Vertx vertx =
-      Vertx.vertx(
-          new VertxOptions()
-              .setEventLoopPoolSize(1)
-              .setWorkerPoolSize(WORKERS)
-              .setUseDaemonThread(true)
-              .setFileSystemOptions(
-                  new FileSystemOptions()
-                      .setClassPathResolvingEnabled(false)
-                      .setFileCachingEnabled(false)));
+      Vertx.builder()
+          .withTransport(new GuardedTransport(newcomers))
+          .with(
+              new VertxOptions()
+                  .setEventLoopPoolSize(1)
+                  .setWorkerPoolSize(WORKERS)
+                  .setUseDaemonThread(true)
+                  .setFileSystemOptions(
+                      new FileSystemOptions()
+                          .setClassPathResolvingEnabled(false)
+                          .setFileCachingEnabled(false)))
+          .build();
   private final Context context = vertx.getOrCreateContext();
   private final Executor loop = task -> context.runOnContext(ignored -> task.run());
   private final ApiClock clock = new ApiClock(Clock.SYSTEM);
@@ -108,7 +113,7 @@ public final class HttpApi implements AutoCloseable {
   private final AlertOnsets onsets = new AlertOnsets();
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
-  private final Connections connections = new Connections(HELD_BYTES);
+  private final Connections connections = new Connections(HELD_BYTES, newcomers);
   private final Meters meters;
   private final AnswerFeed feed;
   private volatile @Nullable Routes routes;

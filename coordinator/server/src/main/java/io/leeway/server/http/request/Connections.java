@@ -1,5 +1,6 @@
 package io.leeway.server.http.request;
 
+import io.leeway.network.Newcomers;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.server.http.request.SharedLimit.Order;
@@ -43,6 +44,7 @@ public final class Connections {
   }
 
   private final long maxHeldBytes;
+  private final Newcomers newcomers;
   private final TokenBucket warnings =
       new TokenBucket(1, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
   private final Map<HttpConnection, Usage> usages = new HashMap<>();
@@ -54,16 +56,19 @@ public final class Connections {
   private @Nullable HttpConnection exempt;
 
   /** Takes the limit on bodies and replies. The heads of requests may take as much again. */
-  public Connections(long maxHeldBytes) {
+  public Connections(long maxHeldBytes, Newcomers newcomers) {
+    this.newcomers = newcomers;
     this.maxHeldBytes = maxHeldBytes;
     this.heads = new SharedLimit<>(maxHeldBytes, Order.LARGEST_FIRST);
     this.held = new SharedLimit<>(maxHeldBytes, Order.OLDEST_FIRST);
   }
 
+  /** Takes over a connection whose handshake has ended. */
   public void admit(HttpConnection connection) {
     usages.put(connection, new Usage());
     connection.closeHandler(closed -> forget(connection));
     ChannelHandlerContext netty = nettyContextOf(connection);
+    newcomers.forget(netty.channel());
     Runnable onExceeded = () -> hangUp(connection, "it sends requests and reads no replies");
     netty.pipeline().addBefore(netty.name(), "pipeline-limit", new PipelineLimit(onExceeded));
     HeadMeter.install(netty, bytes -> change(connection, usage -> usage.headBytes = bytes));

@@ -1,0 +1,70 @@
+package io.leeway.network;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits a port's connections that have yet to finish their handshakes. Each holds about 40 kB
+ * outside the heap, and can ask for work of the port's thread at a moment of its choosing. When
+ * there are too many, the host that has the most loses its oldest.
+ *
+ * <p>It is a handler of the listening channel. Any thread may call.
+ */
+@ChannelHandler.Sharable
+public final class Newcomers extends ChannelInboundHandlerAdapter {
+  /** Every relay of a large fleet can dial at once, with room to spare. */
+  public static final int MOST = 2_000;
+
+  /** Each connection's host, the oldest connection first. */
+  private final Map<Channel, InetAddress> hosts = new LinkedHashMap<>();
+
+  private final Map<InetAddress, Integer> counts = new HashMap<>();
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object accepted) {
+    Channel channel = (Channel) accepted;
+    Channel loser =
+        channel.remoteAddress() instanceof InetSocketAddress from ? add(channel, from) : null;
+    channel.closeFuture().addListener(closed -> forget(channel));
+    context.fireChannelRead(channel);
+    if (loser != null) {
+      loser.close();
+    }
+  }
+
+  /** Stops counting a connection, which has finished its handshake or is closed. */
+  public synchronized void forget(Channel channel) {
+    InetAddress host = hosts.remove(channel);
+    if (host != null) {
+      counts.computeIfPresent(host, (same, count) -> count == 1 ? null : count - 1);
+    }
+  }
+
+  /** Returns the connection that must make room, if one must. */
+  private synchronized @Nullable Channel add(Channel channel, InetSocketAddress from) {
+    hosts.put(channel, from.getAddress());
+    counts.merge(from.getAddress(), 1, Integer::sum);
+    return hosts.size() > MOST ? takeOldestOfBusiestHost() : null;
+  }
+
+  private Channel takeOldestOfBusiestHost() {
+    Integer most = Collections.max(counts.values());
+    Channel oldest =
+        hosts.entrySet().stream()
+            .filter(entry -> most.equals(counts.get(entry.getValue())))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+    forget(oldest);
+    return oldest;
+  }
+}
