@@ -185,8 +185,13 @@ class TermResultTest {
             .result();
 
     Range range = result.range();
-    if (range != null) {
-      assertHolds(range, sum(top.values()) / sum(bottom.values()));
+    double truth = sum(top.values()) / sum(bottom.values());
+    if (range != null && Double.isNaN(truth)) {
+      // Only missing members can hide that it is 0 / 0, and then nothing may be claimed of it.
+      assertThat(result.missing()).isPositive();
+      assertThat(range).isEqualTo(Range.ALL);
+    } else if (range != null) {
+      assertHolds(range, truth);
     } else if (result.missing() == 0) {
       assertThat(result.reason()).isEqualTo(Reason.DIVISION_BY_ZERO);
       assertHolds(requireNonNull(denominator.reportedValue()), 0);
