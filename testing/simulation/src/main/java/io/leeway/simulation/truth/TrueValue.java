@@ -12,7 +12,6 @@ import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
@@ -57,13 +56,10 @@ public final class TrueValue {
         .toList();
   }
 
+  /**
+   * The sources that a term's labels select. One without its gauge may have series of that name.
+   */
   public static Stream<Member> members(Term term, Roster roster) {
-    return selected(term, roster)
-        .filter(member -> !term.isOfGauge() || hasGauge(member, term.metric()));
-  }
-
-  /** The sources that a term's labels select, whether they have its metric or not. */
-  static Stream<Member> selected(Term term, Roster roster) {
     return roster.zones().stream()
         .flatMap(
             zone ->
@@ -150,11 +146,6 @@ public final class TrueValue {
         .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
         .mapToObj(index -> new BigDecimal(sorted.get(index)))
         .findFirst();
-  }
-
-  private static boolean hasGauge(Member member, String gauge) {
-    MemberMetrics metrics = member.metrics();
-    return metrics.open() || metrics.declared().contains(gauge) || metrics.former().contains(gauge);
   }
 
   private static boolean passes(Member member, Term term) {
