@@ -265,3 +265,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [704](bug-704-lone-catalog-answers-first.md) | A new coordinator took a lone catalog at one member's address for its own. |
 | [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
 | [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
+| [730](bug-730-hidden-gauge.md) | A server that joined changed a plain aggregate from a gauge to the series of its name. |
+| [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels choose between a gauge and series of its name. *Open.* |
+| [732](bug-732-group-without-the-label.md) | One server without a label stopped grouped quantiles and rankings. |

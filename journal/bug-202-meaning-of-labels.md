@@ -27,6 +27,17 @@ To count such a server as missing would have been simpler, but a mixed fleet wou
 No format changed, and a fleet whose servers all have the gauges is read as before. Elsewhere:
 
 - A corrected query has an expression of its own, and a server that lacks the label is a member of every such query. It can evaluate 256 expressions, and is missing from the rest.
-- A quantile or a ranking that is grouped by a withdrawn label is unavailable.
+- A quantile or a ranking that is grouped by a withdrawn label needs [a guard](bug-732-group-without-the-label.md).
 - A correction costs a beat or two of answers, and the alert's history, as a restart of the coordinator does.
 - While only some coordinators are upgraded, they split a corrected query differently, and it is widened.
+
+## The attack
+
+A review read the fix and wrote `MixedFleetTest`. Servers with a gauge, series, both or neither join, restart with other labels, lose gauges and leave, coordinators restart, and queries are put before and between
+those changes. Every beat is held against a truth that knows only the query's text and the servers' data, and a healthy fleet must be bounded. It found these, and 200 seeds now pass:
+
+- A server that had the gauge was excused from having the label, although series may hide its gauge. `sum(abs(inflight{code!="500"}))` was then bounded without the test. The end of `gauge-and-series-labels.test` shows it.
+- A correction changed what a plain aggregate meant ([730](bug-730-hidden-gauge.md)). One corner of that is open ([731](bug-731-label-of-a-hidden-gauge.md)).
+- One server without a label made grouped quantiles and rankings unavailable for good ([732](bug-732-group-without-the-label.md)).
+
+`alert-outlasts-correction.test` shows that a correction does not release a silent server that is at fault.

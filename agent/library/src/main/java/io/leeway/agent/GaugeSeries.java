@@ -7,10 +7,12 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Samples a source's gauges as series without labels, while some expression names one. */
@@ -72,11 +74,18 @@ final class GaugeSeries {
     if (!atInstant.evaluates(expression)) {
       return sampled;
     }
-    List<String> metrics = expression.metrics();
+    List<String> metrics = metricsThatSeriesHide(expression).distinct().toList();
     return (fromUs, untilUs) ->
         metrics.stream().anyMatch(store::mayHide)
             ? sampled.between(fromUs, untilUs)
             : atInstant.read(expression);
+  }
+
+  private Stream<String> metricsThatSeriesHide(ServerExpression part) {
+    return part instanceof SeriesSelector selector
+            && !selector.prefersGaugeOf(config.labels().keySet())
+        ? Stream.of(selector.metric())
+        : part.operands().stream().flatMap(this::metricsThatSeriesHide);
   }
 
   /** With no other input, only this can find out that the server has no series of a metric. */

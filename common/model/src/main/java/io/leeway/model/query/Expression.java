@@ -34,6 +34,24 @@ public record Expression(
     return terms.get(0).isOfGauge();
   }
 
+  /** Whether it would be a query of gauges if every server had its metrics as gauges. */
+  public boolean isPlain() {
+    try {
+      return isOfGauges() || Splitter.split(syntax, Schema.GAUGES).isOfGauges();
+    } catch (QuerySyntaxException onlyOfSeries) {
+      return false;
+    }
+  }
+
+  /** How many of the terms come before the {@linkplain Need#GUARD guards}. */
+  public int termsBeforeGuards() {
+    int count = uses.size();
+    while (uses.get(count - 1).need() == Need.GUARD) {
+      count--;
+    }
+    return count;
+  }
+
   /** Null unless it is just one aggregate of a gauge. */
   public @Nullable Aggregate aggregate() {
     Formula ranked = formula instanceof Ranking ranking ? ranking.operand() : formula;

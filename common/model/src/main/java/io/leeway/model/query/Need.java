@@ -6,5 +6,11 @@ public enum Need {
   REQUIRED,
 
   /** The query says what the lack of series means, as with {@code or vector(0)}. */
-  OPTIONAL
+  OPTIONAL,
+
+  /**
+   * The term is no part of the formula. It counts, by a label, the series of the servers that lack
+   * the label. The query's groups are right only while none of those series has the label itself.
+   */
+  GUARD
 }

@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ofGauges whether all its metrics are declared gauges, whose labels are all their servers'
  * @param seriesLabels the labels that agents must look at. The roster has the others
+ * @param prefersGauges whether agents must take a gauge even where series of its name hide it
  * @param stored the schema that this one corrects, or null if it is the stored one itself
  */
-public record Schema(boolean ofGauges, List<String> seriesLabels, @Nullable Schema stored) {
+public record Schema(
+    boolean ofGauges, List<String> seriesLabels, boolean prefersGauges, @Nullable Schema stored) {
   public static final Schema GAUGES = new Schema(true, List.of());
 
   /** The label whose value is a server's id, as in Prometheus. */
@@ -24,7 +26,7 @@ public record Schema(boolean ofGauges, List<String> seriesLabels, @Nullable Sche
   public static final String ID = "id";
 
   public Schema(boolean ofGauges, List<String> seriesLabels) {
-    this(ofGauges, seriesLabels, null);
+    this(ofGauges, seriesLabels, false, null);
   }
 
   public static Schema ofSeries(Collection<String> seriesLabels) {
@@ -32,8 +34,8 @@ public record Schema(boolean ofGauges, List<String> seriesLabels, @Nullable Sche
   }
 
   /** A schema of series with these labels, which stands in for this one. */
-  public Schema corrected(Collection<String> labels) {
-    return new Schema(false, ofSeries(labels).seriesLabels(), asStored());
+  public Schema corrected(Collection<String> labels, boolean prefersGauges) {
+    return new Schema(false, ofSeries(labels).seriesLabels(), prefersGauges, asStored());
   }
 
   public Schema asStored() {

@@ -170,6 +170,12 @@ final class ServerPart {
             matcher.forAgents(schema.isId(matcher.label()) ? Schema.INSTANCE : matcher.label()));
       }
     }
+    if (schema.prefersGauges()) {
+      // A server that lacks a label which was always meant for series is asked for those.
+      List<String> labels = new ArrayList<>(schema.asStored().seriesLabels());
+      labels.retainAll(schema.seriesLabels());
+      left.add(SeriesSelector.preferringGauge(labels));
+    }
     return new SeriesSelector(series.metric(), left, series.offset());
   }
 }

@@ -52,7 +52,9 @@ final class Splitter {
       return terms.expression(syntax, terms.addListing(unsorted(syntax), Need.REQUIRED));
     }
     Splitter splitter = new Splitter(syntax, schema);
-    return splitter.terms.expression(syntax, splitter.formula(splitter.root, Need.REQUIRED));
+    Formula formula = splitter.formula(splitter.root, Need.REQUIRED);
+    splitter.by.stream().filter(splitter::needsGuard).forEach(splitter::addGuards);
+    return splitter.terms.expression(syntax, formula);
   }
 
   /** Whether it is a condition that agents can judge, each for its own server. */
@@ -264,11 +266,36 @@ final class Splitter {
         .filter(Reduce.class::isInstance)
         .flatMap(part -> ((Reduce) part).by().labels().stream())
         .filter(
-            label -> namesServer(label) || (named.contains(label) && schema.isServerLabel(label)))
+            label ->
+                namesServer(label)
+                    || (named.contains(label)
+                        && (schema.isServerLabel(label) || needsGuard(label))))
         .filter(label -> parts.stream().allMatch(part -> keepsApart(part, label)))
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /**
+   * A quantile or a ranking can be grouped only by a label of servers. So such a label goes on
+   * dividing the members while some lack it, and those are asked whether their series have it.
+   */
+  private boolean needsGuard(String label) {
+    return schema.isOfSomeServers(label)
+        && fleetParts(root)
+            .anyMatch(
+                part ->
+                    part instanceof Reduce reduce
+                        && reduce.parameter() != null
+                        && reduce.by().keeps(label));
+  }
+
+  private void addGuards(String label) {
+    for (Syntax part : fleetParts(root).toList()) {
+      if (part instanceof Reduce reduce && isInnermost(reduce)) {
+        terms.addGuard(reduce, label);
+      }
+    }
   }
 
   private boolean namesServer(String label) {

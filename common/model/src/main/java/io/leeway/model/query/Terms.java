@@ -19,6 +19,7 @@ import io.leeway.protocol.expression.SeriesSelector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Makes the terms of one expression, and the formulas that read them. */
 final class Terms {
@@ -88,7 +89,7 @@ final class Terms {
   }
 
   Expression expression(Syntax syntax, Formula formula) {
-    if (terms.size() > MAX_TERMS) {
+    if (uses.stream().filter(use -> use.need() != Need.GUARD).count() > MAX_TERMS) {
       throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
     }
     return new Expression(syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by);
@@ -162,6 +163,17 @@ final class Terms {
       leaf(count, new Expression.Use(Aggregate.COUNT, Need.REQUIRED), List.of());
     }
     return formula;
+  }
+
+  /** Adds the {@linkplain Need#GUARD guard} of a label that groups an aggregate's members. */
+  void addGuard(Reduce reduce, String label) {
+    Term count =
+        new ServerPart(reduce.operand(), schema)
+            .term(Reduction.SUM, Aggregation.Function.COUNT, List.of(label));
+    leaf(
+        count.ofGroup(Map.of(label, "")),
+        new Expression.Use(Aggregate.COUNT, Need.GUARD),
+        List.of());
   }
 
   private Formula leaf(Term term, Expression.Use use, List<String> labels) {

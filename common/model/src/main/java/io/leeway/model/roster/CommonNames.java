@@ -13,12 +13,14 @@ import java.util.stream.Stream;
 final class CommonNames {
   private final Set<String> labels = new HashSet<>();
   private final Set<String> gauges = new HashSet<>();
+  private final Set<String> gaugesOfAny = new HashSet<>();
   private boolean hasServers;
 
   static CommonNames of(Member member) {
     CommonNames names = new CommonNames();
     names.hasServers = !member.metrics().open();
     names.gauges.addAll(member.metrics().names());
+    names.gaugesOfAny.addAll(names.gauges);
     names.labels.addAll(member.labels().keySet());
     names.labels.removeIf(label -> member.label(label).isEmpty());
     names.labels.addAll(Set.of(Schema.ID, Schema.INSTANCE));
@@ -39,7 +41,12 @@ final class CommonNames {
     return !hasServers || gauges.containsAll(metrics);
   }
 
+  boolean isGaugeOfAny(String metric) {
+    return gaugesOfAny.contains(metric);
+  }
+
   private void narrowTo(CommonNames other) {
+    gaugesOfAny.addAll(other.gaugesOfAny);
     if (hasServers) {
       labels.retainAll(other.labels);
       gauges.retainAll(other.gauges);

@@ -54,7 +54,7 @@ public final class LabelWarnings {
       Set<String> warnings = new LinkedHashSet<>();
       synchronized (counts) {
         counts.moveTo(roster);
-        for (Term term : expression.terms()) {
+        for (Term term : expression.terms().subList(0, expression.termsBeforeGuards())) {
           for (Matcher matcher : term.selector().matchers()) {
             if (!matcher.passesAbsent()) {
               warnings.addAll(byMatcher.computeIfAbsent(matcher, this::ofMatcher));

@@ -8,12 +8,12 @@ import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a query's savings from changing its result. A query is about the series of every server,
@@ -21,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A term's <i>candidates</i> are the servers that pass its tests of the labels that they have.
  * Its metric may be read as a gauge only if every candidate has that gauge. A label may be read
- * from the roster only if every candidate has the label, or has all the term's metrics as gauges.
- * No other server has a say. For the coordinator's thread.
+ * from the roster only if every candidate has the label. No other server has a say.
+ *
+ * <p>An input's series hide a gauge of their name, except in a query of plain aggregates. That
+ * takes the gauge of each server that has one, however it is read, and such a server needs no
+ * label.
+ *
+ * <p>For the coordinator's thread.
  */
 public final class SchemaChecker {
   /** The savings of an expression that some candidate makes wrong. */
@@ -37,8 +42,14 @@ public final class SchemaChecker {
 
   private final RosterScanner scanner;
 
-  /** Each beat asks again, so the results that took a search are kept. */
-  private final Map<Roster, Map<Expression, Objections>> searched = new WeakHashMap<>();
+  /**
+   * Each beat asks again, so the results that took a search are kept, by whether the expression
+   * takes gauges that series would hide.
+   */
+  private final Map<Roster, Map<Expression, Map<Boolean, Objections>>> searched =
+      new WeakHashMap<>();
+
+  private final Map<Expression, Boolean> isPlain = new WeakHashMap<>();
 
   public SchemaChecker(RosterScanner scanner) {
     this.scanner = scanner;
@@ -46,7 +57,9 @@ public final class SchemaChecker {
 
   /** Whether the expression's terms give what its text asks of this roster's servers. */
   public boolean isExact(Expression expression, Roster roster) {
-    return objectionsTo(expression, roster).areNone();
+    boolean takesGauges = expression.isOfGauges() || expression.schema().prefersGauges();
+    return objectionsTo(expression, takesGauges, roster).areNone()
+        && (takesGauges || !mustTakeGauges(expression, roster));
   }
 
   /**
@@ -73,9 +86,7 @@ public final class SchemaChecker {
 
   private Schema schemaFor(Expression stored, Roster roster) {
     Schema schema = stored.schema();
-    Objections objections = objectionsTo(stored, roster);
     Set<String> seriesLabels = new HashSet<>(schema.seriesLabels());
-    seriesLabels.addAll(objections.labels);
     for (String label : stored.labels()) {
       if (label.equals(Schema.ID) && Schemas.isIdOfServers(stored, roster)) {
         seriesLabels.remove(label);
@@ -83,56 +94,63 @@ public final class SchemaChecker {
         seriesLabels.add(label);
       }
     }
-    boolean isUnchanged =
-        !objections.toGauges && seriesLabels.equals(Set.copyOf(schema.seriesLabels()));
-    return isUnchanged ? schema : schema.corrected(seriesLabels);
+    if (seriesLabels.equals(Set.copyOf(schema.seriesLabels())) && isExact(stored, roster)) {
+      return schema;
+    }
+    boolean takesGauges = mustTakeGauges(stored, roster);
+    seriesLabels.addAll(objectionsTo(stored, takesGauges, roster).labels);
+    return schema.corrected(seriesLabels, takesGauges);
   }
 
-  private Objections objectionsTo(Expression expression, Roster roster) {
+  /** Whether it is of plain aggregates of gauges, and names no label that only series can have. */
+  private boolean mustTakeGauges(Expression expression, Roster roster) {
+    return expression.metrics().stream().anyMatch(roster.commonNames()::isGaugeOfAny)
+        && Schemas.areDeclared(expression, roster)
+        && expression.labels().stream().noneMatch(roster::lacksLabel)
+        && isPlain.computeIfAbsent(expression, Expression::isPlain);
+  }
+
+  private Objections objectionsTo(Expression expression, boolean takesGauges, Roster roster) {
     for (Term term : expression.terms()) {
-      if (mayObject(roster.commonNames(), term, expression)) {
+      if (mayObject(roster.commonNames(), term, expression, takesGauges)) {
         return searched
             .computeIfAbsent(roster, first -> new WeakHashMap<>())
-            .computeIfAbsent(expression, first -> search(expression, roster));
+            .computeIfAbsent(expression, first -> new HashMap<>())
+            .computeIfAbsent(takesGauges, first -> search(expression, takesGauges, roster));
       }
     }
     return new Objections();
   }
 
-  private Objections search(Expression expression, Roster roster) {
+  private Objections search(Expression expression, boolean takesGauges, Roster roster) {
     Objections objections = new Objections();
     for (Term term : expression.terms()) {
-      Selector candidates = candidatesOf(term, roster);
+      Selector selector = candidatesOf(term, roster);
+      List<String> metrics = term.expression().metrics();
+      List<String> labels = labelsReadFromRoster(term, expression);
       for (Zone zone : scanner.scan(roster.zones())) {
-        if (mayObject(zone.commonNames(), term, expression)) {
-          addObjections(zone, zone.select(candidates), term, expression, objections);
+        Positions candidates =
+            mayObject(zone.commonNames(), term, expression, takesGauges)
+                ? zone.select(selector)
+                : null;
+        for (int index = 0; candidates != null && index < candidates.size(); index++) {
+          Member member = zone.members().get(candidates.get(index));
+          boolean hasGauges = metrics.stream().allMatch(member.metrics()::includes);
+          if (!member.metrics().open() && !(takesGauges && hasGauges)) {
+            objections.toGauges |= term.isOfGauge();
+            labels.stream()
+                .filter(label -> member.label(label).isEmpty())
+                .forEach(objections.labels::add);
+          }
         }
       }
     }
     return objections;
   }
 
-  private static void addObjections(
-      Zone zone,
-      @Nullable Positions candidates,
-      Term term,
-      Expression expression,
-      Objections objections) {
-    List<String> metrics = term.expression().metrics();
-    List<String> labels = labelsReadFromRoster(term, expression);
-    for (int index = 0; candidates != null && index < candidates.size(); index++) {
-      Member member = zone.members().get(candidates.get(index));
-      if (!metrics.stream().allMatch(member.metrics()::includes)) {
-        objections.toGauges |= term.isOfGauge();
-        labels.stream()
-            .filter(label -> member.label(label).isEmpty())
-            .forEach(objections.labels::add);
-      }
-    }
-  }
-
-  private static boolean mayObject(CommonNames servers, Term term, Expression expression) {
-    return !servers.hasGauges(term.expression().metrics())
+  private static boolean mayObject(
+      CommonNames servers, Term term, Expression expression, boolean takesGauges) {
+    return !(takesGauges && servers.hasGauges(term.expression().metrics()))
         && (term.isOfGauge()
             || !labelsReadFromRoster(term, expression).stream().allMatch(servers::hasLabel));
   }
@@ -151,6 +169,8 @@ public final class SchemaChecker {
         labels.add(matcher.label());
       }
     }
+    // A guard watches over any label of series that still divides the members.
+    labels.removeAll(expression.schema().seriesLabels());
     return labels;
   }
 }

@@ -78,7 +78,7 @@ public final class Schemas {
         .flatMap(zone -> zone.members().stream());
   }
 
-  private static boolean areDeclared(Expression expression, Roster roster) {
+  static boolean areDeclared(Expression expression, Roster roster) {
     return expression.metrics().stream().allMatch(metric -> roster.metricIndex(metric) >= 0);
   }
 

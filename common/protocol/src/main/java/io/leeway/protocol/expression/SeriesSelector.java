@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The series of one metric that pass every matcher, now or {@code offset} ago. */
 public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duration offset)
@@ -13,6 +15,9 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   /** The most that a window and an offset may come to, together. */
   public static final Duration LONGEST_HISTORY = Duration.ofHours(24);
+
+  private static final String GAUGE = "__gauge__";
+  private static final String IF = "if";
 
   public SeriesSelector {
     Texts.checkName(metric);
@@ -26,6 +31,23 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   public static SeriesSelector of(String metric, LabelMatcher... matchers) {
     return new SeriesSelector(metric, List.of(matchers), Duration.ZERO);
+  }
+
+  /**
+   * Asks a server that has the metric as a gauge, and has these labels, for the gauge, whatever
+   * series have its name. Every series passes the test, so an agent of version 5 can evaluate it.
+   */
+  public static LabelMatcher preferringGauge(List<String> labels) {
+    String condition = Stream.concat(Stream.of(IF), labels.stream()).collect(joining(" "));
+    return new LabelMatcher(GAUGE, LabelMatcher.Kind.NOT_EQUAL, condition);
+  }
+
+  /** Whether it {@linkplain #preferringGauge asks for the gauge} of a server with these labels. */
+  public boolean prefersGaugeOf(Set<String> serverLabels) {
+    return matchers.stream()
+        .filter(matcher -> matcher.label().equals(GAUGE))
+        .anyMatch(
+            it -> Stream.of(it.value().split(" ", -1)).skip(1).allMatch(serverLabels::contains));
   }
 
   @Override

@@ -173,7 +173,7 @@ public final class MissingMembers {
   }
 
   /** The gravest reason. There must be some missing. */
-  Reason reason() {
+  public Reason reason() {
     return gravest == null ? Reason.SOURCE_SILENT : gravest;
   }
 

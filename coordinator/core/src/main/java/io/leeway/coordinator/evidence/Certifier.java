@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -160,6 +161,10 @@ public final class Certifier {
             expiresUs(),
             willPass ? Reason.WARMING_UP : Reason.AMBIGUOUS_SERIES);
       }
+      Reason unguarded = whyGuardsFail(expression, groups);
+      if (unguarded != null) {
+        return Answer.unavailable(standing, instantUs, expiresUs(), unguarded);
+      }
       List<AnswerAssembler.Part> parts = new ArrayList<>(groups.size());
       for (Group group : groups) {
         int excluded = countExcluded(group);
@@ -201,6 +206,24 @@ public final class Certifier {
       return results.of(term, merged);
     }
 
+    /** Returns null if no server can have series that belong in another group than its own. */
+    private @Nullable Reason whyGuardsFail(Expression expression, List<? extends Group> groups) {
+      for (int index = expression.termsBeforeGuards(); index < expression.terms().size(); index++) {
+        for (Group group : groups) {
+          TermResult guard = resultOf(group.terms().get(index));
+          KeyedSummary counts = guard.overReported();
+          if (guard.missing() > 0) {
+            return guard.missingMembers().reason();
+          } else if (counts.unlisted() != null
+              || counts.listed().stream()
+                  .anyMatch(count -> !count.key().values().stream().allMatch(String::isEmpty))) {
+            return Reason.AMBIGUOUS_SERIES;
+          }
+        }
+      }
+      return null;
+    }
+
     /** The round may have begun while the replica was still reading the log, as after a restart. */
     private boolean isRosterOutOfDate() {
       Roster known = view.catalog().rosters().at(instantUs);
@@ -232,7 +255,8 @@ public final class Certifier {
       if (group.terms().stream().anyMatch(term -> term.isOfUnknownGauge(answeredBy))) {
         return Evaluation.unavailable(Reason.NO_MEMBERS);
       }
-      List<TermResult> terms = group.terms().stream().map(this::resultOf).toList();
+      List<TermResult> terms =
+          group.terms().stream().limit(expression.termsBeforeGuards()).map(this::resultOf).toList();
       return Evaluation.of(
           query, terms, MemberSet.countInAny(members), termsAgree(query, group), meter);
     }

@@ -183,6 +183,7 @@ public final class LiveTerm extends ResolvedTerm {
     int most = 0;
     for (LiveGroup group : groups) {
       if (!(group.query().standing().query().expression().formula() instanceof Ranking ranking)
+          || group.terms().get(0) != this
           || ranking.direction() != direction
           || !keepsOrder(ranking.operand())) {
         return 0;

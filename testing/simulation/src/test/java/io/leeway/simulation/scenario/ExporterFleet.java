@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * A cluster whose servers show the pages that a test gives them. It has no invariants of its own,
@@ -59,10 +60,15 @@ final class ExporterFleet {
   }
 
   SourceHost addServer(String id, String site) {
+    return addServer(id, site, config -> {});
+  }
+
+  SourceHost addServer(String id, String site, Consumer<SourceConfig.Builder> configure) {
     if (world.relaysOf(site).isEmpty()) {
       world.addRelay(site, OptionalLong.empty()).start();
     }
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
+    configure.accept(config);
     SourceHost host =
         world.addSource(id, config.relay(world.relaysOf(site).get(0).address()).build());
     host.addInput();
@@ -95,6 +101,16 @@ final class ExporterFleet {
         new Command.PutQuery(id, Query.parse(query)),
         outcome -> assertThat(outcome.kind()).isEqualTo(Outcome.Kind.DONE));
     runBeats(1);
+  }
+
+  /** Returns whether the catalog accepts the command. */
+  boolean submit(Command command) {
+    List<Outcome> outcomes = new ArrayList<>();
+    writes.submit(command, outcomes::add);
+    while (outcomes.isEmpty()) {
+      world.timeline().runUntil(world.timeline().nowUs() + 1_000);
+    }
+    return outcomes.get(0).kind() == Outcome.Kind.DONE;
   }
 
   void runBeats(int beats) {

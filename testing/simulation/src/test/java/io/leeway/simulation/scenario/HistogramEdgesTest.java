@@ -8,8 +8,15 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quantiles of histograms whose rank falls on or beside an unusual bucket. */
@@ -17,6 +24,15 @@ class HistogramEdgesTest {
   private static final String NEGATIVE = Buckets.negative(Buckets.SCALE, 0);
   private static final String ZERO = Buckets.zero(0);
   private static final String POSITIVE = Buckets.positive(Buckets.SCALE, 0);
+  private static final List<String> AROUND_ZERO =
+      List.of(
+          Buckets.negative(Buckets.SCALE, 9),
+          Buckets.negative(Buckets.SCALE, 1),
+          NEGATIVE,
+          ZERO,
+          POSITIVE,
+          Buckets.positive(Buckets.SCALE, 1),
+          Buckets.positive(Buckets.SCALE, 9));
 
   private final ExporterFleet fleet = new ExporterFleet(3);
   private final SourceHost server = fleet.addServer("a1", "a");
@@ -33,6 +49,54 @@ class HistogramEdgesTest {
     // There are 1,121 observations, of which the highest 1,001 are in the positive bucket.
     double median = Math.pow(2, (1121 / 2.0 - 120) / 1001 / 8);
     assertThat(fleet.answers("median", 8)).allSatisfy(answer -> assertBounded(answer, median));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aQuantileOfExponentialHistogramsIsTrueWhereverItJumpsAroundZero(long seed) {
+    Random random = new Random(seed);
+    List<SourceHost> servers =
+        List.of(server, fleet.addServer("b1", "b"), fleet.addServer("c1", "c"));
+    double q = List.of(0.1, 0.5, 0.9).get(random.nextInt(3));
+    fleet.put("q", "histogram_quantile(" + q + ", sum(offset)) within 1% or 0.001");
+
+    for (int jump = 0; jump < 12; jump++) {
+      double[] totals = new double[AROUND_ZERO.size()];
+      for (SourceHost one : servers) {
+        Map<String, Double> counts = new HashMap<>();
+        for (int bucket = 0; bucket < totals.length; bucket++) {
+          if (AROUND_ZERO.get(bucket).equals(ZERO) || random.nextInt(3) > 0) {
+            double count = Math.pow(1000, random.nextDouble());
+            counts.put(AROUND_ZERO.get(bucket), count);
+            totals[bucket] += count;
+          }
+        }
+        fleet.show(one, "offset", "bucket", counts);
+      }
+      double truth = quantileOf(q, totals);
+      for (Answer answer : fleet.answers("q", 3)) {
+        Range range = answer.range() == null ? Range.ALL : answer.range();
+        assertThat(truth).isBetween(range.lo() - 1e-9, range.hi() + 1e-9);
+      }
+      assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("histogram.seeds", 10));
+  }
+
+  /** Interpolates exponentially between the edges of the bucket, as Prometheus does. */
+  private static double quantileOf(double q, double[] counts) {
+    double rank = q * Arrays.stream(counts).sum();
+    int bucket = 0;
+    while (rank > counts[bucket]) {
+      rank -= counts[bucket++];
+    }
+    String[] edges = AROUND_ZERO.get(bucket).split(",", -1);
+    double lo = Double.parseDouble(edges[0]);
+    double hi = Double.parseDouble(edges[1]);
+    return lo == hi ? lo : lo * Math.pow(hi / lo, rank / counts[bucket]);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script in src/test/resources/queries. docs/queries.md describes their language. */
 class QueryScriptsTest {
@@ -42,6 +43,24 @@ class QueryScriptsTest {
         """;
 
     assertThatThrownBy(() -> run("wrong", script)).hasMessageContaining("wrong, line 5");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 731: another server's label decides between a gauge and series of its name")
+  void aLabelMeansTheSameToAServerThatHasBothAGaugeAndSeries() {
+    run(
+        "hidden gauge",
+        """
+        metric inflight 0 1000 1
+        page a inflight{code=500}=10 inflight{code=200}=5
+        source a site=ams inflight=15
+        query before sum(inflight{site="ams", code!="500"}) within 1
+        source b site=fra code=x inflight=1
+        query after sum(inflight{site="ams", code!="500"}) within 1
+        beat 3
+        expect before: bounded, holds 5
+        expect after: bounded, holds 5
+        """);
   }
 
   private static void run(String name, String text) {

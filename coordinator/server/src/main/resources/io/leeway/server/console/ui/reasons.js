@@ -37,7 +37,7 @@ const REASONS = {
   ambiguous_series: {
     title: "Ambiguous series",
     meaning:
-      "On some server, several series stand where the expression needs one, or a label that it is grouped by is lacking.",
+      "On some server, several series stand where the expression needs one, or have a label that it is grouped by.",
     advice: "Add matchers, aggregate the series first, or give the server the label.",
   },
   over_limit: {
