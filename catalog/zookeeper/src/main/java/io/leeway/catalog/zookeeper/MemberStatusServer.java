@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -43,6 +44,7 @@ final class MemberStatusServer implements AutoCloseable {
   private final ServerSocket socket;
   private final @Nullable SSLContext tls;
   private final Handshakes handshakes;
+  private volatile CompletableFuture<?> accepting = CompletableFuture.completedFuture(null);
 
   /** Takes the port. Those who ask are kept waiting until {@link #serve}. */
   MemberStatusServer(int id, InetSocketAddress address, @Nullable SSLContext tls)
@@ -82,12 +84,16 @@ final class MemberStatusServer implements AutoCloseable {
   }
 
   void serve(Source source) {
-    Threads.daemon("catalog-status-" + id, () -> answerAll(source)).start();
+    accepting =
+        CompletableFuture.runAsync(
+            () -> answerAll(source), task -> Threads.daemon("catalog-status-" + id, task).start());
   }
 
+  /** Returns once the port is free, which it is not while a thread still waits there. */
   @Override
   public void close() throws IOException {
     socket.close();
+    accepting.join();
   }
 
   private static MemberStatus readStatus(DataInputStream in) throws IOException {

@@ -215,8 +215,6 @@ class BadDisksTest {
         members.start(1, 2);
         members.awaitCaughtUp(1, 2);
       }
-      // A port that is being closed may take one more caller.
-      MemberStatusServer.ask(3, members.config(3).statusAddress(3), null);
 
       members.start(3);
       members.awaitCaughtUp(3);
@@ -241,7 +239,6 @@ class BadDisksTest {
         third.serve(() -> new MemberStatus(1, 1, 0));
         members.assertAllHave("ours");
       }
-      MemberStatusServer.ask(3, members.config(3).statusAddress(3), null);
 
       members.start(3);
       members.awaitCaughtUp(3);

@@ -38,10 +38,18 @@ class RollCallTest {
     assertThat(guard.approve(2)).isPresent();
 
     fourth.close();
-    // A port that is being closed may take one more caller.
-    MemberStatusServer.ask(4, config.statusAddress(4), null);
 
     assertThat(guard.approve(2)).isEmpty();
+  }
+
+  @Test
+  void aStatusPortIsFreeOnceItIsClosed() throws IOException {
+    MemberConfig config = new MemberConfig(1, Ports.forMembers(1), dir, false);
+    for (int i = 0; i < 100; i++) {
+      MemberStatusServer server = answerFor(1, config, () -> MemberStatus.EMPTY);
+      assertThat(MemberStatusServer.ask(1, config.statusAddress(1), null)).isPresent();
+      server.close();
+    }
   }
 
   @Test
