@@ -1,19 +1,28 @@
-# Bug 120: the log ends at 2^31 entries
+# Bug 120: the log ended at 2^31 entries
 
-This bug is open.
+## How it showed
 
-## How it shows
+It was found by reading. At ten entries a second the log would end after 6.8 years, and one write token at 700 a second would end it in 35 days.
+In a test that moved the count to its end, no further entry was taken.
 
-ZooKeeper numbers sequential nodes in 31 bits. At ten entries a second the log ends after 6.8 years, and one write token at 700 a second ends it in 35 days.
-`EndOfLogTest.anotherEntryIsTaken` moves the count to its end, and is expected to fail.
+## The cause
 
-## What has been done
+An entry is a sequential node, and ZooKeeper numbers the children of one node in 31 bits. One more would wrap the count round in the leader's digest and not in the data,
+so every member would [take its folder for damaged](bug-104-hole-in-one-disk.md).
 
-An entry beyond the end would wrap the count round in the leader's digest and not in the data, so every member would [take its folder for damaged](bug-104-hole-in-one-disk.md).
-Coordinators therefore stop appending a million entries before the end, and log why. Reads go on, so a backup can be taken and restored into a new catalog.
-`EndOfLogTest.itCanStillBeReadForABackup` shows that.
+## The fix
 
-## What is left
+The log is cut into volumes of a fixed length, a million short of that limit. The first is the old node, so nothing changes until it is full. A coordinator appends to the volume
+that follows the last entry it has read, and makes that volume if it is missing. A confirmation reads on through any volume that is full.
 
-The log must go on under a new node. Sealing the old one has to be atomic with respect to appends, and the watches, the confirmations and `HistoryCheck` must follow.
-That needs a protocol version of its own, since a coordinator of an earlier release would go on reading the old node.
+To seal a full volume would have to be atomic with respect to appends. It is not needed: what a late writer adds beyond the fixed length is no entry for any reader,
+and its coordinator sends it again, as it does any append that was lost.
+
+## The test
+
+`EndOfLogTest` starts two entries before the end. It writes, reads, restarts and compacts across it, and adds a late write to the full volume.
+
+## What it cost
+
+Each session has a second watch. A change of volume costs the writes in flight one retry, and the late ones stay in ZooKeeper. A coordinator of an earlier release knows only the
+first volume, so a catalog must be upgraded before it has had 2,146,483,647 entries.

@@ -72,8 +72,8 @@ final class Confirmations {
     session
         .confirm()
         .thenAccept(
-            log -> {
-              onReply(token, Nodes.lastIndex(log));
+            lastIndex -> {
+              onReply(token, lastIndex);
               maybeSend(session);
             });
   }

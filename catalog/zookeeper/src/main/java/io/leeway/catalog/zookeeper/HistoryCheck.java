@@ -63,12 +63,15 @@ final class HistoryCheck {
     CompletableFuture<Long> ensembleSize = Request.ensembleSize().sendTo(member);
     // A write, so that a member that only lags is not taken for one that has lost writes. The read
     // is handled after it.
-    CompletableFuture<Stat> written = Request.confirmation().sendTo(member);
+    CompletableFuture<Long> written = Request.confirmation(0).sendTo(member);
+    CompletableFuture<Stat> log = Request.stat(Nodes.LOG).sendTo(member);
     CompletableFuture<Stat> root = Request.stat(Nodes.ROOT).sendTo(member);
     Stat now = member.exists(Nodes.entry(Math.max(1, delivered.index())), false);
-    Stat log = Request.await(written);
+    long lastIndex = Request.await(written);
     long epoch = ZxidUtils.getEpochFromZxid(Request.await(root).getMzxid());
-    HistoryId shown = new HistoryId(log.getCtime(), epoch / StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS);
+    HistoryId shown =
+        new HistoryId(
+            Request.await(log).getCtime(), epoch / StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS);
     // The first to answer names the history, so it must not be a catalog apart from most members.
     long size = Request.await(ensembleSize);
     if (size > 0 && 2 * size < members) {
@@ -85,7 +88,7 @@ final class HistoryCheck {
             : now.getCzxid() == then.getCzxid();
     boolean unchanged =
         shown.foundedAtMs() == history().foundedAtMs()
-            && Nodes.lastIndex(log) >= delivered.index()
+            && lastIndex >= delivered.index()
             && sameEntry;
     if (!unchanged) {
       shunned.put(name, delivered);
@@ -93,6 +96,6 @@ final class HistoryCheck {
     }
     shunned.remove(name);
     history.updateAndGet(known -> shown.supersedes(known) ? shown : known);
-    return OptionalLong.of(Nodes.lastIndex(log));
+    return OptionalLong.of(lastIndex);
   }
 }

@@ -52,8 +52,8 @@ final class MemberCheck {
     }
     CompletableFuture<Boolean> serving =
         session
-            .send(Request.confirmation())
-            .handle((stat, failure) -> failure == null)
+            .send(Request.confirmation(session.lastIndex()))
+            .handle((index, failure) -> failure == null)
             .completeOnTimeout(false, SURVEY_WAIT_US, TimeUnit.MICROSECONDS);
     return maybeReadCertificate(nowUs).thenCompose(read -> serving).thenApply(this::health);
   }

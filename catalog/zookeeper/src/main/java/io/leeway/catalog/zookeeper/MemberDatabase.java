@@ -72,7 +72,7 @@ final class MemberDatabase extends ZKDatabase {
     if (log != null) {
       Stat stat = new Stat();
       log.copyStat(stat);
-      if (Nodes.lastIndex(stat) > 0) {
+      if (Nodes.childrenEver(stat) > 0) {
         catalogId = stat.getCtime();
       }
     }

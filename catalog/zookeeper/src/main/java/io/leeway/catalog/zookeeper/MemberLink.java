@@ -176,8 +176,10 @@ final class MemberLink implements AutoCloseable {
    */
   private OptionalLong prepare(Session session) throws KeeperException, InterruptedException {
     ZooKeeper zooKeeper = session.zooKeeper();
-    CompletableFuture<String> watching =
-        Request.watch(Nodes.LOG, event -> onLogEvent(session, event)).sendTo(zooKeeper);
+    Watcher watcher = event -> onLogEvent(session, event);
+    CompletableFuture<String> watching = Request.watch(Nodes.LOG, watcher).sendTo(zooKeeper);
+    CompletableFuture<String> watchingLater =
+        Request.watch(Nodes.LATER_VOLUMES, watcher).sendTo(zooKeeper);
     OptionalLong lastIndex;
     try {
       lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper);
@@ -186,6 +188,7 @@ final class MemberLink implements AutoCloseable {
       lastIndex = historyCheck.lastIndexIfUnchanged(connectString, zooKeeper);
     }
     Request.await(watching);
+    Request.await(watchingLater);
     return lastIndex;
   }
 
@@ -201,9 +204,8 @@ final class MemberLink implements AutoCloseable {
   }
 
   private void onLogEvent(Session session, WatchedEvent event) {
-    if (event.getType() == Watcher.Event.EventType.NodeCreated
-        && event.getPath().startsWith(Nodes.ENTRY_PREFIX)) {
-      events.onEntry(session, Nodes.indexOf(event.getPath()));
+    if (event.getType() == Watcher.Event.EventType.NodeCreated) {
+      events.onEntry(session, Nodes.indexShownBy(event.getPath()));
     }
   }
 }

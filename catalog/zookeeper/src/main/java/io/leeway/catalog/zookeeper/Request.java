@@ -3,6 +3,7 @@ package io.leeway.catalog.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import io.leeway.catalog.zookeeper.Nodes.Volume;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -101,15 +102,17 @@ interface Request<T> {
   }
 
   /**
-   * A write that changes nothing, and a read of the log's node. A member handles a session's
+   * A write that changes nothing, and a read of the log's last index. A member handles a session's
    * requests in order, so the read counts every entry that was committed before the write. The
    * write is to a node that nobody watches, or every member would announce it to every coordinator.
+   *
+   * @param knownIndex an index that the member is known to have reached, or zero
    */
-  static Request<Stat> confirmation() {
+  static Request<Long> confirmation(long knownIndex) {
     return (session, reply) -> {
       CompletableFuture<Stat> written =
           write(Nodes.ROOT, new byte[0], Nodes.ANY_VERSION).sendTo(session);
-      CompletableFuture<Stat> read = stat(Nodes.LOG).sendTo(session);
+      CompletableFuture<Long> read = lastIndex(Volume.of(knownIndex + 1)).sendTo(session);
       written.whenComplete(
           (root, failure) -> {
             if (failure == null) {
@@ -119,6 +122,25 @@ interface Request<T> {
             }
           });
     };
+  }
+
+  /** Reads the index of the log's last entry, given that all volumes before this one are full. */
+  private static Request<Long> lastIndex(Volume volume) {
+    return (session, reply) ->
+        stat(volume.path())
+            .sendTo(session)
+            .whenComplete(
+                (stat, failure) -> {
+                  if (failure instanceof KeeperException.NoNodeException && volume.number() > 0) {
+                    reply.complete(volume.entriesBefore());
+                  } else if (failure != null) {
+                    reply.completeExceptionally(failure);
+                  } else if (volume.lastIndex(stat) == volume.end()) {
+                    lastIndex(volume.next()).send(session, reply);
+                  } else {
+                    reply.complete(volume.lastIndex(stat));
+                  }
+                });
   }
 
   /** Deletes all of the nodes, or none. */

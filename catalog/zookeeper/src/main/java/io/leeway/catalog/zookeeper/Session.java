@@ -8,7 +8,6 @@ import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.data.Stat;
 
 /**
  * One connection to one member: how much of the log that member is known to have, and how quickly
@@ -64,11 +63,11 @@ final class Session {
   }
 
   /** A read goes ahead of the confirmation, to measure the link by itself. */
-  CompletableFuture<Stat> confirm() {
+  CompletableFuture<Long> confirm() {
     long sentUs = Clock.SYSTEM.monotonicUs();
     send(Request.stat(Nodes.LOG))
         .thenRun(() -> toMember.onSample(Clock.SYSTEM.monotonicUs() - sentUs));
-    CompletableFuture<Stat> written = send(Request.confirmation());
+    CompletableFuture<Long> written = send(Request.confirmation(lastIndex));
     written.thenRun(() -> throughQuorum.onSample(Clock.SYSTEM.monotonicUs() - sentUs));
     return written;
   }

@@ -3,6 +3,7 @@ package io.leeway.catalog.zookeeper;
 import static io.leeway.catalog.zookeeper.Request.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.leeway.catalog.zookeeper.Nodes.Volume;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -126,7 +127,7 @@ final class Snapshots {
   }
 
   private int spareEntriesUpTo(long lastIndex) throws KeeperException, InterruptedException {
-    long firstIndex = Nodes.firstIndex(await(ensemble.call(Request.stat(Nodes.LOG))));
+    long firstIndex = firstIndexIn(Volume.of(lastIndex));
     List<CompletableFuture<Stat>> newestFirst =
         LongStream.iterate(lastIndex, index -> index >= firstIndex, index -> index - 1)
             .limit(SPARE_ENTRIES)
@@ -143,8 +144,20 @@ final class Snapshots {
   }
 
   private void dropEntriesUpTo(long lastIndex) throws KeeperException, InterruptedException {
-    Stat log = await(ensemble.call(Request.stat(Nodes.LOG)));
-    for (long from = Nodes.firstIndex(log); from <= lastIndex; from += DELETIONS_AT_ONCE) {
+    for (Volume volume = new Volume(0);
+        volume.entriesBefore() < lastIndex;
+        volume = volume.next()) {
+      dropEntries(firstIndexIn(volume), Math.min(lastIndex, volume.end()));
+    }
+  }
+
+  private long firstIndexIn(Volume volume) throws KeeperException, InterruptedException {
+    return volume.firstIndex(await(ensemble.call(Request.stat(volume.path()))));
+  }
+
+  private void dropEntries(long firstIndex, long lastIndex)
+      throws KeeperException, InterruptedException {
+    for (long from = firstIndex; from <= lastIndex; from += DELETIONS_AT_ONCE) {
       long to = Math.min(lastIndex, from + DELETIONS_AT_ONCE - 1);
       List<String> paths = LongStream.rangeClosed(from, to).mapToObj(Nodes::entry).toList();
       await(ensemble.call(Request.delete(paths)));

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.HistoryId;
+import io.leeway.catalog.zookeeper.Nodes.Volume;
 import io.leeway.catalog.zookeeper.Snapshots.Snapshot;
 import io.leeway.security.Credentials;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -41,16 +41,9 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
   /** Further appends are dropped, like any that are lost on the way. */
   private static final int MAX_APPENDS_IN_FLIGHT = 64;
 
-  /**
-   * ZooKeeper numbers entries in 31 bits, and one more would damage its data. Appends stop well
-   * before, since others may be in flight, and a backup can still be taken.
-   */
-  private static final long LAST_INDEX = Integer.MAX_VALUE - 1_000_000;
-
   /** How long a coordinator has to reach a history that another has read, and to check its own. */
   private static final int LATER_HISTORY_GRACE_S = 3;
 
-  private final AtomicBoolean reportedFull = new AtomicBoolean();
   private final ScheduledExecutorService loop = Threads.loop("catalog-log");
   private final ExecutorService snapshotThread = Threads.loop("catalog-snapshots");
   private final Ensemble ensemble = new Ensemble(loop);
@@ -141,14 +134,11 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
       throw new IllegalArgumentException(
           "an entry may have " + MAX_ENTRY_BYTES + " bytes, not " + entry.length);
     }
-    if (historyCheck.deliveredIndex() >= LAST_INDEX) {
-      if (!reportedFull.getAndSet(true)) {
-        LOG.error("The catalog's log is full. Back it up, and restore it into a new catalog.");
-      }
-    } else if (appendPermits.tryAcquire()) {
+    if (appendPermits.tryAcquire()) {
+      Volume volume = Volume.of(historyCheck.deliveredIndex() + 1);
       ensemble
-          .call(Request.create(Nodes.ENTRY_PREFIX, entry, CreateMode.PERSISTENT_SEQUENTIAL))
-          .whenComplete((path, failure) -> onAppended(failure));
+          .call(Request.create(volume.entryPrefix(), entry, CreateMode.PERSISTENT_SEQUENTIAL))
+          .whenComplete((path, failure) -> onAppended(volume, failure));
     }
   }
 
@@ -177,11 +167,22 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     loop.shutdownNow();
   }
 
-  private void onAppended(@Nullable Throwable failure) {
+  private void onAppended(Volume volume, @Nullable Throwable failure) {
     appendPermits.release();
-    if (failure != null && !(failure instanceof KeeperException.OperationTimeoutException)) {
+    if (failure instanceof KeeperException.NoNodeException && volume.number() > 0) {
+      begin(volume);
+    } else if (failure != null && !(failure instanceof KeeperException.OperationTimeoutException)) {
       LOG.warn("The catalog refused an entry: {}", failure.getMessage());
     }
+  }
+
+  /** Either node may exist already. If one is still missing, the next append brings us back. */
+  private void begin(Volume volume) {
+    ensemble
+        .call(Request.create(Nodes.LATER_VOLUMES, new byte[0], CreateMode.PERSISTENT))
+        .whenComplete(
+            (path, failure) ->
+                ensemble.call(Request.create(volume.path(), new byte[0], CreateMode.PERSISTENT)));
   }
 
   private void maybeCurrent() {
