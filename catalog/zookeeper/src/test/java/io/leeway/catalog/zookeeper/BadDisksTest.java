@@ -303,9 +303,10 @@ class BadDisksTest {
     Files.write(log, bytes);
   }
 
+  /** Zeros follow the records, unless the log has been truncated. */
   private static int endOfRecords(byte[] log) {
     int start = LOG_HEADER_BYTES;
-    while (recordAfter(start, log) > start + RECORD_FRAME_BYTES) {
+    while (start < log.length && recordAfter(start, log) > start + RECORD_FRAME_BYTES) {
       start = recordAfter(start, log);
     }
     return start;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The members of one catalog inside this process, and their folders. */
@@ -128,9 +129,13 @@ final class LocalMembers implements AutoCloseable {
     return copy;
   }
 
+  /** Stops all at once, or those that are left would hold another election. */
   @Override
   public void close() {
-    List.copyOf(running.keySet()).parallelStream().map(running::get).forEach(CatalogMember::close);
+    running.values().stream()
+        .map(member -> CompletableFuture.runAsync(member::close, task -> new Thread(task).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
     running.clear();
   }
 }
