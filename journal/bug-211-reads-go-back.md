@@ -4,8 +4,14 @@
 
 **Cause.** A read returned whatever its coordinator had, and could not say what its client had seen.
 
-**Fix.** A read waits for the last instant for which the query is due, since no coordinator can have answered a later one. The reply that there is no answer is stamped with that instant. With `after_us` or `Last-Event-ID` a read waits only for that. The libraries keep order themselves, so only their first read of a query waits. An instant between beats that another coordinator began counts only if this one has heard of it, so a plain client should send `after_us` after a fresh read.
+**Fix.** A read waits for the last beat's answer, since no coordinator can have answered a later beat. An answer for an instant between beats is given only once the catalog has recorded that instant, in `ReadInstants`.
+Every read checks the catalog first, so a later one waits for that instant too, and asks for a fresh answer if it must. The reply that there is no answer is stamped likewise.
+With `after_us` or `Last-Event-ID` a read waits only for that, and records nothing. The libraries keep order themselves, so only their first read of a query waits.
 
-**Cost.** A plain read that comes between a beat and its answer waits for that answer: up to 1.1 s when members are missing. It fails with a 503 if none comes in 3 s.
+**The attack.** The first fix counted the instants between beats that a coordinator had itself heard of. After a pause of 0.7 s, 10 of 12 reads of a query with `every 200ms` went back, and so did a read that followed a
+fresh one, or a longer lease, and a restart. It also waited for instants that nobody would ever answer, such as a retry that failed. The record in the catalog mends all that, and a change of the lease counts as a read of every query.
 
-**Tests.** `ReadOrderTest`.
+**Cost.** A plain read that comes between a beat and its answer waits for that answer: up to 1.1 s when members are missing. It fails with a 503 if none comes in 3 s. The first plain read of each answer between beats
+takes an entry in the log. Until every coordinator has version 6, only beats are kept in order.
+
+**Tests.** `ReadOrderTest` and `ReadInstantsTest`.

@@ -10,6 +10,7 @@ import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordEpisodes;
+import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
@@ -53,6 +54,7 @@ record CatalogChangeRouter(
       syncChangedQueries();
     } else if (!(command instanceof Refuse
         || command instanceof RecordEpisodes
+        || command instanceof RecordRead
         || command instanceof FleetChange.MarkOutliers
         || command instanceof TimeChange.SettleRoster)) {
       budget.setCapacity(capacity.get());

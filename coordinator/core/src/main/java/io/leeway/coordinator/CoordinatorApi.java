@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Placement;
+import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
@@ -36,6 +37,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
@@ -209,14 +211,27 @@ public final class CoordinatorApi {
   }
 
   /**
-   * The last instant for which a query is due, by the earliest and by the latest that the time may
-   * be. No coordinator has yet answered it for an instant beyond the second.
+   * The last beat, or the later instant of a {@link #recordRead recorded read}, by the earliest and
+   * by the latest that the time may be.
    */
   public TimeInterval lastInstantOf(String queryId) {
     TimeInterval now = wallClock.read().time();
+    Timetable timetable = catalog().settings().timetable();
+    long readUs = catalog().readInstants().latestUs(queryId, now.latestUs());
     return new TimeInterval(
-        rounds.lastInstantOf(queryId, now.earliestUs()),
-        rounds.lastInstantOf(queryId, now.latestUs()));
+        Math.max(readUs, timetable.beatAtOrBefore(now.earliestUs())),
+        Math.max(readUs, timetable.beatAtOrBefore(now.latestUs())));
+  }
+
+  /** Calls back with true once no coordinator would give a later read an older answer than this. */
+  public void recordRead(Answer answer, Consumer<Boolean> done) {
+    RecordRead read = new RecordRead(answer.query(), answer.timestampUs());
+    if (catalog().version() < read.minVersion()
+        || read.instantUs() <= lastInstantOf(read.query()).earliestUs()) {
+      done.accept(true);
+    } else {
+      replica.submit("", read, outcome -> done.accept(outcome.kind() == Outcome.Kind.DONE));
+    }
   }
 
   /**

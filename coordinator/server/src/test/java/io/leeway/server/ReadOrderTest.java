@@ -4,6 +4,7 @@ import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.client.LeewayClient;
+import io.leeway.client.Settings;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.Http.Reply;
@@ -39,6 +40,44 @@ class ReadOrderTest {
 
       host.close();
       Http restarted = new Http(cluster.coordinator("c1").httpAddress());
+      assertThat(timestampOf(restarted, ANSWER)).isGreaterThanOrEqualTo(seenUs);
+    }
+  }
+
+  @Test
+  void aReadFollowsAFreshAnswerThatItsCoordinatorNeverHeardOf(@TempDir Path dir) throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      client.putMetric(Cluster.LOAD);
+      client.putQuery("total", "sum(load) within 1");
+      // Beats are then so rare that the next one is unlikely to hide a step back.
+      client.putSettings(new Settings(60_000, 0, 1));
+      long freshUs = timestampOf(new Http(host.httpAddress()), ANSWER + "?fresh=true");
+
+      host.close();
+      Http restarted = new Http(cluster.coordinator("c1").httpAddress());
+
+      assertThat(timestampOf(restarted, ANSWER)).isGreaterThanOrEqualTo(freshUs);
+    }
+  }
+
+  @Test
+  void aReadFollowsTheBeatsOfTheFormerLease(@TempDir Path dir) throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      client.putMetric(Cluster.LOAD);
+      long putUs = Clock.SYSTEM.wallUs();
+      client.putQuery("total", "sum(load) within 1");
+      Http http = new Http(host.httpAddress());
+      long seenUs =
+          await(() -> timestampOf(http, ANSWER), us -> us > putUs + Timetable.DEFAULT.beatUs());
+      client.putSettings(new Settings(60_000, 0, 1));
+
+      host.close();
+      Http restarted = new Http(cluster.coordinator("c1").httpAddress());
+
       assertThat(timestampOf(restarted, ANSWER)).isGreaterThanOrEqualTo(seenUs);
     }
   }

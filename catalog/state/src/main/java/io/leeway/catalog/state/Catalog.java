@@ -70,6 +70,7 @@ public final class Catalog {
   private final Placement placement;
   private final KnownRelays knownRelays = new KnownRelays();
   private final Episodes episodes = new Episodes();
+  private final ReadInstants readInstants = new ReadInstants();
   private List<String> lastCorrected = List.of();
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
@@ -167,6 +168,10 @@ public final class Catalog {
 
   public KnownRelays knownRelays() {
     return knownRelays;
+  }
+
+  public ReadInstants readInstants() {
+    return readInstants;
   }
 
   public Episodes episodes() {
@@ -282,8 +287,11 @@ public final class Catalog {
     } else if (command instanceof RecordEpisodes changes) {
       episodes.record(changes, queries.byId());
       return Outcome.done(revision);
+    } else if (command instanceof RecordRead read) {
+      readInstants.record(read, stampUs, settings.timetable());
+      return Outcome.done(revision);
     } else if (command instanceof Configure configure) {
-      return configure(configure.settings());
+      return configure(configure.settings(), stampUs);
     } else if (command instanceof CompleteLeaseChange complete) {
       return complete(complete);
     } else if (command instanceof DeclareMetric declare) {
@@ -327,10 +335,13 @@ public final class Catalog {
                     users.size()));
   }
 
-  private Outcome configure(Settings next) {
+  private Outcome configure(Settings next, long stampUs) {
     if (!next.timetable().equals(settings.timetable())) {
       LeaseChange change = new LeaseChange(revision, settings.timetable());
       leaseChange = leaseChange == null ? change : change.after(leaseChange);
+      if (version >= Versions.V6) {
+        readInstants.onLeaseChanged(stampUs);
+      }
     }
     settings = next;
     return Outcome.done(revision);
@@ -424,6 +435,7 @@ public final class Catalog {
     fleet.writeExpectedLabels(out.unsigned(version));
     if (written >= Versions.V6) {
       writeOrder.write(out);
+      readInstants.write(out);
       episodes.write(out);
     }
     return out.toBytes();
@@ -460,6 +472,7 @@ public final class Catalog {
     }
     if (in.version() >= Versions.V6) {
       catalog.writeOrder.read(in);
+      catalog.readInstants.read(in);
       catalog.episodes.read(in);
     }
     return catalog;

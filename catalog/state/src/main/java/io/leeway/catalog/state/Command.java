@@ -59,6 +59,7 @@ public interface Command extends MessageCodec.Message {
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()))
           .with(90, BeginWrite.class, in -> new BeginWrite(in.choice(BeginWrite.Scope.values())))
           .with(91, RestoreRetired.class, in -> new RestoreRetired(in.list(Member::read)))
+          .with(92, RecordRead.class, RecordRead::read)
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))
           .with(61, ForgetRelay.class, in -> new ForgetRelay(in.text(), in.text()))
           .with(85, SettleRoster.class, in -> new SettleRoster(in.unsigned(), in.signed()))

@@ -80,6 +80,7 @@ public final class RandomCommands {
         () -> new Command.Enrol(zone(), some(this::member)),
         () -> new Command.Retire(sources()),
         () -> new Command.Configure(settings()),
+        () -> new RecordRead(name("q"), instantUs()),
         () -> new Command.BeginWrite(pick(Command.BeginWrite.Scope.values())),
         () ->
             new FleetChange.StartMaintenance(name("w"), sources(), selector(), lengthUs(), owner()),

@@ -79,10 +79,6 @@ final class Round {
     return queries.isBeat();
   }
 
-  boolean includes(LiveQuery query) {
-    return queries.includes(query);
-  }
-
   Roster roster() {
     return own.roster();
   }

@@ -53,19 +53,6 @@ public final class Rounds {
         * AnswerTimes.FRESH_GRID_US;
   }
 
-  /**
-   * The last instant up to this one for which a query is due: a beat, or one that was asked for.
-   */
-  public long lastInstantOf(String queryId, long untilUs) {
-    long beatUs = timetable().beatAtOrBefore(untilUs);
-    LiveQuery query = registry.query(queryId);
-    return rounds.subMap(beatUs, false, untilUs, true).descendingMap().values().stream()
-        .filter(round -> query != null && round.includes(query))
-        .mapToLong(Round::instantUs)
-        .findFirst()
-        .orElse(beatUs);
-  }
-
   public void onRefresh(Refresh refresh, TimeFix now) {
     Round round = want(refresh, now);
     LiveQuery query = registry.query(refresh.query());

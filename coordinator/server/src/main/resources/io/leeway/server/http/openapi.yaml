@@ -107,7 +107,7 @@ paths:
           in: query
           description: >-
             Wait for an answer that is no older than this. Without it, the read waits for the last
-            instant that any coordinator may have answered.
+            beat, or for any later instant that such a read was given.
           schema: {type: integer, format: int64}
         - $ref: "#/components/parameters/LastEventId"
         - $ref: "#/components/parameters/Stale"

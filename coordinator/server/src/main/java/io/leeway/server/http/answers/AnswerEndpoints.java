@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.Snapshot;
 import io.leeway.server.http.request.ApiClock;
@@ -37,7 +38,14 @@ public final class AnswerEndpoints {
 
   record HistoryJson(String query, List<Point> answers) {}
 
-  private record Reading(TimeInterval lastInstant, Snapshot latest) {}
+  private record Reading(TimeInterval lastInstant, Timetable timetable, Snapshot latest) {
+    static Reading take(CoordinatorApi api, String id) {
+      return new Reading(
+          api.lastInstantOf(id),
+          api.catalog().settings().timetable(),
+          Snapshot.take(api, Set.of(id)));
+    }
+  }
 
   private record Refresh(long instantUs, Snapshot latest) {}
 
@@ -120,11 +128,27 @@ public final class AnswerEndpoints {
     return gateway
         .requireQuery(id)
         .compose(exists -> fresh ? fresh(id, afterUs.orElse(0)) : inOrder(id, afterUs))
+        .compose(answer -> afterUs.isPresent() ? Future.succeededFuture(answer) : recorded(answer))
         .map(answer -> reply(request, answer));
   }
 
   private Future<Answer> current(String id) {
     return gateway.snapshot(Set.of(id)).map(snapshot -> usable(id, snapshot));
+  }
+
+  /** The reader's next request may go to a coordinator that has not heard of this instant. */
+  private Future<Answer> recorded(Answer answer) {
+    if (!Snapshot.wasPublished(answer)) {
+      return Future.succeededFuture(answer);
+    }
+    Future<Boolean> recorded = gateway.visit((api, reply) -> api.recordRead(answer, reply));
+    return recorded.map(
+        done -> {
+          if (!done) {
+            throw ApiException.unavailable("cannot reach the catalog");
+          }
+          return answer;
+        });
   }
 
   private static OptionalLong afterUs(ApiRequest request) {
@@ -136,14 +160,10 @@ public final class AnswerEndpoints {
    * A client that does not say what it has seen may have seen whatever any coordinator has given.
    */
   private Future<Answer> inOrder(String id, OptionalLong afterUs) {
-    Set<String> ids = Set.of(id);
     Future<Reading> taken =
         gateway.visit(
             (api, reply) ->
-                api.whenAnswered(
-                    ids,
-                    () ->
-                        reply.accept(new Reading(api.lastInstantOf(id), Snapshot.take(api, ids)))));
+                api.whenAnswered(Set.of(id), () -> reply.accept(Reading.take(api, id))));
     return taken.compose(
         reading -> {
           Answer answer = usable(id, reading.latest());
@@ -152,9 +172,13 @@ public final class AnswerEndpoints {
             answer = standIn(reading, answer);
           }
           long floorUs = afterUs.orElse(reading.lastInstant().latestUs());
-          return answer.timestampUs() >= floorUs
-              ? Future.succeededFuture(answer)
-              : freshReads.next(id, floorUs);
+          if (answer.timestampUs() >= floorUs) {
+            return Future.succeededFuture(answer);
+          }
+          // A beat's answer comes unasked, but this coordinator may have missed any other instant.
+          return reading.timetable().isBeat(floorUs)
+              ? freshReads.next(id, floorUs)
+              : fresh(id, floorUs);
         });
   }
 
