@@ -77,11 +77,34 @@ class RandomCommandsTest {
     assertThat(restarted.toSnapshot()).as("%s: %s", seed, command).isEqualTo(replayed.toSnapshot());
     if (outcome.kind() != Kind.DONE) {
       Catalog untouched = read(before);
-      apply(untouched, new Command.Refuse(), stampUs);
+      Command refusal = keptOneRoster ? refusalOfVersion5(command) : new Command.Refuse();
+      assertThat(apply(untouched, refusal, stampUs).kind()).isNotEqualTo(Kind.DONE);
       assertThat(replayed.toSnapshot())
           .as("%s: the refused %s", seed, command)
           .isEqualTo(untouched.toSnapshot());
     }
+  }
+
+  /**
+   * Version 5 reviews the zones' successors after any command about coordinators, even a refused
+   * one. Its replicas must go on agreeing, so that review is all that such a refusal may change.
+   */
+  private static Command refusalOfVersion5(Command refused) {
+    if (refused instanceof Command.Adopt adopt) {
+      return new Command.Adopt("nobody", "nobody", adopt.zone());
+    } else if (refused instanceof Command.Avoid avoid) {
+      return new Command.Adopt("nobody", "nobody", avoid.zone());
+    }
+    boolean isOfCoordinators =
+        refused instanceof Command.Announce
+            || refused instanceof Command.DeclareHeap
+            || refused instanceof Command.Activate
+            || refused instanceof Command.Evict
+            || refused instanceof Command.Drain
+            || refused instanceof Command.Measure
+            || refused instanceof Command.Move
+            || refused instanceof Command.Forget;
+    return isOfCoordinators ? new Command.Forget("nobody") : new Command.Refuse();
   }
 
   private static Outcome apply(Catalog catalog, Command command, long stampUs) {
