@@ -19,6 +19,7 @@ import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.episode.EpisodeRecorder;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -38,6 +39,7 @@ record CatalogChangeRouter(
     TermRegistry registry,
     Rounds rounds,
     LatestAnswers latestAnswers,
+    EpisodeRecorder episodes,
     Sharing sharing,
     Peers peers,
     Failover failover,
@@ -52,8 +54,9 @@ record CatalogChangeRouter(
       syncQuery(delete.id());
     } else if (command instanceof TimeChange.RescheduleQueries) {
       syncChangedQueries();
+    } else if (command instanceof RecordEpisodes recorded) {
+      episodes.onRecorded(recorded);
     } else if (!(command instanceof Refuse
-        || command instanceof RecordEpisodes
         || command instanceof RecordRead
         || command instanceof FleetChange.MarkOutliers
         || command instanceof TimeChange.SettleRoster)) {

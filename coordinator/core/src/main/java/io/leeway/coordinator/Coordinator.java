@@ -147,8 +147,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    LatestAnswers latestAnswers =
-        new LatestAnswers(estimator, clock, wallClock::steps, new EpisodeRecorder(replica));
+    EpisodeRecorder episodes = new EpisodeRecorder(replica, clock);
+    LatestAnswers latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, episodes);
     this.sharing =
         new Sharing(
             config.id(),
@@ -196,6 +196,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             rounds,
             latestAnswers,
+            episodes,
             sharing,
             peers,
             failover,

@@ -8,7 +8,9 @@ import io.leeway.client.Alert;
 import io.leeway.client.LeewayClient;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
+import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -110,10 +112,25 @@ class PageDeliveryTest {
     CoordinatorHost host = cluster.coordinator("c1", "127.0.0.1:1");
 
     for (String path : List.of("/v1/alerts", "/v1/unbounded")) {
-      var request = (HttpURLConnection) host.httpAddress().resolve(path).toURL().openConnection();
-      assertThat(request.getResponseCode()).as(path).isEqualTo(503);
+      assertThat(statusOf(host, path)).as(path).isEqualTo(503);
     }
     await(() -> alertmanager.active("LeewayCoordinatorCannotDecide"), all -> !all.isEmpty());
+  }
+
+  @Test
+  void aCoordinatorThatIsCutOffDoesNotSayThatThereAreNoAlerts() throws Exception {
+    CoordinatorHost host = cluster.coordinator("c1");
+    cluster.client(host).putMetric(Cluster.LOAD);
+    assertThat(statusOf(host, "/v1/alerts")).isEqualTo(200);
+
+    cluster.catalog.close();
+
+    assertThat(statusOf(host, "/v1/alerts")).isEqualTo(503);
+  }
+
+  private static int statusOf(CoordinatorHost host, String path) throws IOException {
+    URL url = host.httpAddress().resolve(path).toURL();
+    return ((HttpURLConnection) url.openConnection()).getResponseCode();
   }
 
   private static Incident fire(Cluster in) throws Exception {

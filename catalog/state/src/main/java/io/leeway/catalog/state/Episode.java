@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param afterUs when the group's previous episode ended, or {@link #NEVER} if none is known
  * @param firedUs an instant at which it fired, at or near its beginning
  * @param excused by the name of a metric or expression, the members that have lacked it ever since
- *     the alert first fired
- * @param endedUs the instant whose evidence ended it, or {@link #OPEN}
+ *     the alert first fired. Once it has ended, those of them that the end overlooked
+ * @param omitsExcused whether there was no room to list them. Only a coordinator that saw the
+ *     episode begin then knows who they are
+ * @param endedUs the earliest instant whose evidence ended it, or {@link #OPEN}
  */
 public record Episode(
     SortedMap<String, String> group,
@@ -29,6 +31,7 @@ public record Episode(
     long afterUs,
     long firedUs,
     Map<String, Set<String>> excused,
+    boolean omitsExcused,
     long endedUs) {
   public static final long OPEN = Long.MAX_VALUE;
   public static final long NEVER = Long.MIN_VALUE;
@@ -45,8 +48,8 @@ public record Episode(
       long firedUs,
       Map<String, Set<String>> excused) {
     return ended == null
-        ? new Episode(group, 1, NEVER, firedUs, excused, OPEN)
-        : new Episode(group, ended.version + 1, ended.endedUs, firedUs, excused, OPEN);
+        ? new Episode(group, 1, NEVER, firedUs, excused, false, OPEN)
+        : new Episode(group, ended.version + 1, ended.endedUs, firedUs, excused, false, OPEN);
   }
 
   /** The latest instant at which an episode of its group has ended, or {@link #NEVER}. */
@@ -63,11 +66,20 @@ public record Episode(
   }
 
   public Episode excusing(Map<String, Set<String>> fewer) {
-    return new Episode(group, version + 1, afterUs, firedUs, fewer, OPEN);
+    return new Episode(group, version + 1, afterUs, firedUs, fewer, omitsExcused, OPEN);
   }
 
   public Episode endedAt(long instantUs) {
-    return new Episode(group, version + 1, afterUs, firedUs, Map.of(), instantUs);
+    return endedAt(instantUs, Map.of());
+  }
+
+  public Episode endedAt(long instantUs, Map<String, Set<String>> overlooked) {
+    return new Episode(group, version + 1, afterUs, firedUs, overlooked, omitsExcused, instantUs);
+  }
+
+  /** Returns the same version, without the list that takes most of its room. */
+  public Episode omittingExcused() {
+    return new Episode(group, version, afterUs, firedUs, Map.of(), true, endedUs);
   }
 
   /** What it counts for against the limits of {@link Episodes}, in bytes. */
@@ -81,7 +93,7 @@ public record Episode(
 
   void write(WireWriter out) {
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
-    out.unsigned(version).fixed64(afterUs).signed(firedUs).fixed64(endedUs);
+    out.unsigned(version).fixed64(afterUs).signed(firedUs).fixed64(endedUs).flag(omitsExcused);
     out.list(
         new TreeMap<>(excused).entrySet(),
         (lacking, o) -> o.text(lacking.getKey()).texts(new TreeSet<>(lacking.getValue())));
@@ -93,9 +105,10 @@ public record Episode(
     long afterUs = in.fixed64();
     long firedUs = in.signed();
     long endedUs = in.fixed64();
+    boolean omitsExcused = in.flag();
     Map<String, Set<String>> excused =
         mapOf(in.list(i -> Map.entry(i.text(), new TreeSet<>(i.texts()))));
-    return new Episode(group, version, afterUs, firedUs, excused, endedUs);
+    return new Episode(group, version, afterUs, firedUs, excused, omitsExcused, endedUs);
   }
 
   private static <T> SortedMap<String, T> mapOf(List<Map.Entry<String, T>> entries) {

@@ -70,15 +70,27 @@ public final class Episodes {
     return entry.copy;
   }
 
-  /** Whether a new episode of the query would be kept. */
-  public boolean hasRoomFor(StandingQuery query, Episode episode) {
+  /**
+   * Returns a new episode of the query as it would be kept, or null if there is no room. Lists of
+   * the excused may take only half of each limit, so that they crowd out no episode.
+   */
+  public @Nullable Episode fit(StandingQuery query, Episode episode) {
+    Episode brief = briefOf(episode);
+    if (!hasRoomFor(query, brief, 1)) {
+      return null;
+    }
+    return hasRoomFor(query, episode, 2) ? episode : brief;
+  }
+
+  private boolean hasRoomFor(StandingQuery query, Episode episode, int shares) {
     Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
     long size = episode.size();
+    long ofOwner = openBytesByOwner.getOrDefault(entry.owner, 0L);
     return size <= MAX_BYTES_PER_EPISODE
         && entry.open.size() < MAX_OPEN_PER_QUERY
-        && entry.openBytes + size <= MAX_OPEN_BYTES_PER_QUERY
-        && openBytesByOwner.getOrDefault(entry.owner, 0L) + size <= MAX_OPEN_BYTES_PER_OWNER
-        && openBytes + size <= MAX_OPEN_BYTES;
+        && entry.openBytes + size <= MAX_OPEN_BYTES_PER_QUERY / shares
+        && ofOwner + size <= MAX_OPEN_BYTES_PER_OWNER / shares
+        && openBytes + size <= MAX_OPEN_BYTES / shares;
   }
 
   void record(RecordEpisodes command, Map<String, StandingQuery> queries) {
@@ -89,7 +101,7 @@ public final class Episodes {
       }
     }
     if (endedBytes > MAX_ENDED_BYTES) {
-      forgetOlderHalfOfEnded();
+      shrinkEnded();
     }
   }
 
@@ -123,12 +135,26 @@ public final class Episodes {
     Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
     Episode old = entry.open.getOrDefault(next.labels(), entry.ended.get(next.labels()));
     boolean follows = next.version() == (old == null ? 1 : old.version() + 1);
-    if (follows && ((old != null && old.isOpen()) || hasRoomFor(query, next))) {
+    Episode kept = old != null && old.isOpen() ? next : fit(query, next);
+    if (follows && kept != null) {
       byQuery.put(query.id(), entry);
       if (old != null) {
         remove(entry, old);
       }
-      add(entry, next);
+      add(entry, kept);
+    }
+  }
+
+  /** Whom an end overlooked matters only for moments, so that is forgotten first. */
+  private void shrinkEnded() {
+    for (Entry entry : byQuery.values()) {
+      for (Episode episode : List.copyOf(entry.ended.values())) {
+        remove(entry, episode);
+        add(entry, briefOf(episode));
+      }
+    }
+    if (endedBytes > MAX_ENDED_BYTES / 2) {
+      forgetOlderHalfOfEnded();
     }
   }
 
@@ -144,6 +170,10 @@ public final class Episodes {
           .filter(episode -> episode.endedUs() <= endsUs[endsUs.length / 2])
           .forEach(episode -> remove(entry, episode));
     }
+  }
+
+  private static Episode briefOf(Episode episode) {
+    return episode.excused().isEmpty() ? episode : episode.omittingExcused();
   }
 
   private void add(Entry entry, Episode episode) {

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.Announce;
@@ -81,6 +82,23 @@ class EpisodesTest {
     assertThat(catalog.episodes().of("Hot").ended())
         .hasSizeLessThan(5_000)
         .containsKey(episode("e9999").labels());
+  }
+
+  @Test
+  void listsOfTheExcusedCrowdOutNoEpisode() {
+    Set<String> dead =
+        IntStream.range(0, 600).mapToObj("cache-%05d.example.net"::formatted).collect(toSet());
+    for (int app = 0; app < 1_000; app++) {
+      TreeMap<String, String> group = new TreeMap<>(Map.of("app", "a" + app));
+      record("Hot", Episode.after(null, group, 100, Map.of("load", dead)));
+    }
+
+    assertThat(open("Hot"))
+        .hasSize(1_000)
+        .allMatch(episode -> episode.omitsExcused() == episode.excused().isEmpty())
+        .anyMatch(episode -> !episode.omitsExcused());
+    assertThat(Catalog.fromSnapshot(catalog.toSnapshot(), scanner).episodes().of("Hot"))
+        .isEqualTo(catalog.episodes().of("Hot"));
   }
 
   private static Episode episode(String site) {

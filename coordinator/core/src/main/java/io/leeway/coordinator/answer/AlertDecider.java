@@ -9,6 +9,7 @@ import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.time.Timetable;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,17 +116,27 @@ final class AlertDecider {
     boolean endsAWait =
         (wasPending && !pauses) || instantUs - forUs > witnesses.asOf(instantUs).heldAtUs();
     witnesses.onFailed(query, instantUs, overlooked, endsAWait);
-    boolean isHeld =
-        episode != null
-            && holders.remainAfterFailure(
-                episode, overlooked, query.isMetByOneMember(), instantUs, timetable);
     Witnesses after = witnesses.asOf(instantUs);
+    OptionalLong endUs =
+        episode == null || witnessesStandInFor(episode)
+            ? OptionalLong.of(instantUs)
+            : holders.endAfterFailure(
+                episode, overlooked, query.isMetByOneMember(), instantUs, timetable);
+    boolean isHeld = endUs.isEmpty();
     if (condition.overAll() != Truth.FALSE && (after.areAwaited() || isHeld)) {
       return false;
     }
     long version = episode == null ? 0 : episode.version();
-    latestFailure = new Failure(instantUs, firedFromUs, after.heldAtUs(), version);
+    latestFailure = new Failure(endUs.orElse(instantUs), firedFromUs, after.heldAtUs(), version);
     return true;
+  }
+
+  /** Whether the episode omits its excused, and this coordinator has seen it from its beginning. */
+  private boolean witnessesStandInFor(Episode open) {
+    return open.omitsExcused()
+        && firedFromUs != Witnesses.NEVER
+        && firedFromUs <= open.firedUs()
+        && open.firedUs() <= witnesses.latest().heldAtUs();
   }
 
   /** Whether nobody has reported, or the value is one server's and that server has not. */

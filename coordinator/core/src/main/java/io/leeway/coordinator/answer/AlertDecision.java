@@ -18,6 +18,7 @@ public record AlertDecision(AlertState state, @Nullable Basis basis, @Nullable F
    * The latest instant at which the condition failed over the members that reported. It ends only
    * what this coordinator knew of: another may know that one of the missing made the alert fire.
    *
+   * @param atUs that instant, or an earlier one from which the failure overlooks an innocent member
    * @param firedFromUs when this coordinator had last seen the alert begin to fire, if it ever had
    * @param heldUntilUs when it had last seen the condition hold, if it ever had
    * @param episodeVersion that of the open episode which no missing member held, or else zero

@@ -2,8 +2,10 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.catalog.state.Episode;
 import io.leeway.protocol.time.Timetable;
-import java.util.Set;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,28 +14,37 @@ import org.jspecify.annotations.Nullable;
  * that, by failing while the member reports, and only for as long as it is seen to go on failing.
  */
 final class EpisodeHolders {
-  /** Those that have been missing at each of the latest failures in a row, or null if none was. */
-  private @Nullable Set<String> unheard;
+  private static final long UNHEARD = Long.MIN_VALUE;
+
+  /**
+   * For each member that the latest failure overlooked, the first of the failures in a row at which
+   * it was missing, or {@link #UNHEARD} if it was at all of them. It is null if there was none.
+   */
+  private @Nullable Map<String, Long> missingFromUs;
 
   /** The same before the latest instant, which may be evaluated again. */
-  private @Nullable Set<String> unheardBefore;
+  private @Nullable Map<String, Long> before;
 
   private long latestUs = Long.MIN_VALUE;
 
   /** The condition has held, so anyone may be at fault again. */
   void forgetInnocence() {
-    unheard = null;
-    unheardBefore = null;
+    missingFromUs = null;
+    before = null;
   }
 
   /** Nobody stays innocent, unless a later evaluation of the instant finds that it failed. */
   void onUndecided(long instantUs, Timetable timetable) {
     advanceTo(instantUs, timetable);
-    unheard = null;
+    missingFromUs = null;
   }
 
-  /** Takes in a failure of the condition, and returns whether the episode outlasts it. */
-  boolean remainAfterFailure(
+  /**
+   * Takes in a failure of the condition. Returns nothing if the episode outlasts it, and otherwise
+   * the instant by which its end is dated. That is when the first of the innocent went missing,
+   * since another coordinator may have heard that one at fault from then on.
+   */
+  OptionalLong endAfterFailure(
       Episode episode,
       MissingMembers overlooked,
       boolean eachByItself,
@@ -41,23 +52,26 @@ final class EpisodeHolders {
       Timetable timetable) {
     if (!overlooked.areAllListed()) {
       onUndecided(instantUs, timetable);
-      return true;
+      return OptionalLong.empty();
     }
-    Set<String> holders = overlooked.besides(episode.excused()).collect(Collectors.toSet());
-    if (eachByItself && instantUs >= Math.max(latestUs, episode.firedUs())) {
-      advanceTo(instantUs, timetable);
-      if (unheardBefore != null) {
-        holders.retainAll(unheardBefore);
-      }
-      unheard = holders;
+    Stream<String> suspects = overlooked.besides(episode.excused());
+    if (!eachByItself || instantUs < Math.max(latestUs, episode.firedUs())) {
+      return suspects.findAny().isPresent() ? OptionalLong.empty() : OptionalLong.of(instantUs);
     }
-    return !holders.isEmpty();
+    advanceTo(instantUs, timetable);
+    Map<String, Long> fromUs =
+        suspects.collect(
+            Collectors.toMap(
+                id -> id, id -> before == null ? UNHEARD : before.getOrDefault(id, instantUs)));
+    missingFromUs = fromUs;
+    long earliestUs = fromUs.values().stream().reduce(instantUs, Math::min);
+    return earliestUs == UNHEARD ? OptionalLong.empty() : OptionalLong.of(earliestUs);
   }
 
   private void advanceTo(long instantUs, Timetable timetable) {
     if (instantUs != latestUs) {
       boolean follows = timetable.beatAtOrBefore(instantUs - 1) <= latestUs && latestUs < instantUs;
-      unheardBefore = follows ? unheard : null;
+      before = follows ? missingFromUs : null;
       latestUs = Math.max(latestUs, instantUs);
     }
   }

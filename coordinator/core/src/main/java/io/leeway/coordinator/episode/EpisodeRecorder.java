@@ -3,12 +3,14 @@ package io.leeway.coordinator.episode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RecordEpisodes.Change;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,12 @@ public final class EpisodeRecorder implements AnswerListener {
   /** One write is under way at a time, and it takes no more changes once it has this much. */
   private static final long BYTES_PER_WRITE = 40_000;
 
+  /** The latest answer to an alert, and when it was given, on the monotonic clock. */
+  private record Latest(Answer answer, long givenAtUs) {}
+
   private final CatalogReplica replica;
+  private final Clock clock;
+  private final Map<String, Latest> latest = new HashMap<>();
   private final Map<String, QueryEpisodes> byQuery = new HashMap<>();
 
   /** By query, in the order of their turns. */
@@ -35,8 +42,9 @@ public final class EpisodeRecorder implements AnswerListener {
 
   private boolean isWriting;
 
-  public EpisodeRecorder(CatalogReplica replica) {
+  public EpisodeRecorder(CatalogReplica replica, Clock clock) {
     this.replica = replica;
+    this.clock = clock;
   }
 
   /** Takes the answers that clients are given. A draft may fire and then be overturned. */
@@ -50,7 +58,28 @@ public final class EpisodeRecorder implements AnswerListener {
       StandingQuery query =
           answer.result().alert() == null ? null : catalog.queries().get(answer.query());
       if (query != null && answer.timestampUs() >= query.sinceUs()) {
-        onAnswer(query, answer, catalog);
+        latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
+        propose(query, changesBy(answer, query));
+      }
+    }
+    maybeWrite();
+  }
+
+  /**
+   * Another coordinator's write may have overtaken one from here, or ended an episode in ignorance.
+   * So the latest answer, unless it has expired, is held against the new episodes at once.
+   */
+  public void onRecorded(RecordEpisodes recorded) {
+    Catalog catalog = replica.catalog();
+    long nowUs = clock.monotonicUs();
+    for (String id : recorded.changes().stream().map(Change::query).distinct().toList()) {
+      StandingQuery query = catalog.queries().get(id);
+      Latest last = latest.get(id);
+      if (query != null
+          && last != null
+          && last.answer().revision() == query.revision()
+          && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs()) {
+        propose(query, changesBy(last.answer(), query));
       }
     }
     maybeWrite();
@@ -62,23 +91,33 @@ public final class EpisodeRecorder implements AnswerListener {
   @Override
   public void onDeleted(String query) {
     byQuery.remove(query);
+    latest.remove(query);
     due.remove(query);
   }
 
-  private void onAnswer(StandingQuery query, Answer answer, Catalog catalog) {
+  private List<Change> changesBy(Answer answer, StandingQuery query) {
     QueryEpisodes known = byQuery.get(query.id());
     if (known == null || known.sinceUs() != query.sinceUs()) {
       known = new QueryEpisodes(query.sinceUs());
       byQuery.put(query.id(), known);
     }
+    Episodes episodes = replica.catalog().episodes();
+    Episodes.OfQuery recorded = episodes.of(query.id());
     List<Change> changes = new ArrayList<>();
-    for (Episode next : known.changes(query.query(), answer, catalog.episodes().of(query.id()))) {
-      boolean begins = !catalog.episodes().of(query.id()).open().containsKey(next.labels());
-      if (!begins || catalog.episodes().hasRoomFor(query, next)) {
-        changes.add(Change.of(query, next));
+    for (Episode next : known.changes(query.query(), answer, recorded)) {
+      Episode kept = recorded.open().containsKey(next.labels()) ? next : episodes.fit(query, next);
+      if (kept != null) {
+        changes.add(Change.of(query, kept));
       }
     }
-    if (!changes.isEmpty()) {
+    return changes;
+  }
+
+  /** The changes replace those that are still due, which were decided on less. */
+  private void propose(StandingQuery query, List<Change> changes) {
+    if (changes.isEmpty()) {
+      due.remove(query.id());
+    } else {
       due.put(query.id(), changes.iterator());
     }
   }

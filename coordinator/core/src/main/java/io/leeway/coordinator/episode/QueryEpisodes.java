@@ -1,5 +1,7 @@
 package io.leeway.coordinator.episode;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.Episodes;
 import io.leeway.coordinator.answer.AlertDecision;
@@ -33,24 +35,46 @@ import org.jspecify.annotations.Nullable;
  * open          clear                     ended. No group is clear while a member holds its episode
  * open          has no members left       ended
  * any           hidden, or not answered   the same
+ * ended         not clear                 open, if the end did not know of a firing seen here
  * </pre>
  */
 final class QueryEpisodes {
-  /** With more missing than this, an episode would be too large to keep, and it excuses nobody. */
+  /** With more missing than this, a list of them would be too large to keep. */
   private static final int MAX_EXCUSED = 3_000;
 
   /**
    * This coordinator has seen a group fire, and not yet seen it clear. That is remembered because a
-   * write may be lost, and because another coordinator may end the episode by an earlier instant.
+   * write may be lost, and because another coordinator may end the episode without knowing of it.
    *
    * @param firedUs the latest instant at which it fired
+   * @param excusedThen the members that had been missing all along by that instant
+   * @param excused those of them that have been missing since too
+   * @param omitsExcused whether they were too many to list
    * @param wasRecorded whether the catalog has been seen to have an episode of the group
    */
   private record Sighting(
       SortedMap<String, String> group,
       long firedUs,
+      Map<String, Set<String>> excusedThen,
       Map<String, Set<String>> excused,
-      boolean wasRecorded) {}
+      boolean omitsExcused,
+      boolean wasRecorded) {
+    Sighting recorded(long atUs) {
+      return new Sighting(group, atUs, excusedThen, excused, omitsExcused, true);
+    }
+
+    Sighting after(Result result, boolean fires, long instantUs) {
+      Map<String, Set<String>> fewer = stillMissing(excused, result);
+      long latestUs = fires ? Math.max(instantUs, firedUs) : firedUs;
+      return new Sighting(
+          group, latestUs, fires ? fewer : excusedThen, fewer, omitsExcused, wasRecorded);
+    }
+
+    Episode begin(@Nullable Episode ended) {
+      Episode episode = Episode.after(ended, group, firedUs, excused);
+      return omitsExcused ? episode.omittingExcused() : episode;
+    }
+  }
 
   private final long sinceUs;
   private final Map<Labels, Sighting> sightings = new TreeMap<>();
@@ -91,7 +115,7 @@ final class QueryEpisodes {
           ? hasNoMembers(labels, answer)
           : group.result().alert() == AlertState.CLEAR) {
         sightings.remove(labels);
-        next = end(episode, group == null ? null : group.result().alertDecision(), instantUs);
+        next = end(episode, group == null ? null : group.result(), instantUs);
       } else {
         if (group != null) {
           see(query, group, episode, instantUs);
@@ -106,40 +130,47 @@ final class QueryEpisodes {
     if (!hidesGroups(answer)) {
       sightings.keySet().retainAll(groups.keySet());
     }
-    return changes;
+    // Without the catalog, it cannot tell what other coordinators have ended meanwhile.
+    return answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : changes;
   }
 
-  /** Null if the episode in which the group fired is over, which another coordinator has seen. */
+  /**
+   * Null if another coordinator has shown that the firing is over. An end shows that only if it is
+   * later, and overlooks no member that this coordinator heard while the group fired.
+   */
   private static @Nullable Sighting unlessEnded(
       Sighting seen, @Nullable Episode episode, long nowUs) {
     if (episode == null) {
       return seen.wasRecorded() ? null : seen;
     }
-    return isBefore(episode.lastEndUs(), seen.firedUs(), nowUs)
-        ? new Sighting(seen.group(), seen.firedUs(), seen.excused(), true)
-        : null;
+    long firedUs = seen.firedUs();
+    if (!isBefore(episode.lastEndUs(), firedUs + 1, nowUs)) {
+      if (episode.isOpen() || isWithin(episode.excused(), seen.excusedThen())) {
+        return null;
+      }
+      firedUs = episode.endedUs();
+    }
+    return seen.recorded(firedUs);
   }
 
   private void see(Query query, Answer.Group group, @Nullable Episode episode, long instantUs) {
     Labels labels = Labels.of(group.labels());
     Result result = group.result();
     Sighting seen = sightings.get(labels);
-    boolean fires = result.alert() == AlertState.FIRING;
-    Episode open = episode != null && episode.isOpen() ? episode : null;
-    // Once the catalog has all that was seen, only the latest firing can still be news.
-    if (fires && (seen == null || (open != null && isWithin(open.excused(), seen.excused())))) {
-      MissingMembers missing = result.coverage().missing();
-      boolean excuses = !query.tolerance().isNone() && missing.count() <= MAX_EXCUSED;
+    // An answer that is older than an end may still be looked at, and has no news.
+    boolean fires =
+        result.alert() == AlertState.FIRING
+            && (episode == null || isBefore(episode.lastEndUs(), instantUs + 1, instantUs));
+    if (seen != null) {
+      sightings.put(labels, seen.after(result, fires, instantUs));
+    } else if (fires) {
+      MissingMembers missing =
+          query.tolerance().isNone() ? MissingMembers.NONE : result.coverage().missing();
+      boolean omits = missing.count() > MAX_EXCUSED;
+      Map<String, Set<String>> excused = omits ? Map.of() : missing.byValue();
       sightings.put(
           labels,
-          new Sighting(
-              group.labels(), instantUs, excuses ? missing.byValue() : Map.of(), episode != null));
-    } else if (seen != null) {
-      long firedUs = fires ? instantUs : seen.firedUs();
-      sightings.put(
-          labels,
-          new Sighting(
-              seen.group(), firedUs, stillMissing(seen.excused(), result), seen.wasRecorded()));
+          new Sighting(group.labels(), instantUs, excused, excused, omits, episode != null));
     }
   }
 
@@ -149,11 +180,7 @@ final class QueryEpisodes {
       Answer.@Nullable Group group,
       long instantUs) {
     if (episode == null || !episode.isOpen()) {
-      if (seen == null
-          || (episode != null && !isBefore(episode.endedUs(), seen.firedUs(), instantUs))) {
-        return null;
-      }
-      return Episode.after(episode, seen.group(), seen.firedUs(), seen.excused());
+      return seen == null ? null : seen.begin(episode);
     }
     Map<String, Set<String>> excused = episode.excused();
     if (group != null && isBefore(episode.firedUs(), instantUs + 1, instantUs)) {
@@ -165,17 +192,21 @@ final class QueryEpisodes {
     return excused.equals(episode.excused()) ? null : episode.excusing(excused);
   }
 
-  /** Takes no decision for a group that has no members left. */
+  /** Takes no result for a group that has no members left. */
   private static @Nullable Episode end(
-      @Nullable Episode episode, @Nullable AlertDecision decision, long instantUs) {
-    AlertDecision.Failure failure = decision == null ? null : decision.failure();
-    if (episode == null
-        || !episode.isOpen()
-        || (failure != null && failure.episodeVersion() != episode.version())) {
+      @Nullable Episode episode, @Nullable Result result, long instantUs) {
+    if (episode == null || !episode.isOpen()) {
       return null;
     }
-    long endedUs = failure == null ? instantUs : failure.atUs();
-    return isBefore(episode.firedUs(), endedUs, instantUs) ? episode.endedAt(endedUs) : null;
+    AlertDecision.Failure failure =
+        result == null ? null : requireNonNull(result.alertDecision()).failure();
+    if (failure == null) {
+      return isBefore(episode.firedUs(), instantUs, instantUs) ? episode.endedAt(instantUs) : null;
+    }
+    return failure.episodeVersion() == episode.version()
+            && isBefore(episode.firedUs(), failure.atUs(), instantUs)
+        ? episode.endedAt(failure.atUs(), episode.excused())
+        : null;
   }
 
   /** A time that a wrong clock has recorded must not stop an alert from starting or ending. */

@@ -185,7 +185,7 @@ final class AlertStates {
     return alerts != null && alerts.hasFiredSince(alert, instant);
   }
 
-  /** The same active alert, and whom it waits for now if it is the page of an open episode. */
+  /** The same active alert, and whom it waits for now if it is a page. */
   AlertmanagerAlert withHolders(AlertmanagerAlert alert) {
     return ofPage(alert).map(alerts -> alerts.withHolders(alert)).orElse(alert);
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactory.Feature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.leeway.server.series.LabelOrder;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -17,8 +18,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -77,6 +80,11 @@ final class AlertmanagerClient {
   private final Map<String, String> labels;
   private final String sender;
 
+  /** By its labels, the number of the request in which {@link #postInTurns} last sent an alert. */
+  private Map<Map<String, String>, Long> lastTurns = LabelOrder.newMap();
+
+  private long turn;
+
   /** Takes the labels that this cluster adds to every alert. */
   AlertmanagerClient(URI url, Map<String, String> labels) {
     this.labels = new TreeMap<>(labels);
@@ -120,6 +128,29 @@ final class AlertmanagerClient {
           request("")
               .header("Content-Type", "application/json")
               .POST(BodyPublishers.ofByteArray(body)));
+    }
+    return true;
+  }
+
+  /**
+   * The same, for when Alertmanager's own alerts cannot be read, and so nothing else shows which
+   * are the most urgent. Those that were posted the longest ago come first.
+   */
+  boolean postInTurns(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
+      throws IOException, InterruptedException {
+    Map<Map<String, String>, Long> turns = LabelOrder.newMap();
+    alerts.forEach(alert -> turns.put(alert.labels(), lastTurns.getOrDefault(alert.labels(), 0L)));
+    lastTurns = turns;
+    List<AlertmanagerAlert> queue = new ArrayList<>(alerts);
+    queue.sort(Comparator.comparing(alert -> turns.getOrDefault(alert.labels(), 0L)));
+    for (int from = 0; from < queue.size(); from += ALERTS_PER_REQUEST) {
+      List<AlertmanagerAlert> batch =
+          queue.subList(from, Math.min(queue.size(), from + ALERTS_PER_REQUEST));
+      if (!post(batch, areCurrent)) {
+        return false;
+      }
+      turn++;
+      batch.forEach(alert -> turns.put(alert.labels(), turn));
     }
     return true;
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,14 +158,14 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     states.endsByOperator(active).stream()
         .map(end -> new RecordEpisodes(List.of(end)))
         .forEach(coordinator::submit);
-    boolean sentAll =
-        alertmanager.post(
-            Reconciler.changes(states, active, isConfirmed, snapshot.now()),
-            () -> System.nanoTime() - askedAtNs < lifetimeNs);
-
+    List<AlertmanagerAlert> changes =
+        Reconciler.changes(states, active, isConfirmed, snapshot.now());
+    BooleanSupplier areCurrent = () -> System.nanoTime() - askedAtNs < lifetimeNs;
     if (unread != null) {
+      alertmanager.postInTurns(changes, areCurrent);
       throw new IOException("its alerts cannot be read: " + unread, unread);
     }
+    boolean sentAll = alertmanager.post(changes, areCurrent);
     sent = sentAll && (isConfirmed || !lacksAnUndecidedPage(active)) ? Summary.of(states) : null;
     resendAt = snapshot.now().plus(RESEND_INTERVAL);
     if (failing) {

@@ -18,6 +18,7 @@ import io.leeway.server.series.LabelOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * the page's episode   the page's group          the page ends
  * open                 any                       never
- * ended since          any                       at once
+ * ended since          any                       at once, unless it overlooked a server at fault
  * none                 unknown                   never
  * none                 clear over all            at once
  * none                 clear over the reported   if this coordinator has seen all of its firing
@@ -102,6 +103,15 @@ final class PageVerdicts {
     return candidatesFor(page).allMatch(candidate -> ends(page, candidate));
   }
 
+  /** The missing members that may have made a page fire, which has no episode to say so. */
+  Stream<String> suspectsOf(AlertmanagerAlert page) {
+    String server = page.labels().getOrDefault(Schema.INSTANCE, "");
+    return candidatesFor(page)
+        .map(group -> group.result().coverage().missing().sources())
+        .flatMap(missing -> missing.contains(server) ? Stream.of(server) : missing.stream())
+        .distinct();
+  }
+
   private Stream<Candidate> candidatesFor(AlertmanagerAlert page) {
     List<Candidate> own = byLabels.get(page.labels());
     return own != null ? own.stream() : byGroupLabels.matching(page.labels());
@@ -132,9 +142,26 @@ final class PageVerdicts {
     return !AlertSnapshot.instantOf(instantUs).isBefore(page.startsAt());
   }
 
-  private static boolean hasEndedDuring(AlertmanagerAlert page, @Nullable Episode episode) {
+  private boolean hasEndedDuring(AlertmanagerAlert page, @Nullable Episode episode) {
     return episode != null
         && !episode.isOpen()
-        && AlertSnapshot.instantOf(episode.endedUs()).isAfter(page.startsAt());
+        && AlertSnapshot.instantOf(episode.endedUs()).isAfter(page.startsAt())
+        && !blamesTheOverlooked(page, episode);
+  }
+
+  /**
+   * A page may be older than its episode, as after an upgrade. The episode has then excused a
+   * server that had made the page fire and fallen silent.
+   */
+  private boolean blamesTheOverlooked(AlertmanagerAlert page, Episode ended) {
+    Predicate<String> wasOverlooked =
+        server ->
+            ended.omitsExcused()
+                || ended.excused().values().stream().anyMatch(ids -> ids.contains(server));
+    return AlertSnapshot.instantOf(ended.firedUs()).isAfter(page.startsAt())
+        && !AlertMessages.isOfAnotherQuestion(page, query)
+        && AlertMessages.serversOf(page).stream()
+            .filter(wasOverlooked)
+            .anyMatch(answer.result().coverage().missing()::mayInclude);
   }
 }

@@ -134,8 +134,13 @@ final class QueryAlerts {
 
   /** The same page, and whom it waits for now if this coordinator can tell. */
   AlertmanagerAlert withHolders(AlertmanagerAlert page) {
-    Episode episode = canJudge() ? verdicts().openEpisodeOf(page) : null;
-    return episode == null ? page : withHolders(page, episode);
+    if (!canJudge() || answer.members() == 0) {
+      return page;
+    }
+    Episode episode = verdicts().openEpisodeOf(page);
+    return episode == null
+        ? AlertMessages.waitingFor(page, verdicts().suspectsOf(page))
+        : withHolders(page, episode);
   }
 
   private AlertmanagerAlert withHolders(AlertmanagerAlert page, Episode episode) {

@@ -89,6 +89,31 @@ class ManyKeysTest {
   }
 
   @Test
+  void anAlertOnEachSeriesOutlastsItsForAlthoughOneWithoutAForHadItsTermFirst() {
+    List<SourceHost> hosts = new ArrayList<>();
+    for (int server = 0; server < 6; server++) {
+      hosts.add(fleet.addServer("cache-" + server, server == 0 ? "a" : "b"));
+    }
+    fleet.put("low", "free < 10");
+
+    for (int beat = 0; beat < 16; beat++) {
+      for (SourceHost host : hosts) {
+        Map<String, Double> free = new LinkedHashMap<>();
+        IntStream.range(0, 200).forEach(disk -> free.put("d" + disk, random.nextDouble(0, 5)));
+        fleet.show(host, "free", "disk", free);
+      }
+      if (beat == 5) {
+        fleet.put("stillLow", "free < 10 for 10s");
+      }
+      fleet.runBeats(1);
+    }
+
+    assertThat(fleet.latest("stillLow").groups())
+        .filteredOn(group -> group.result().alert() == AlertState.FIRING)
+        .hasSizeGreaterThanOrEqualTo(100);
+  }
+
+  @Test
   void aMedianOfValuesThatFillTooManyBinsIsBounded() {
     List<Double> all = new ArrayList<>();
     for (int server = 0; server < 100; server++) {
