@@ -174,16 +174,23 @@ def _lacks_a_witness(r, told, coordinators):
     return any(r.named - each.named for each in firings)
 
 
+def _follows(r, earlier):
+    """Whether no beat lies between two results, and the earlier names all that it lacks."""
+    return earlier is not None and earlier.names_all and r.at_us - earlier.at_us <= BEAT_US
+
+
 def no_witness_is_overlooked(record):
     """On one stream, no tolerance clears an alert while one that reported when it fired is away."""
     for told in _tolerant_alerts(record).values():
-        unheard, fired = {}, {}
+        unheard, fired, excused = {}, {}, {}
         for r in (r for r in told if r.answer["actor"].startswith("watcher")):
             watch = r.answer["actor"], r.answer["stream"], r.answer["data"]["revision"]
             if r.said.get("alert") == "firing":
+                goes_on = _follows(r, fired.get(watch)) and unheard[watch] is None
+                excused[watch] = r.named & excused[watch] if goes_on else r.named
                 fired[watch], unheard[watch] = r, None
             elif watch in fired and r.at_us > fired[watch].at_us and fired[watch].names_all:
-                away = r.named - fired[watch].named
+                away = r.named - excused[watch]
                 unheard[watch] = away if unheard[watch] is None else unheard[watch] & away
                 if unheard[watch] and r.said.get("alert_on") != "all":
                     yield r.said.get("alert") != "clear", (r.evidence, fired[watch].answer)

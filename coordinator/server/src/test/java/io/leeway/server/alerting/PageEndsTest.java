@@ -168,7 +168,9 @@ class PageEndsTest {
     roster = rosterOf("b", "c");
     see(query, noSeries("b"), List.of(), List.of());
 
-    assertThat(changes(page(query, Map.of(), Map.of("servers", "a")))).isEmpty();
+    AlertmanagerAlert page = page(query, Map.of(), Map.of("servers", "a"));
+
+    assertThat(changes(page)).containsExactly(renewedWaitingFor("b", page));
   }
 
   @ParameterizedTest
@@ -185,7 +187,8 @@ class PageEndsTest {
         List.of(),
         List.of(new UnlistedAlerts.Others(new TreeMap<>(), rest, true)));
 
-    assertThat(changes(page)).hasSize(ends ? 1 : 0);
+    assertThat(changes(page))
+        .containsExactly(ends ? page.endingAt(at(now)) : renewedWaitingFor("a", page));
   }
 
   @Test
@@ -216,6 +219,10 @@ class PageEndsTest {
     see(query, result(FIRING), groups, others);
 
     assertThat(changes(flood)).hasSize(1);
+  }
+
+  private AlertmanagerAlert renewedWaitingFor(String server, AlertmanagerAlert page) {
+    return page.annotated("waiting_for", server).endingAt(at(now).plus(Reconciler.PAGE_VALIDITY));
   }
 
   /** It excuses server c. */

@@ -153,8 +153,8 @@ class WatchStreamsTest {
     assertThat(slow.writes.get(1).split("\n\n"))
         .hasSize(WatchStream.MAX_NOTICES)
         .endsWith(
-            "event: notice\ndata: {\"query\":\"a\",\"source\":\"s\",\"from_us\":1,\"until_us\":2,"
-                + "\"lo\":1000.0}");
+            "event: notice\ndata: {\"query\":\"a\",\"revision\":1,\"source\":\"s\","
+                + "\"from_us\":1,\"until_us\":2,\"lo\":1000.0}");
   }
 
   @Test
