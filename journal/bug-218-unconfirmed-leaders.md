@@ -9,3 +9,5 @@
 **The tests.** `TermResultTest`, and the simulation's invariant `Unconfirmed`.
 
 **The cost.** Without the catalog, a client must read a leader's value from `reported`.
+
+**The attack.** A review checked that the Java client drops a ranking when its answer expires, and that the command line shows an open rank. The reported case no longer shows the bug on real processes.

@@ -9,3 +9,5 @@
 **The tests.** `WatchTest` and `test_client.py`. The simulation's `TrueNotices` now holds each notice to its own revision, where any would do before.
 
 **The cost.** One more field in the event, and in the clients' `Notice`. A true notice that crosses a change of the bound alone is dropped.
+
+**The attack.** A review of both clients found no way past the rule. `WatchStreamsTest` still expected the event without its revision, and now demands it.

@@ -12,3 +12,6 @@ OTLP has label names as values, and Python's parser has a keyed hash, so neither
 **The test.** `CollidingLabelNamesTest`.
 
 **The cost.** Each field name that is read is a new string. That was not measured.
+
+**The attack.** A review searched for other parsers with such a table. The only one is the agent's reader of OTLP, where no label name is a field name, and which only its own server can reach.
+It also checked that no token can make an alert that Alertmanager refuses by the names of its labels or annotations. The reported cases no longer show the bug on real processes.

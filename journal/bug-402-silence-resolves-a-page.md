@@ -30,4 +30,24 @@ undid what had shown a server to be innocent, and a coordinator that had missed 
 - A sum's witnesses must all report at one instant, since two servers that take turns to be silent can each be under the threshold with the rest. If some server is missing at every beat, its page stays open.
 - Each start and end is one catalog write from each coordinator, and a page ends only after that write. The catalog grows by at most 9 MB. The command and the snapshot need protocol version 6.
 
-**What is left.** An episode for which the catalog has no room is known only to the coordinators that saw it fire. One that restarts may then answer `clear` over those that report, though it does not end the page.
+**The attack.** The model's coordinators all heard the same servers, and their writes took no time. `EpisodeRacesTest` drops both assumptions, and demands a page for as long as a server
+that made the alert fire has not been heard to be well. It, and a reading of the limits, found five more routes. Each is mended, and failed that test first.
+
+| the route | the rule now |
+| --- | --- |
+| A beat was answered `clear` without a server, whose late report then made it fire. That began no episode. | A firing outweighs an end of the same instant. |
+| One coordinator had found a server innocent, and only the other heard it at fault later. | An end is dated by the instant at which the first innocent server went missing. |
+| One coordinator excused a server that the other had heard, and ended the episode before the other's write arrived. | An end records whom it overlooked, and a coordinator that knows better opens it again at once. |
+| With 2,900 servers already missing an episode was too large to keep, and with 600 a query had room for about forty. | An episode is kept without its list of the excused if need be, and lists get half of the room. |
+| A page from before the upgrade was ended by a later episode, which had excused its silent server. | Such an end does not count while the page's server is missing. |
+
+These rules have costs. When coordinators disagree, a page may be resolved for a moment and then start again. An episode without its list waits for every missing member once all
+the coordinators that saw it begin have restarted. So does a page from before the upgrade that never fires again. Both name those members in `waiting_for`.
+
+The attack also read the paths of suspension, retirement, a new bound, lost quorum and unlisted groups, and found no route there.
+
+**What is left.** An episode for which the catalog has no room at all is known only to the coordinators that saw it fire. One that restarts may then answer `clear` over those that report,
+which `EpisodeRacesTest` shows as an expected failure. That does not end the page, but a later episode does, unless the page names its server. One mark for all of a query's unrecorded groups was
+considered and rejected: only an instant with no member missing could clear it, so on a large fleet it would hold all of that query's pages for good.
+
+What only one coordinator has heard, and has not yet written, is lost if it crashes, as a report that never came would be. That includes a max's server which another coordinator has found innocent.

@@ -11,3 +11,7 @@ so it never starts a page that another has just ended. Episodes are recorded fro
 
 **The cost.** One more confirmation of the catalog before such a post. A page that is sent again has no `value`, and names its servers only in `waiting_for`.
 An episode that starts and ends while Alertmanager is out of reach is still not sent.
+
+**The attack.** While Alertmanager could not be read, every send began with the same pages, and stopped when its answers expired. With thousands of pages the last were never sent.
+They now take turns, which `AlertmanagerClientTest` shows. A page was also lost if its episode was too large to keep, or began at the instant of an end: see [bug 402](bug-402-silence-resolves-a-page.md).
+A page for which the catalog has no room at all is still not sent again while it is unknown.

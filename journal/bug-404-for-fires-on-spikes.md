@@ -12,3 +12,6 @@ so a failure that was learnt late could make the alert fire a beat early.
 
 **The cost.** If the server at fault of an aggregate is silent for a beat, the wait starts again. So an exporter that fails once a minute keeps `max(...) > x for 5m` from firing.
 An alert on each series does not have that cost.
+
+**The attack.** A review followed drafts and late reports through `AlertHistory` in each order, and found no way to fire across a failure. `AlertHistoryTest` now has both of the reported orders.
+`EpisodeModelTest` demands that a `for` fires exactly when it has held for a window, while bystanders come and go. The replaced parts of `alerts-end.test` are as strict as before.

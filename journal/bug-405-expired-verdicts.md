@@ -9,3 +9,5 @@
 **The tests.** `PageDeliveryTest` and `ReconcilerTest`.
 
 **The cost.** One more look at the answers for each send. Alertmanager has no conditional write, so a request that is itself delayed on its way can still arrive late. The next send corrects it, within 15 s.
+
+**The attack.** The reported case no longer shows the bug on real processes. But stopping at an answer's expiry could starve the last pages of a long list: see [bug 403](bug-403-page-lost-with-its-server.md).

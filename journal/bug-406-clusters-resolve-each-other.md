@@ -9,3 +9,5 @@
 **The test.** `PageDeliveryTest`.
 
 **The cost.** One more annotation. An alert without it, from an earlier release, is judged by its labels as before, so that an upgrade leaves no page behind.
+
+**The attack.** The reported case no longer shows the bug with a real Alertmanager. A review found no other route, except that the cluster with more labels is protected only once it has been upgraded itself.

@@ -11,3 +11,5 @@ The choice needs no memory, so it outlasts failovers. `Listing.STEADY` asks for 
 
 **The cost.** While more than 100 series are at fault, a zone's summary and an answer have up to 100 more. No format changes: a relay of an earlier release lists the 101 worst, and its zone keeps the bug.
 The series beyond the list still get no page of their own.
+
+**The attack.** `ManyKeysTest` now also has an alert on a fall, whose term an alert without a `for` had first. It fired on time, as the reported case does on real processes.

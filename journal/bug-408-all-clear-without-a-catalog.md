@@ -8,4 +8,5 @@
 
 **The test.** `PageDeliveryTest`.
 
-**The cost.** None.
+**The attack.** A coordinator that had loaded part of the catalog, or was cut off before the first alert was put, still said that there were none. Now either request needs a confirmed catalog whenever
+the copy has no query of its kind. `PageDeliveryTest` shows that. So a cluster without alerts refuses `/v1/alerts` while it has no quorum.

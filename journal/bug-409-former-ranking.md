@@ -9,3 +9,5 @@
 **The test.** `PageEndsTest`.
 
 **The cost.** None.
+
+**The attack.** A review tried a new bound, a new threshold and a new expression against the rule, by reading, and found nothing. The reported case no longer shows the bug on real processes.

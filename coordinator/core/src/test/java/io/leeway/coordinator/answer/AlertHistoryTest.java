@@ -105,6 +105,16 @@ class AlertHistoryTest {
   }
 
   @Test
+  void aBeatThatWasSkippedInADraftCountsOnceItIsFoundToHaveHeld() {
+    AlertHistory history = new AlertHistory();
+    observe(history, 0, Verdict.FAILED, Verdict.HELD, Verdict.PAUSED);
+    observe(history, 2, Verdict.UNDECIDED);
+
+    assertThat(observe(history, 2, Verdict.HELD)).isEqualTo(AlertState.CLEAR);
+    assertThat(observe(history, 3, Verdict.HELD)).isEqualTo(AlertState.FIRING);
+  }
+
+  @Test
   void aWaitIsPausedForOneWindowInAll() {
     AlertHistory history = new AlertHistory();
     observe(history, 0, Verdict.HELD, Verdict.PAUSED, Verdict.HELD, Verdict.PAUSED);
