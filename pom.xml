@@ -292,6 +292,8 @@
           <systemPropertyVariables>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
             <jqwik.database>target/jqwik-database</jqwik.database>
+            <!-- The JDK reads this once. Without it each page of its server waits 40 ms. -->
+            <sun.net.httpserver.nodelay>true</sun.net.httpserver.nodelay>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -99,7 +99,7 @@ final class Collector {
   }
 
   private InputSample takeSample() {
-    InputSample sample = new InputSample(Clock.SYSTEM.monotonicUs());
+    InputSample sample = new InputSample(Clock.SYSTEM);
     String problem = "";
     try {
       input.read(sample);
@@ -116,7 +116,7 @@ final class Collector {
     working = problem.isEmpty();
     logChange(problem, nowUs);
     sampledAtUs = nowUs;
-    return stale ? new InputSample(nowUs) : sample;
+    return stale ? new InputSample(Clock.SYSTEM) : sample;
   }
 
   private void logChange(String problem, long nowUs) {

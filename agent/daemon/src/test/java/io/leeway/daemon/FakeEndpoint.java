@@ -24,8 +24,6 @@ public final class FakeEndpoint implements AutoCloseable {
   private volatile Fault fault = Fault.NONE;
 
   public FakeEndpoint() {
-    // Otherwise each page waits 40 ms for the acknowledgement of its header.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
     try {
       server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     } catch (IOException e) {

@@ -22,6 +22,8 @@ final class GaugeSeries {
   /** After the threads that poll for the gauges' values, and still before the beat. */
   private static final long LAG_US = 50_000;
 
+  private static final long RETRY_US = 5_000;
+
   private final SourceConfig config;
   private final List<Gauge> gauges;
   private final SeriesStore store;
@@ -58,8 +60,11 @@ final class GaugeSeries {
       return Long.MAX_VALUE;
     }
     if (nowUs >= dueUs) {
-      feed.publish(sample(nowUs), nowUs);
-      dueUs = phase.sampleAfter(nowUs - LAG_US, INTERVAL_US) + LAG_US;
+      // This thread renews the lease, so it must not wait for an input's evaluation.
+      dueUs =
+          feed.tryToPublish(sample(nowUs), nowUs)
+              ? phase.sampleAfter(nowUs - LAG_US, INTERVAL_US) + LAG_US
+              : nowUs + RETRY_US;
     }
     return dueUs;
   }

@@ -38,11 +38,12 @@ record InstrumentSampler(Instrument instrument, Feed feed, SamplingScheduler sch
       feed.fail();
       return;
     }
+    long tookUs = Clock.SYSTEM.monotonicUs() - startUs;
     scheduler.awaitClearOfBeat();
     if (Clock.SYSTEM.monotonicUs() - startUs > MICROSECONDS.convert(INTERVAL)) {
       feed.fail();
     } else {
-      feed.publish(scrape.build(), startUs);
+      feed.publish(scrape.build(), startUs, tookUs);
     }
   }
 }

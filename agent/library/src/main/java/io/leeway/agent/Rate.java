@@ -2,6 +2,7 @@ package io.leeway.agent;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.protocol.time.TimeInterval;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,13 +20,26 @@ import java.util.Map;
  * reported in place of new ones.
  */
 public final class Rate {
-  private record Step(long middleUs, long lengthUs, double rise) {}
+  /** The share of a rate that doubt about the times of its samples may change it by. */
+  private static final double LARGEST_DOUBT = 0.01;
+
+  /** Each end of a step is dated by the middle of its read. */
+  private record Step(TimeInterval start, TimeInterval end, double rise) {
+    long lengthUs() {
+      return middleOf(end) - middleOf(start);
+    }
+
+    long middleUs() {
+      return middleOf(start) + lengthUs() / 2;
+    }
+  }
 
   private final long windowUs;
   private final long longestStepUs;
   private final Deque<Step> steps = new ArrayDeque<>();
   private Map<?, Double> lastTotals = Map.of();
-  private long lastAtUs;
+  private TimeInterval lastRead = new TimeInterval(0, 0);
+  private boolean isReadTooSlowly;
   private long measuredUntilUs;
 
   /** A step longer than {@code longestStep} is not measured, since a reset could hide in it. */
@@ -40,11 +54,20 @@ public final class Rate {
 
   /** Takes each counter's total, by name. Returns the rate per second, or NaN if it is unknown. */
   public double update(long nowUs, Map<?, Double> totals) {
+    return update(new TimeInterval(nowUs, nowUs), totals);
+  }
+
+  /**
+   * Takes totals that were read at some time in a span. The rate is unknown if that leaves it over
+   * 1% in doubt.
+   */
+  public double update(TimeInterval read, Map<?, Double> totals) {
+    long nowUs = middleOf(read);
     boolean known = totals.values().stream().allMatch(Double::isFinite);
     Map<?, Double> current = known ? totals : Map.of();
-    addStep(nowUs, risesTo(current));
+    addStep(read, risesTo(current));
     lastTotals = current;
-    lastAtUs = nowUs;
+    lastRead = read;
     steps.removeIf(step -> nowUs - step.middleUs() > windowUs);
 
     double windowRise = 0;
@@ -53,18 +76,43 @@ public final class Rate {
       windowRise += step.rise();
       coveredUs += step.lengthUs();
     }
-    return coveredUs == 0 ? Double.NaN : windowRise * 1e6 / coveredUs;
+    isReadTooSlowly = doubtUs() > LARGEST_DOUBT * coveredUs;
+    return coveredUs == 0 || isReadTooSlowly ? Double.NaN : windowRise * 1e6 / coveredUs;
   }
 
-  private void addStep(long nowUs, DoubleSummaryStatistics rises) {
-    long lengthUs = nowUs - lastAtUs;
+  /** Whether the last update was unknown because of how long the reads took. */
+  public boolean isReadTooSlowly() {
+    return isReadTooSlowly;
+  }
+
+  /**
+   * Returns how far off the time that the steps cover may be. A read that two steps share adds
+   * nothing.
+   */
+  private long doubtUs() {
+    long widthsUs = 0;
+    TimeInterval lastEnd = null;
+    for (Step step : steps) {
+      long startUs = step.start().widthUs();
+      widthsUs += step.end().widthUs() + (step.start().equals(lastEnd) ? -startUs : startUs);
+      lastEnd = step.end();
+    }
+    return widthsUs / 2;
+  }
+
+  private static long middleOf(TimeInterval read) {
+    return read.earliestUs() + read.widthUs() / 2;
+  }
+
+  private void addStep(TimeInterval read, DoubleSummaryStatistics rises) {
+    Step step = new Step(lastRead, read, rises.getSum());
     boolean reset = rises.getMin() < 0;
-    boolean followsGap = measuredUntilUs != lastAtUs;
-    if (rises.getCount() == 0 || lengthUs > longestStepUs || (reset && followsGap)) {
+    boolean followsGap = measuredUntilUs != middleOf(lastRead);
+    if (rises.getCount() == 0 || step.lengthUs() > longestStepUs || (reset && followsGap)) {
       steps.clear();
     } else if (!reset) {
-      steps.add(new Step(lastAtUs + lengthUs / 2, lengthUs, rises.getSum()));
-      measuredUntilUs = nowUs;
+      steps.add(step);
+      measuredUntilUs = middleOf(read);
     }
   }
 

@@ -78,10 +78,14 @@ public final class FakeRelay implements AutoCloseable {
 
   /** Orders the expression, and asks for reports until its reading is as the text says. */
   public void awaitReading(ServerExpression expression, String expected) throws IOException {
+    order(expression);
+    await(report -> expected.equals(readingOf(EncodedExpression.of(expression))));
+  }
+
+  public void order(ServerExpression expression) throws IOException {
     EncodedExpression encoded = EncodedExpression.of(expression);
     Report first = await(report -> true);
     reply(new ExpressionOrder(first.source(), first.incarnation(), List.of(), List.of(encoded)));
-    await(report -> expected.equals(readingOf(encoded)));
   }
 
   /** Returns an expression's reading in the first report that is sent from now on. */

@@ -3,15 +3,25 @@ package io.leeway.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.AbstractMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** The library in a program that runs out of heap or stack for a moment, or has no relay. */
@@ -77,6 +87,61 @@ class HostTroubleTest {
     try (FakeRelay deaf = new FakeRelay();
         Agent agent = Agent.start(config(deaf))) {
       assertThat(agent.retire(Duration.ofMillis(100))).isFalse();
+    }
+  }
+
+  @Test
+  void aSlowInstrumentMayHaveBeenReadAtAnyTimeWhileItLasted() throws IOException {
+    ServerExpression rate =
+        WindowCall.of(WindowCall.Function.IRATE, SeriesSelector.of("x"), Duration.ofSeconds(5));
+    try (FakeRelay relay = new FakeRelay();
+        Agent agent = Agent.start(config(relay))) {
+      agent.sample(
+          scrape -> {
+            LockSupport.parkNanos(isInTrouble.getAndSet(!isInTrouble.get()) ? 300_000_000 : 0);
+            scrape.add("x", Labels.NONE, (double) Clock.SYSTEM.monotonicUs());
+          });
+      relay.order(rate);
+      String reading = relay.nextReading(rate);
+      for (int report = 0; report < 300 && !reading.contains(".."); report++) {
+        reading = relay.nextReading(rate);
+      }
+      String[] ends = reading.split("\\.\\.", 2);
+      assertThat(1e6).isBetween(Double.parseDouble(ends[0]), Double.parseDouble(ends[1]));
+    }
+  }
+
+  @Test
+  void reportsGoOnWhileAnInputIsBeingEvaluated() throws IOException {
+    ServerExpression last =
+        WindowCall.of(
+            WindowCall.Function.LAST_OVER_TIME, SeriesSelector.of("g"), Duration.ofSeconds(2));
+    CompletableFuture<Boolean> hasBegun = new CompletableFuture<>();
+    CompletableFuture<Boolean> mayEnd = new CompletableFuture<>();
+    try (FakeRelay relay = new FakeRelay();
+        Agent agent = Agent.start(config(relay))) {
+      agent.gauge("g").set(7);
+      relay.awaitReading(last, "7.0");
+      Map<String, Scrape.Family> slow =
+          new AbstractMap<>() {
+            @Override
+            public Set<Map.Entry<String, Scrape.Family>> entrySet() {
+              hasBegun.complete(true);
+              mayEnd.join();
+              return Set.of();
+            }
+          };
+      Feed feed = agent.series().addFeed(FeedConfig.of(Duration.ofHours(1)));
+      new Thread(() -> feed.publish(new Scrape(slow), 0)).start();
+      hasBegun.join();
+      try {
+        long untilUs = Clock.SYSTEM.monotonicUs() + 1_500_000;
+        relay.await(report -> report.sentAtUs() > untilUs);
+      } finally {
+        mayEnd.complete(true);
+      }
+      agent.gauge("g").set(8);
+      relay.awaitReading(last, "8.0");
     }
   }
 

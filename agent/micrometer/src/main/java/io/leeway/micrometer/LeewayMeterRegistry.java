@@ -94,7 +94,7 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
   private double sample(Selection selection) {
     long startUs = Clock.SYSTEM.monotonicUs();
     try {
-      double value = selection.sample(this, startUs);
+      double value = selection.sample(this, Clock.SYSTEM::monotonicUs);
       boolean stale = Clock.SYSTEM.monotonicUs() - startUs > MICROSECONDS.convert(INTERVAL);
       return stale ? Double.NaN : value;
     } catch (RuntimeException e) {

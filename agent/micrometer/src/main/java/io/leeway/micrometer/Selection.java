@@ -2,6 +2,7 @@ package io.leeway.micrometer;
 
 import io.leeway.agent.Rate;
 import io.leeway.agent.instrument.ExactSum;
+import io.leeway.protocol.time.TimeInterval;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,6 +10,7 @@ import io.micrometer.core.instrument.Statistic;
 import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 record Selection(String metric, String meterName, Tags tags, @Nullable Rate rate) {
   /** NaN if no meter is selected, or any of them has no value. */
-  double sample(MeterRegistry registry, long nowUs) {
+  double sample(MeterRegistry registry, LongSupplier clockUs) {
     if (rate != null) {
-      return rate.update(nowUs, measure(registry, Statistic.COUNT));
+      long beganAtUs = clockUs.getAsLong();
+      Map<Meter.Id, Double> totals = measure(registry, Statistic.COUNT);
+      return rate.update(new TimeInterval(beganAtUs, clockUs.getAsLong()), totals);
     }
     Map<Meter.Id, Double> values = measure(registry, Statistic.VALUE);
     return values.isEmpty() ? Double.NaN : ExactSum.of(values.values());

@@ -22,12 +22,12 @@ class SelectionTest {
     Gauge.builder("jobs", () -> 4).tags("state", "queued", "pool", "b").register(registry);
     Gauge.builder("jobs", () -> 500).tags("state", "done", "pool", "a").register(registry);
 
-    assertThat(queued.sample(registry, 0)).isEqualTo(7);
+    assertThat(queued.sample(registry, () -> 0)).isEqualTo(7);
   }
 
   @Test
   void withNoMeterItIsUnknownAndNotZero() {
-    assertThat(queued.sample(registry, 0)).isNaN();
+    assertThat(queued.sample(registry, () -> 0)).isNaN();
   }
 
   @Test
@@ -35,10 +35,10 @@ class SelectionTest {
     Rate rate = new Rate(Duration.ofSeconds(5), Duration.ofSeconds(2));
     Selection requests = new Selection("requests", "http", Tags.empty(), rate);
     Timer timer = registry.timer("http");
-    requests.sample(registry, 0);
+    requests.sample(registry, () -> 0);
     timer.record(Duration.ofSeconds(30));
 
-    assertThat(requests.sample(registry, 500_000)).isEqualTo(2);
+    assertThat(requests.sample(registry, () -> 500_000)).isEqualTo(2);
   }
 
   @Test
@@ -46,10 +46,10 @@ class SelectionTest {
     Rate rate = new Rate(Duration.ofSeconds(5), Duration.ofSeconds(2));
     Selection requests = new Selection("requests", "http", Tags.empty(), rate);
     Timer timer = registry.timer("http");
-    requests.sample(registry, 0);
-    requests.sample(registry, 1_000_000);
+    requests.sample(registry, () -> 0);
+    requests.sample(registry, () -> 1_000_000);
     registry.remove(timer);
 
-    assertThat(requests.sample(registry, 2_000_000)).isNaN();
+    assertThat(requests.sample(registry, () -> 2_000_000)).isNaN();
   }
 }

@@ -146,8 +146,7 @@ public final class ConfigFile {
         job(section),
         section.map("gauges", SeriesName::parse),
         section.map("rates", SeriesName::parse),
-        sampling,
-        Clock.SYSTEM);
+        sampling);
   }
 
   private Input statsd(Section section, Sampling sampling) {
@@ -163,10 +162,11 @@ public final class ConfigFile {
   }
 
   private Input otlp(Section section, Sampling sampling) {
-    section.allowOnly("listen", "max_silence", "forget_after");
+    section.allowOnly("listen", "max_silence", "forget_after", "whole_collections");
     return new OtlpInput(
         section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
         staleness(section),
+        section.flag("whole_collections"),
         sampling);
   }
 

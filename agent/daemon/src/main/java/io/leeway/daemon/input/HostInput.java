@@ -1,6 +1,7 @@
 package io.leeway.daemon.input;
 
 import io.leeway.agent.Rate;
+import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -121,7 +122,9 @@ public final class HostInput implements Input {
     List<String> interfaces = interfaces();
     Map<String, Double> sentBytes = new HashMap<>();
     Map<String, Double> receivedBytes = new HashMap<>();
-    for (List<String> row : rows("net/dev", "")) {
+    List<List<String>> devices = new ArrayList<>();
+    TimeInterval when = sample.time(() -> devices.addAll(rows("net/dev", "")));
+    for (List<String> row : devices) {
       if (interfaces.contains(row.get(0))) {
         sentBytes.put(row.get(0), sum(row, SENT_BYTES_COLUMN));
         receivedBytes.put(row.get(0), sum(row, RECEIVED_BYTES_COLUMN));
@@ -130,8 +133,11 @@ public final class HostInput implements Input {
     if (!sentBytes.keySet().containsAll(interfaces)) {
       throw new IOException("not all of " + interfaces + " exist: correct host.interfaces");
     }
-    sample.put(EGRESS, MEGABITS_PER_BYTE * sent.update(sample.atUs(), sentBytes));
-    sample.put(INGRESS, MEGABITS_PER_BYTE * received.update(sample.atUs(), receivedBytes));
+    sample.put(EGRESS, MEGABITS_PER_BYTE * sent.update(when, sentBytes));
+    sample.put(INGRESS, MEGABITS_PER_BYTE * received.update(when, receivedBytes));
+    if (sent.isReadTooSlowly()) {
+      throw new IOException(InputSample.tooSlowFor(EGRESS));
+    }
   }
 
   private List<String> interfaces() throws IOException {
@@ -152,7 +158,9 @@ public final class HostInput implements Input {
     if (interfaces.isEmpty()) {
       throw new IOException("there is no default IPv4 route: name some host.interfaces");
     }
-    List<String> others = new InterfaceStack(sys).otherWaysOut(interfaces, activeInterfaces());
+    InterfaceStack stack = new InterfaceStack(sys);
+    interfaces = stack.lowest(interfaces);
+    List<String> others = stack.otherWaysOut(interfaces, activeInterfaces());
     if (!others.isEmpty()) {
       throw new IOException(
           "%s may be uplinks as well as %s: name those that count in host.interfaces"

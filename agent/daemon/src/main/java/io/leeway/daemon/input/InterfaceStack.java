@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -48,6 +49,17 @@ final class InterfaceStack {
       }
     }
     return others.stream().sorted().toList();
+  }
+
+  /** Leaves out each interface whose traffic also crosses another of them, beneath it. */
+  List<String> lowest(List<String> names) throws IOException {
+    Set<String> lowest = new LinkedHashSet<>(names);
+    for (String name : names) {
+      Set<String> above = andAllAbove(List.of(name));
+      above.remove(name);
+      lowest.removeAll(above);
+    }
+    return List.copyOf(lowest);
   }
 
   private Set<String> andAllAbove(Collection<String> names) throws IOException {

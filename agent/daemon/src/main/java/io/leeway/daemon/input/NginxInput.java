@@ -1,11 +1,13 @@
 package io.leeway.daemon.input;
 
 import io.leeway.agent.Rate;
+import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -58,15 +60,23 @@ public final class NginxInput implements Input {
 
   @Override
   public void read(InputSample sample) throws IOException {
-    Matcher status = fetchStatus();
+    StringBuilder text = new StringBuilder();
+    TimeInterval when = sample.time(() -> fetchStatus(text));
+    Matcher status = STATUS.matcher(text);
+    if (!status.lookingAt()) {
+      throw new IOException(statusUrl + " is some other page: give its location 'stub_status;'");
+    }
     // nginx counts the agent's own requests and connection with the rest.
     ownRequests++;
     double served = Double.parseDouble(status.group(2)) - ownRequests;
-    sample.put(REQUESTS, requests.update(sample.atUs(), served));
+    sample.put(REQUESTS, requests.update(when, Map.of("", served)));
     sample.put(CONNECTIONS, Double.parseDouble(status.group(1)) - 1);
     if (log != null) {
       boolean serving = recentRequests.update(sample.atUs(), served) > 0;
       sample.put(ERRORS, log.errorPercent(sample.atUs(), serving));
+    }
+    if (requests.isReadTooSlowly()) {
+      throw new IOException(InputSample.tooSlowFor(REQUESTS));
     }
   }
 
@@ -88,18 +98,12 @@ public final class NginxInput implements Input {
         url.getScheme() + "://" + url.getRawAuthority() + path + "?" + query + "leeway-agent");
   }
 
-  private Matcher fetchStatus() throws IOException {
-    StringBuilder text = new StringBuilder();
+  private void fetchStatus(StringBuilder text) throws IOException {
     statusPage.fetch(
         line -> {
           if (text.length() < MAX_STATUS_CHARS) {
             text.append(line).append(' ');
           }
         });
-    Matcher status = STATUS.matcher(text);
-    if (!status.lookingAt()) {
-      throw new IOException(statusUrl + " is some other page: give its location 'stub_status;'");
-    }
-    return status;
   }
 }

@@ -19,9 +19,6 @@ final class PageParser {
   /** The metric that the agent itself adds for each page. */
   static final String UP = "up";
 
-  /** Prometheus, too, takes a sample to be current for five minutes after its timestamp. */
-  private static final double CURRENT_FOR_S = 300;
-
   private final Scrape.Builder scrape;
   private final double nowS;
   private final Map<String, Labels> earlier;
@@ -118,8 +115,8 @@ final class PageParser {
    * OpenMetrics counts in seconds, and the text format in milliseconds. No time could be either.
    */
   private boolean isCurrent(double timestamp) {
-    return Math.abs(timestamp - nowS) <= CURRENT_FOR_S
-        || Math.abs(timestamp / 1_000 - nowS) <= CURRENT_FOR_S;
+    return Math.abs(timestamp - nowS) <= Staleness.CURRENT_FOR_S
+        || Math.abs(timestamp / 1_000 - nowS) <= Staleness.CURRENT_FOR_S;
   }
 
   private static boolean looksLikeSample(String line, int nameEnd) {
@@ -128,7 +125,12 @@ final class PageParser {
       return true;
     }
     try {
-      number(wordAt(line, start));
+      String value = wordAt(line, start);
+      String timestamp = wordAt(line, skipBlanks(line, start + value.length()));
+      number(value);
+      if (!timestamp.isEmpty() && !timestamp.startsWith("#")) {
+        number(timestamp);
+      }
       return start > nameEnd;
     } catch (IllegalArgumentException e) {
       return false;

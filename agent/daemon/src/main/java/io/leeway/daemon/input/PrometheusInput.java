@@ -13,7 +13,7 @@ import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -30,18 +30,12 @@ public final class PrometheusInput implements Input {
   /** A gauge, the series that make it, and their rate if they are counters. */
   private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
-  /**
-   * A read that takes no longer than this is dated by its start. Even a healthy exporter takes some
-   * time, which would otherwise spend much of the bound of every short window.
-   */
-  private static final long PROMPT_US = 50_000;
-
   private record Feeds(Feed page, Feed up) {}
 
   private final List<?> settings;
   private final URI url;
   private final Page page;
-  private final Clock clock;
+
   private final FeedConfig feedConfig;
   private final List<Choice> choices = new ArrayList<>();
   private volatile long maxBytes = SeriesLimits.INPUT_BYTES;
@@ -64,9 +58,7 @@ public final class PrometheusInput implements Input {
       Labels labels,
       Map<String, SeriesName> gauges,
       Map<String, SeriesName> rates,
-      Sampling sampling,
-      Clock clock) {
-    this.clock = clock;
+      Sampling sampling) {
     this.url = url;
     this.settings = List.of(url, labels, gauges, rates, sampling);
     this.page = new Page(url, sampling.interval());
@@ -121,17 +113,15 @@ public final class PrometheusInput implements Input {
   @Override
   public void read(InputSample sample) throws IOException {
     Scrape.Builder builder = new Scrape.Builder(this::wants, maxBytes);
-    PageParser parser = new PageParser(builder, parsedLabels, clock.wallUs());
-    long askedAtUs = clock.monotonicUs();
-    page.fetch(parser::onLine);
-    long tookUs = clock.monotonicUs() - askedAtUs;
+    PageParser parser = new PageParser(builder, parsedLabels, sample.wallUs());
+    TimeInterval when = sample.time(() -> page.fetch(parser::onLine));
     if (parser.hasTextButNoSample()) {
       throw new IOException("cannot read " + url + ": it is not in Prometheus's text format");
     }
     parsedLabels = parser.parsedLabels();
     Scrape scrape = builder.build();
     pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));
-    sample.putSeries(scrape, sample.atUs(), Math.max(0, tookUs - PROMPT_US));
+    sample.putSeries(scrape, when.earliestUs(), when.widthUs());
 
     List<String> problems = new ArrayList<>();
     if (parser.problem() != null) {
@@ -146,8 +136,10 @@ public final class PrometheusInput implements Input {
               }
             });
     for (Choice choice : choices) {
-      if (!putGauge(choice, scrape.family(choice.selector().name()), sample)) {
+      if (!putGauge(choice, scrape.family(choice.selector().name()), when, sample)) {
         problems.add("the page has no series for " + choice.gauge());
+      } else if (choice.rate() != null && choice.rate().isReadTooSlowly()) {
+        problems.add(InputSample.tooSlowFor(choice.gauge()));
       }
     }
     if (!problems.isEmpty()) {
@@ -193,7 +185,8 @@ public final class PrometheusInput implements Input {
   }
 
   /** Returns whether it selects any series. */
-  private static boolean putGauge(Choice choice, Family family, InputSample sample) {
+  private static boolean putGauge(
+      Choice choice, Family family, TimeInterval when, InputSample sample) {
     Map<Labels, Double> values = new LinkedHashMap<>();
     for (int i = 0; i < family.series().size(); i++) {
       if (choice.selector().selects(family.series().get(i))) {
@@ -206,7 +199,7 @@ public final class PrometheusInput implements Input {
     }
     double sum = ExactSum.of(values.values());
     Rate rate = choice.rate();
-    sample.put(choice.gauge(), rate == null ? sum : rate.update(sample.atUs(), values));
+    sample.put(choice.gauge(), rate == null ? sum : rate.update(when, values));
     return true;
   }
 }

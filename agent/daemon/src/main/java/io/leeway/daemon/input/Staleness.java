@@ -15,6 +15,9 @@ public record Staleness(Duration maxSilence, Duration forgetAfter) {
   public static final Staleness DEFAULT =
       new Staleness(Duration.ofSeconds(10), Duration.ofMinutes(5));
 
+  /** Prometheus, too, takes a sample to be current for five minutes after its timestamp. */
+  public static final double CURRENT_FOR_S = 300;
+
   /** A value that still stands is not forgotten. */
   public Staleness {
     forgetAfter = forgetAfter.compareTo(maxSilence) < 0 ? maxSilence : forgetAfter;

@@ -14,7 +14,13 @@ final class StatsdGauge {
 
   /** Takes a line. A change to a gauge that is unknown leaves it unknown. */
   void take(StatsdLine line) {
-    line.values().forEach(this::take);
+    for (String value : line.values()) {
+      take(value);
+      // The changes that sampling has left out are not known.
+      if (line.sampleRate() != 1 && (value.startsWith("+") || value.startsWith("-"))) {
+        forget();
+      }
+    }
   }
 
   /** Makes the gauge unknown until it is set anew. */

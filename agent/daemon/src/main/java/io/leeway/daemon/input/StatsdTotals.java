@@ -7,14 +7,15 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What StatsD lines have said of the names chosen for gauges, whatever their tags. Any thread. */
+/** What StatsD lines have said of the names chosen for gauges. Any thread may call. */
 final class StatsdTotals {
   /** The share of a rise that rounding its total may hide. */
   private static final double LARGEST_ROUNDING = 1e-3;
 
   private record Heard(@Nullable ExactSum value, long atUs) {}
 
-  private record HeardGauge(StatsdGauge gauge, long atUs) {}
+  /** Lines with different tags are of several gauges, so none is known while another is sent. */
+  private record HeardGauge(StatsdGauge gauge, long atUs, Set<String> tags, long isSharedUntilUs) {}
 
   private final Set<String> chosen;
   private final long maxSilenceUs;
@@ -49,7 +50,9 @@ final class StatsdTotals {
   /** NaN if it has been silent too long. */
   synchronized double gauge(String name, long nowUs) {
     HeardGauge heard = gauges.get(name);
-    return heard == null || isOld(heard.atUs(), nowUs) ? Double.NaN : heard.gauge().value();
+    return heard == null || isOld(heard.atUs(), nowUs) || nowUs <= heard.isSharedUntilUs()
+        ? Double.NaN
+        : heard.gauge().value();
   }
 
   /** The running total, or NaN if it has been silent too long. */
@@ -62,10 +65,16 @@ final class StatsdTotals {
 
   private void set(StatsdLine line, long nowUs) {
     HeardGauge before = gauges.get(line.name());
-    StatsdGauge gauge =
-        before == null || isOld(before.atUs(), nowUs) ? new StatsdGauge() : before.gauge();
+    StatsdGauge gauge = new StatsdGauge();
+    long isSharedUntilUs = Long.MIN_VALUE;
+    if (before != null && !before.tags().equals(line.tagSet())) {
+      isSharedUntilUs = before.atUs() + maxSilenceUs;
+    } else if (before != null && !isOld(before.atUs(), nowUs)) {
+      gauge = before.gauge();
+      isSharedUntilUs = before.isSharedUntilUs();
+    }
     gauge.take(line);
-    gauges.put(line.name(), new HeardGauge(gauge, nowUs));
+    gauges.put(line.name(), new HeardGauge(gauge, nowUs, line.tagSet(), isSharedUntilUs));
   }
 
   /**
@@ -74,7 +83,7 @@ final class StatsdTotals {
    */
   private void count(String name, double rise, long nowUs) {
     Heard before = counters.get(name);
-    if (!Double.isFinite(rise)) {
+    if (!Double.isFinite(rise) || rise < 0) {
       counters.put(name, new Heard(null, nowUs));
     } else if (before == null || before.value() != null || isOld(before.atUs(), nowUs)) {
       ExactSum total = before == null || before.value() == null ? new ExactSum() : before.value();

@@ -53,7 +53,7 @@ final class Arrivals {
       heardAtUs = arrival.atUs();
     }
     Outcome outcome = judge(data);
-    if (outcome == Outcome.NEW && kind != Kind.DELTA) {
+    if (outcome == Outcome.NEW && !(kind == Kind.DELTA && data.hasStart())) {
       outcome = judgeByConnection(data, arrival);
     }
     if (outcome != Outcome.OLD) {
@@ -71,6 +71,11 @@ final class Arrivals {
   /** Whether a data point that is yet to be taken has a total that started after the last. */
   boolean showsRestart(DataPoint data) {
     return kind == Kind.CUMULATIVE && latestNs() < data.startNs() && data.startNs() < data.timeNs();
+  }
+
+  /** Whether a data point that is yet to be taken has a total that started when the last did. */
+  boolean showsNoRestart(DataPoint data) {
+    return kind == Kind.CUMULATIVE && data.hasStart() && data.startNs() == startNs;
   }
 
   /** Returns the sender's time of the latest request that had the series. */
@@ -98,9 +103,10 @@ final class Arrivals {
   }
 
   /**
-   * Tells senders apart when no start time does. One sender never goes back to an older connection.
-   * A new connection may be a second sender's, unless the resource names a process that has long
-   * used a new one for each request.
+   * Tells senders apart unless they give both a start time and their process, since workers that
+   * were forked share either. One sender never goes back to an older connection. A new connection
+   * may be a second sender's, unless it gives one of the two and has long used a new connection for
+   * each request.
    */
   private Outcome judgeByConnection(DataPoint data, Arrival arrival) {
     long before = connection;
@@ -109,18 +115,20 @@ final class Arrivals {
       distrustsConnectionsUntilUs = arrival.atUs() + maxSilenceUs;
     }
     keepsConnection = connection == before;
-    boolean isInQuestion = before != 0 && !keepsConnection && !data.hasStart();
+    boolean isInQuestion =
+        before != 0 && !keepsConnection && !(data.hasStart() && arrival.namesItsProcess());
+    boolean isNameless = !data.hasStart() && !arrival.namesItsProcess();
     mayBeOfAnotherSender = isInQuestion && arrival.atUs() <= distrustsConnectionsUntilUs;
-    return isInQuestion && (connection < before || !arrival.namesItsProcess())
-        ? Outcome.CONFLICT
-        : Outcome.NEW;
+    return isInQuestion && (connection < before || isNameless) ? Outcome.CONFLICT : Outcome.NEW;
   }
 
   private Outcome judge(DataPoint data) {
     boolean isLatest = data.timeNs() > latestNs();
     if (data.timeNs() == latestNs()) {
       return data.fingerprint() == fingerprint ? Outcome.OLD : Outcome.CONFLICT;
-    } else if (kind != Kind.DELTA && isOfAnotherSender(data, isLatest)) {
+    } else if (kind == Kind.DELTA
+        ? isLatest && overlapsTheLast(data)
+        : isOfAnotherSender(data, isLatest)) {
       return Outcome.CONFLICT;
     } else if (isLatest) {
       return Outcome.NEW;
@@ -138,6 +146,12 @@ final class Arrivals {
     boolean overlaps =
         isLatest && startNs != 0 && latestNs() - data.startNs() > MetricStream.SKEW_NS;
     return startsDiffer && (overlaps || isLatest != (data.startNs() > startNs));
+  }
+
+  private boolean overlapsTheLast(DataPoint delta) {
+    return delta.hasValue()
+        && delta.hasStart()
+        && latestNs() - delta.startNs() > MetricStream.SKEW_NS;
   }
 
   private long latestNs() {

@@ -35,4 +35,9 @@ final class Connections {
     seen.put(sender, new Seen(number, nowUs));
     return number;
   }
+
+  /** Notes that a connection has ended, so that the next one from its port is a new one. */
+  void onClose(InetSocketAddress sender) {
+    seen.remove(sender);
+  }
 }

@@ -33,11 +33,11 @@ import java.util.function.Supplier;
  * </pre>
  *
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
- * {@code max_silence}. Deltas are the exception, since a sender leaves out those that are zero.
- * They are awaited only for a while after one has come late. Nothing says which series to await in
- * the first collection, so that one is never taken to be whole. Any counter may have been left out
- * of it, so none is surely new until the sender has gone on for {@code max_silence}, and then only
- * a histogram whose start time says so.
+ * {@code max_silence}. That holds for deltas too, since one that is left out may be zero or late,
+ * unless the operator has promised whole collections and none has come late for a while. Nothing
+ * says which series to await in the first collection, so that one is never taken to be whole. Any
+ * counter may have been left out of it, so none is surely new until the sender has gone on for
+ * {@code max_silence}, and then only a histogram whose start time says so.
  */
 final class MetricStream {
   enum Kind {
@@ -48,7 +48,9 @@ final class MetricStream {
     /** What was added since the last collection. The sender leaves out what has not risen. */
     DELTA,
     /** Changes to a level, which cannot be known without all those since the sender started. */
-    DELTA_OF_A_LEVEL;
+    DELTA_OF_A_LEVEL,
+    /** The sender does not say whether they are totals or deltas. */
+    UNSPECIFIED;
 
     static Kind of(Metric metric) {
       return switch (metric.getDataCase()) {
@@ -63,16 +65,18 @@ final class MetricStream {
 
     private static Kind ofSum(Metric metric) {
       Kind kind = of(metric.getSum().getAggregationTemporality());
-      if (metric.getSum().getIsMonotonic()) {
+      if (metric.getSum().getIsMonotonic() || kind == UNSPECIFIED) {
         return kind;
       }
       return kind == DELTA ? DELTA_OF_A_LEVEL : GAUGE;
     }
 
     private static Kind of(AggregationTemporality temporality) {
-      return temporality == AggregationTemporality.AGGREGATION_TEMPORALITY_DELTA
-          ? DELTA
-          : CUMULATIVE;
+      return switch (temporality) {
+        case AGGREGATION_TEMPORALITY_DELTA -> DELTA;
+        case AGGREGATION_TEMPORALITY_CUMULATIVE -> CUMULATIVE;
+        default -> UNSPECIFIED;
+      };
     }
   }
 
@@ -106,6 +110,7 @@ final class MetricStream {
   private final Feed feed;
   private final Supplier<List<Point>> points;
   private final Staleness staleness;
+  private final Senders senders;
   private final List<Closed> closed = new ArrayList<>();
 
   /** The sender's time of its latest collection. */
@@ -140,6 +145,10 @@ final class MetricStream {
   private boolean isEstablished;
 
   private long awaitsDeltasUntilUs = Long.MIN_VALUE;
+
+  /** Until when the totals may lack a delta that an earlier collection left out. */
+  private long mayLackDeltasUntilUs = Long.MIN_VALUE;
+
   private boolean mustRestartWindows;
 
   /** Since when the sender has seemed to have news that no collection has brought, if it has. */
@@ -148,7 +157,14 @@ final class MetricStream {
   /** Whether another process of the same job has appeared since the latest collection began. */
   private boolean mayBeReplaced;
 
-  MetricStream(Id id, String job, Feed feed, Supplier<List<Point>> points, Staleness staleness) {
+  MetricStream(
+      Id id,
+      String job,
+      Feed feed,
+      Supplier<List<Point>> points,
+      Staleness staleness,
+      Senders senders) {
+    this.senders = senders;
     this.id = id;
     this.job = job;
     this.feed = feed;
@@ -253,7 +269,9 @@ final class MetricStream {
     }
     closed.clear();
     long waitingSinceUs = isOpen ? Math.min(openedAtUs, outdatedSinceUs) : outdatedSinceUs;
-    isOverdue = waitingSinceUs < nowUs - PATIENCE_US && !isInFirstCollection();
+    isOverdue =
+        (waitingSinceUs < nowUs - PATIENCE_US && !isInFirstCollection())
+            || nowUs <= mayLackDeltasUntilUs;
     if (isOverdue || mayBeReplaced || silenceUs(nowUs) > staleness.maxSilenceUs()) {
       feed.fail();
     }
@@ -299,6 +317,12 @@ final class MetricStream {
     return isInLatestCollection(point) ? 0 : beganAtUs - point.arrivals.heardAtUs();
   }
 
+  /** Whether some time has passed between a series' last delta and one that is yet to be taken. */
+  boolean followsGap(Point point, DataPoint delta) {
+    long sinceNs = Math.max(closedTimeNs, delta.hasStart() ? delta.startNs() : 0);
+    return !point.isNew() && sinceNs - point.arrivals.requestTimeNs() > SKEW_NS;
+  }
+
   private void advanceTo(long requestTimeNs, long latestInRequestNs, long nowUs) {
     if (beginsACollection(requestTimeNs)) {
       closeOnBeingReplaced(nowUs);
@@ -328,11 +352,9 @@ final class MetricStream {
     List<Point> own = ownPoints();
     showsEveryCounter &= own.stream().allMatch(this::isInLatestCollection);
     if (own.stream().noneMatch(this::isAwaited) && silenceUs(nowUs) <= staleness.maxSilenceUs()) {
-      addClosed(
-          new Closed(
-              scrapeOf(own),
-              own.stream().noneMatch(point -> point.arrivals.mayBeOfAnotherSender()),
-              timeNs));
+      boolean isWhole =
+          nowUs > mayLackDeltasUntilUs && own.stream().noneMatch(this::mayBeOfAnotherSender);
+      addClosed(new Closed(scrapeOf(own), isWhole, timeNs));
       isOpen = false;
       isEstablished = beganAtUs - firstHeardAtUs > staleness.maxSilenceUs();
     }
@@ -340,11 +362,14 @@ final class MetricStream {
 
   /**
    * Closes a collection because the next has begun. If it is not whole, only the windows get its
-   * samples. Awaited deltas are left for the next collection, which will have their totals.
+   * samples. The deltas that it lacks may still come, and are a part of every later total.
    */
   private void closeOnBeingReplaced(long nowUs) {
     closeIfWhole(nowUs);
-    if (isOpen && (kind() != Kind.DELTA || isInFirstCollection())) {
+    if (isOpen) {
+      if (kind() == Kind.DELTA && !isInFirstCollection()) {
+        mayLackDeltasUntilUs = beganAtUs + staleness.maxSilenceUs();
+      }
       isOpen = !isInFirstCollection();
       addClosed(new Closed(scrapeOf(ownPoints()), false, timeNs));
     }
@@ -384,7 +409,7 @@ final class MetricStream {
           !showsEveryCounter
               || own.stream().anyMatch(point -> point.isNew() && !hasJustStarted(point));
       case DELTA -> own.stream().anyMatch(point -> point.isNew() && point.isSum());
-      case GAUGE, DELTA_OF_A_LEVEL -> false;
+      case GAUGE, DELTA_OF_A_LEVEL, UNSPECIFIED -> false;
     };
   }
 
@@ -397,10 +422,16 @@ final class MetricStream {
   }
 
   private boolean isAwaited(Point point) {
-    return (kind() != Kind.DELTA || beganAtUs < awaitsDeltasUntilUs)
+    return (kind() != Kind.DELTA
+            || !senders.sendWholeCollections()
+            || beganAtUs < awaitsDeltasUntilUs)
         && !isInLatestCollection(point)
         && !point.arrivals.hasEnded()
         && leftOutForUs(point) <= staleness.maxSilenceUs();
+  }
+
+  private boolean mayBeOfAnotherSender(Point point) {
+    return isInLatestCollection(point) && point.arrivals.mayBeOfAnotherSender();
   }
 
   private boolean isInLatestCollection(Point point) {

@@ -23,10 +23,14 @@ public final class OtlpInput implements Input {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable OtlpServer server;
 
-  public OtlpInput(InetSocketAddress listen, Staleness staleness, Sampling sampling) {
+  /** {@code wholeCollections} promises that no sender splits a collection between requests. */
+  public OtlpInput(
+      InetSocketAddress listen, Staleness staleness, boolean wholeCollections, Sampling sampling) {
     this.listen = listen;
-    this.settings = List.of(listen, staleness, sampling);
-    this.streams = new OtlpStreams(staleness, sampling.maxAge());
+    this.settings = List.of(listen, staleness, wholeCollections, sampling);
+    this.streams =
+        new OtlpStreams(
+            staleness, sampling.maxAge(), new Senders(wholeCollections, OtlpInput::isCurrent));
     this.pauses = new PauseDetector(Clock.SYSTEM, streams::onPause);
   }
 
@@ -93,5 +97,9 @@ public final class OtlpInput implements Input {
       server.close();
       server = null;
     }
+  }
+
+  static boolean isCurrent(long timeNs) {
+    return Math.abs(timeNs / 1e9 - Clock.SYSTEM.wallUs() / 1e6) <= Staleness.CURRENT_FOR_S;
   }
 }

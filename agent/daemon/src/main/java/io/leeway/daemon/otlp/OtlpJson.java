@@ -30,6 +30,7 @@ final class OtlpJson {
       MetricsData.Builder data = MetricsData.newBuilder();
       in.nextToken();
       readMessage(in, data, new RequestSize());
+      expect(in.nextToken() == null, "one request");
       return data.build();
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.io.IOException;
@@ -68,6 +69,7 @@ final class OtlpServer implements AutoCloseable {
       if (!exchange.getRequestMethod().equals("POST")) {
         reply(exchange, HTTP_BAD_METHOD, TEXT, "use POST");
       } else if (!type.equals(PROTOBUF) && !type.equals(JSON)) {
+        streams.onRequestUnread(Unknown.MALFORMED, Clock.SYSTEM.monotonicUs());
         reply(exchange, HTTP_UNSUPPORTED_TYPE, TEXT, "send " + PROTOBUF + " or " + JSON);
       } else {
         handleMetrics(exchange, type);
@@ -81,7 +83,7 @@ final class OtlpServer implements AutoCloseable {
       if (body.length > MAX_REQUEST_BYTES) {
         throw new RequestSize.TooLarge();
       }
-      take(body, type, exchange.getRemoteAddress());
+      take(body, type, exchange);
     } catch (RequestSize.TooLarge e) {
       streams.onRequestTooLarge(Clock.SYSTEM.monotonicUs());
       reply(
@@ -90,7 +92,8 @@ final class OtlpServer implements AutoCloseable {
           TEXT,
           "send at most 2 MiB in one request, or fewer data points");
       return;
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
+      streams.onRequestUnread(Unknown.MALFORMED, Clock.SYSTEM.monotonicUs());
       reply(exchange, HTTP_BAD_REQUEST, TEXT, "this is not OTLP: " + e.getMessage());
       return;
     }
@@ -99,11 +102,15 @@ final class OtlpServer implements AutoCloseable {
   }
 
   /** One at a time, to bound memory. A request has the same fields as {@link MetricsData}. */
-  private synchronized void take(byte[] body, String type, InetSocketAddress sender)
+  private synchronized void take(byte[] body, String type, HttpExchange exchange)
       throws IOException {
     MetricsData data = type.equals(JSON) ? OtlpJson.parse(body) : parseProtobuf(body);
     long nowUs = Clock.SYSTEM.monotonicUs();
+    InetSocketAddress sender = exchange.getRemoteAddress();
     streams.take(data, connections.numberOf(sender, nowUs), nowUs);
+    if (header(exchange, "Connection").equalsIgnoreCase("close")) {
+      connections.onClose(sender);
+    }
   }
 
   private static MetricsData parseProtobuf(byte[] body) throws IOException {

@@ -48,19 +48,23 @@ final class OtlpStreams {
 
   private final Staleness staleness;
   private final Duration maxAge;
+  private final Senders senders;
   private final PushRounds rounds;
   private final SeriesTable<PointId, Point> points = new SeriesTable<>(Point::bytes);
   private final Map<MetricStream.Id, MetricStream> streams = new HashMap<>();
   private @Nullable Feeds feeds;
   private List<String> refusals = List.of();
 
-  /** When a request was last too large to read, and so to know which metrics were in it. */
-  private long tooLargeAtUs = Long.MIN_VALUE;
+  /** When a request last could not be read, so that any metric may have been in it, and why. */
+  private long unreadAtUs = Long.MIN_VALUE;
+
+  private Unknown whyUnread = Unknown.MALFORMED;
 
   private long longPauseEndedAtUs = Long.MIN_VALUE;
 
   /** {@code maxAge} is the longest time between two calls of {@link #publish}. */
-  OtlpStreams(Staleness staleness, Duration maxAge) {
+  OtlpStreams(Staleness staleness, Duration maxAge, Senders senders) {
+    this.senders = senders;
     this.staleness = staleness;
     this.maxAge = maxAge;
     this.rounds = new PushRounds(staleness);
@@ -86,7 +90,12 @@ final class OtlpStreams {
   }
 
   synchronized void onRequestTooLarge(long nowUs) {
-    tooLargeAtUs = nowUs;
+    onRequestUnread(Unknown.TOO_MANY_SERIES, nowUs);
+  }
+
+  synchronized void onRequestUnread(Unknown reason, long nowUs) {
+    unreadAtUs = nowUs;
+    whyUnread = reason;
     streams.values().forEach(MetricStream::onRequestLost);
   }
 
@@ -129,13 +138,26 @@ final class OtlpStreams {
     if (refusals.stream().anyMatch(refusal -> refusal.endsWith(Unknown.AMBIGUOUS.explanation()))) {
       problems.add("senders may share a resource: give each process its own service.instance.id");
     }
-    if (wasTooLarge(nowUs)) {
-      problems.add("a request was too large: have its sender make smaller batches");
+    if (refusals.stream()
+        .anyMatch(refusal -> refusal.endsWith(Unknown.INPUT_FAILED.explanation()))) {
+      problems.add("data points are dated over five minutes from now: check their sender's clock");
+    }
+    if (lacksARequest(nowUs)) {
+      problems.add(
+          whyUnread == Unknown.TOO_MANY_SERIES
+              ? "a request was too large: have its sender make smaller batches"
+              : "a request could not be read: send protobuf or JSON, plain or gzipped");
     }
     firstName(stream -> stream.silenceUs(nowUs) > staleness.maxSilenceUs())
         .map(name -> name + " has not come lately: push it more often than max_silence")
         .ifPresent(problems::add);
-    firstName(MetricStream::isOverdue)
+    firstName(stream -> stream.isOverdue() && stream.kind() == MetricStream.Kind.DELTA)
+        .map(
+            name ->
+                name
+                    + " lacks deltas that may be late: send it as cumulative, or see whole_collections")
+        .ifPresent(problems::add);
+    firstName(stream -> stream.isOverdue() && stream.kind() != MetricStream.Kind.DELTA)
         .map(name -> name + " lacks series that it had, which are awaited for max_silence")
         .ifPresent(problems::add);
     return problems;
@@ -221,7 +243,7 @@ final class OtlpStreams {
         .forEach(MetricStream::onRivalHeard);
     FeedConfig config = MetricStream.feedConfig(id, origin, staleness.maxSilence().plus(maxAge));
     Feed feed = requireNonNull(feeds).store().addFeed(config);
-    return new MetricStream(id, job, feed, () -> points.entriesOf(id.name()), staleness);
+    return new MetricStream(id, job, feed, () -> points.entriesOf(id.name()), staleness, senders);
   }
 
   /** Takes one data point. Returns why its metric must be given up, or null if it need not be. */
@@ -230,8 +252,10 @@ final class OtlpStreams {
     Labels labels = OtlpNames.of(data.attributes());
     if (labels.areTooLong()) {
       return Unknown.TOO_MANY_SERIES;
-    } else if (data.timeNs() <= 0) {
+    } else if (data.timeNs() <= 0 || stream.kind() == MetricStream.Kind.UNSPECIFIED) {
       return Unknown.MALFORMED;
+    } else if (!senders.isCurrent().test(data.timeNs())) {
+      return Unknown.INPUT_FAILED;
     }
     PointId id = new PointId(stream, labels);
     Point point =
@@ -245,6 +269,8 @@ final class OtlpStreams {
     }
     boolean isSecondInRequest = point.arrivals.requestTimeNs() == requestTimeNs;
     boolean followsRestart = point.arrivals.showsRestart(data);
+    boolean followsNoRestart = point.arrivals.showsNoRestart(data);
+    boolean followsGap = stream.followsGap(point, data);
     Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, arrival);
     if (outcome == Arrivals.Outcome.OLD) {
       return null;
@@ -256,10 +282,15 @@ final class OtlpStreams {
     }
     boolean hidesReset = followsRestart && point.seemsToGoOn();
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;
-    if (hidesReset || losesSample) {
+    // An SDK that has lost sight of a callback's total sends all of it as the next delta.
+    boolean mayRepeatTotal = followsGap && point.mayBeWholeTotal();
+    if (hidesReset || losesSample || mayRepeatTotal) {
       stream.restartWindows();
     }
-    return outcome == Arrivals.Outcome.CONFLICT ? Unknown.AMBIGUOUS : point.problem();
+    boolean isOfTwoTotals = followsNoRestart && point.hasFallen();
+    return outcome == Arrivals.Outcome.CONFLICT || isOfTwoTotals
+        ? Unknown.AMBIGUOUS
+        : point.problem();
   }
 
   /** A total that is left out is kept for longer than a gauge, in case it comes back. */
@@ -269,7 +300,7 @@ final class OtlpStreams {
     return stream.silenceUs(nowUs) > staleness.forgetAfterUs()
         || switch (stream.kind()) {
           case GAUGE -> point.arrivals.hasEnded() || leftOutUs > staleness.maxSilenceUs();
-          case CUMULATIVE, DELTA_OF_A_LEVEL -> leftOutUs > staleness.forgetAfterUs();
+          case CUMULATIVE, DELTA_OF_A_LEVEL, UNSPECIFIED -> leftOutUs > staleness.forgetAfterUs();
           case DELTA -> false;
         };
   }
@@ -277,15 +308,15 @@ final class OtlpStreams {
   private void publishRest(long nowUs) {
     Scrape.Builder scrape = new Scrape.Builder(metric -> false);
     refusals = points.reportRefused(scrape);
-    if (wasTooLarge(nowUs)) {
-      scrape.othersUnknown(Unknown.TOO_MANY_SERIES);
+    if (lacksARequest(nowUs)) {
+      scrape.othersUnknown(whyUnread);
     } else if (rounds.isFirst()) {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     }
     requireNonNull(feeds).rest().publish(scrape.build(), nowUs);
   }
 
-  private boolean wasTooLarge(long nowUs) {
-    return tooLargeAtUs >= nowUs - staleness.maxSilenceUs();
+  private boolean lacksARequest(long nowUs) {
+    return unreadAtUs >= nowUs - staleness.maxSilenceUs();
   }
 }

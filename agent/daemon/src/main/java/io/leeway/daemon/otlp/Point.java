@@ -57,6 +57,8 @@ final class Point {
   private @Nullable Cumulative lastCumulative;
   private @Nullable Unknown problem;
   private boolean seemsToGoOn;
+  private boolean hasFallen;
+  private boolean mayBeWholeTotal;
   private boolean isNew = true;
 
   Point(MetricStream stream, Labels labels, long maxSilenceUs) {
@@ -72,6 +74,8 @@ final class Point {
 
   void take(DataPoint data) {
     seemsToGoOn = false;
+    hasFallen = false;
+    mayBeWholeTotal = false;
     data.update().accept(this);
   }
 
@@ -80,10 +84,21 @@ final class Point {
     return seemsToGoOn;
   }
 
+  /** Whether the latest data point has a count or a sum's total that is lower than the last. */
+  boolean hasFallen() {
+    return hasFallen;
+  }
+
+  /** Whether the latest data point is a sum's delta that is no less than all before it together. */
+  boolean mayBeWholeTotal() {
+    return mayBeWholeTotal;
+  }
+
   void take(NumberDataPoint data) {
     double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
     boolean isRise = number >= 0 && Double.isFinite(number);
     expect((data.hasAsInt() || data.hasAsDouble()) && (isRise || !isOfDeltas()));
+    mayBeWholeTotal = isOfDeltas() && number > 0 && number >= valueOf(Part.NUMBER).number;
     put(Part.NUMBER, number);
   }
 
@@ -179,7 +194,10 @@ final class Point {
       if (value.labels == null) {
         value.labels = labels.from(Labels.of(part.label(), part.value()));
       }
-      if (value.total == null) {
+      if (part.equals(Part.NUMBER) && Double.isNaN(value.number)) {
+        // A sender gives NaN for what it could not read, and max would pass over it.
+        scrape.unknown(metric, Unknown.INPUT_FAILED);
+      } else if (value.total == null) {
         scrape.add(metric, value.labels, value.number);
       } else {
         value.total.addTo(scrape, metric, value.labels);
@@ -193,6 +211,7 @@ final class Point {
     } else {
       Value value = valueOf(part);
       seemsToGoOn |= 0 < value.number && value.number <= number;
+      hasFallen |= number < value.number && (part.equals(Part.NUMBER) || part.equals(Part.COUNT));
       value.number = number;
     }
   }

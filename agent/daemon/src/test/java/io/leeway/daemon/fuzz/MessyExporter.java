@@ -43,6 +43,7 @@ final class MessyExporter implements MessyInput {
   private final FakeEndpoint endpoint;
   private final Map<String, String> origin;
   private final PrometheusInput input;
+  private final SeriesProbe clock = new SeriesProbe();
   private final List<Exported> exported = new ArrayList<>();
   private final Map<String, List<Sample>> histories =
       Map.of(COUNTER, new ArrayList<>(), GAUGE, new ArrayList<>());
@@ -57,12 +58,7 @@ final class MessyExporter implements MessyInput {
     this.origin = wild.oneIn(3) ? Map.of() : Map.of("job", wild.oneOf(List.of("a", "b")));
     this.input =
         new PrometheusInput(
-            endpoint.url(),
-            Labels.of(origin),
-            Map.of(),
-            Map.of(),
-            Sampling.DEFAULT,
-            new SeriesProbe());
+            endpoint.url(), Labels.of(origin), Map.of(), Map.of(), Sampling.DEFAULT);
     input.addFeeds(store);
     for (String metric : METRICS) {
       for (String k : List.of("a", "b", "c", wild.oneIn(4) ? "a" : "d")) {
@@ -148,7 +144,8 @@ final class MessyExporter implements MessyInput {
 
   /** Has the input read the page, and returns whether it could be fetched. */
   private boolean read(long nowUs) {
-    InputSample sample = new InputSample(nowUs);
+    clock.nowUs = nowUs;
+    InputSample sample = new InputSample(clock);
     try {
       input.read(sample);
       return true;

@@ -52,7 +52,7 @@ final class MessyOtlp implements MessyInput {
 
   MessyOtlp(Wild wild, boolean isUnreliable, SeriesStore store) {
     this.wild = wild;
-    this.port = new OtlpPort(store);
+    this.port = new OtlpPort(store, !isUnreliable);
     this.isUnreliable = isUnreliable;
     this.sendsDeltas = wild.oneIn(2);
     this.periodUs = wild.random.nextLong(2_100_000, 3_000_000);

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HostInputTest {
   @TempDir Path proc;
   @TempDir Path sys;
+  private String moreRoutes = "";
 
   @Test
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
@@ -93,6 +94,13 @@ class HostInputTest {
     assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
   }
 
+  @Test
+  void aDefaultRouteOnAnInterfaceAndOnOneAboveItIsNotCountedTwice() throws IOException {
+    Files.createDirectories(sys.resolve("class/net/eth0/upper_bond0"));
+    moreRoutes = "eth0\t00000000\t010300C0\t0003\t0\t0\t100\t00000000\t0\t0\t0\n";
+    assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
+  }
+
   private Map<String, Double> limitsOf(String... interfaces) {
     return new HostInput(proc, sys, List.of(interfaces), Sampling.DEFAULT).limits();
   }
@@ -125,7 +133,8 @@ class HostInputTest {
         Iface\tDestination\tGateway\tFlags\tRefCnt\tUse\tMetric\tMask\tMTU\tWindow\tIRTT
         bond0\t00000000\t010200C0\t0003\t0\t0\t0\t00000000\t0\t0\t0
         eth0\t000200C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0
-        """);
+        """
+            + moreRoutes);
     Files.writeString(
         proc.resolve("net/dev"),
         """

@@ -19,9 +19,9 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PrometheusInputTest {
   private final FakeEndpoint endpoint = new FakeEndpoint();
@@ -33,8 +33,7 @@ class PrometheusInputTest {
               Labels.of("job", "web"),
               Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
               Map.of("served", SeriesName.parse("served_total")),
-              Sampling.DEFAULT,
-              clock),
+              Sampling.DEFAULT),
           clock);
 
   @AfterEach
@@ -186,7 +185,7 @@ class PrometheusInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"OK\n", "Service Unavailable"})
+  @ValueSource(strings = {"OK\n", "Service Unavailable", "Error 503 Service Unavailable\n"})
   void aPageWithTextButNoSampleIsNoExportersPage(String text) {
     reader.series.want("up", "x");
     endpoint.serve("x 700\n");
@@ -248,12 +247,42 @@ class PrometheusInputTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 311: a rate that is made a gauge has no interval for a slow scrape's time")
   void aSlowScrapeDoesNotRaiseARateThatIsAGauge() {
     endpoint.serve("served_total 1000\n");
     reader.next();
     endpoint.onRequest(() -> clock.nowUs += 600_000);
     endpoint.serve("served_total 2600\n");
-    assertThat((Double) reader.next().get("served")).isIn(1_000.0, Double.NaN);
+    assertThat((Double) reader.next().get("served")).isNaN();
+    assertThat(reader.problem()).contains("window");
+
+    endpoint.onRequest(() -> {});
+    clock.nowUs = 2_000_000;
+    double served = 0;
+    for (int second = 3; second < 10; second++) {
+      endpoint.serve("served_total " + 1_000 * second + "\n");
+      served = reader.next().get("served");
+    }
+    assertThat(served).isEqualTo(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RATE, 10, 5", "DERIV, 10, 40", "DERIV, 60, 10"})
+  void evenAPromptScrapeIsUnsureOfItsTimeButStaysNarrow(
+      WindowCall.Function function, int windowS, double widest) {
+    ServerExpression speed =
+        WindowCall.of(function, SeriesSelector.of("sent"), Duration.ofSeconds(windowS));
+    reader.series.want(speed);
+    endpoint.onRequest(() -> clock.nowUs += 20_000);
+    for (int second = 1; second < 80; second++) {
+      endpoint.serve("sent " + (1_000 * second + (second % 3 == 0 ? 20 : 0)) + "\n");
+      clock.nowUs = (second - 1) * 1_000_000L;
+      reader.next();
+      if (second > windowS) {
+        KeyedValue value =
+            clock.store.read(speed, clock.nowUs + 1, clock.nowUs + 1).values().get(0);
+        assertThat(1_000.0).isBetween(value.lo(), value.hi());
+        assertThat(value.hi() - value.lo()).isLessThan(widest);
+      }
+    }
   }
 }

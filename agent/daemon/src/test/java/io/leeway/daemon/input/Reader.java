@@ -21,7 +21,7 @@ final class Reader {
 
   InputSample next() {
     series.nowUs += 1_000_000;
-    InputSample sample = new InputSample(series.nowUs);
+    InputSample sample = new InputSample(series);
     try {
       input.read(sample);
       problem = "";

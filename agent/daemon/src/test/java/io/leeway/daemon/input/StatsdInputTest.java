@@ -72,7 +72,9 @@ class StatsdInputTest {
 
   @Test
   void aPauseJustAfterASampleBeganDoesNotCreditAnEarlierTime() throws IOException {
-    InputSample begun = new InputSample(probe.nowUs + 1);
+    SeriesProbe then = new SeriesProbe();
+    then.nowUs = probe.nowUs + 1;
+    InputSample begun = new InputSample(then);
     sendFor(1);
     assertThatRatesAreTrueOrUnknown(take(begun));
     assertThatRatesRecover();
@@ -150,7 +152,7 @@ class StatsdInputTest {
   }
 
   private InputSample sample() {
-    return take(new InputSample(probe.nowUs));
+    return take(new InputSample(probe));
   }
 
   private InputSample take(InputSample sample) {

@@ -63,6 +63,30 @@ class StatsdTotalsTest {
     assertThat(totals.counter("hits", SILENCE_US + 1)).isEqualTo(0.01);
   }
 
+  @Test
+  void aGaugeThatIsSentWithDifferentTagsIsNoOneOfThem() {
+    send("depth:500|g|#queue:a", "depth:10|g|#queue:b", "depth:10|g|#queue:b");
+    assertThat(totals.gauge("depth", 0)).isNaN();
+
+    StatsdLine alone = Objects.requireNonNull(StatsdLine.parse("depth:10|g|#queue:b"));
+    totals.onLine(alone, SILENCE_US + 1);
+    assertThat(totals.gauge("depth", SILENCE_US + 1)).isEqualTo(10);
+  }
+
+  @Test
+  void aFallIsNotTakenOffACountersRises() {
+    send("hits:5|c", "hits:-1|c");
+    assertThat(totals.counter("hits", 0)).isNaN();
+  }
+
+  @Test
+  void aSampleOfAGaugesChangesDoesNotGiveItsLevel() {
+    send("depth:10|g", "depth:+1|g|@0.1");
+    assertThat(totals.gauge("depth", 0)).isNaN();
+    send("depth:20|g|@0.1");
+    assertThat(totals.gauge("depth", 0)).isEqualTo(20);
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
       Optional.ofNullable(StatsdLine.parse(line)).ifPresent(parsed -> totals.onLine(parsed, 0));

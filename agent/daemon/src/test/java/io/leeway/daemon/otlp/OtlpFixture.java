@@ -30,7 +30,7 @@ abstract class OtlpFixture {
   static final String JSON = "application/json";
 
   final SeriesProbe probe = new SeriesProbe();
-  final OtlpStreams streams = new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2));
+  OtlpStreams streams = streamsOf(new Senders(false, timeNs -> true));
 
   /** The number of the connection that requests come by. */
   long connection = 1;
@@ -40,6 +40,16 @@ abstract class OtlpFixture {
     probe.nowUs = Clock.SYSTEM.monotonicUs() - 9_000_000;
     streams.addFeeds(probe.store);
     streams.publish(probe.nowUs);
+  }
+
+  void startAgainWith(Senders senders) {
+    streams.removeFeeds();
+    streams = streamsOf(senders);
+    startBeforeThePresent();
+  }
+
+  private static OtlpStreams streamsOf(Senders senders) {
+    return new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2), senders);
   }
 
   /** Pushes two collections, a second apart, since a sender's first is never taken to be whole. */

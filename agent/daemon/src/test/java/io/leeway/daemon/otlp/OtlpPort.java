@@ -9,9 +9,14 @@ import java.nio.charset.StandardCharsets;
 
 /** The OTLP input without its server, so that a test can say when each request arrives. */
 public final class OtlpPort {
-  private final OtlpStreams streams = new OtlpStreams(Staleness.DEFAULT, Sampling.DEFAULT.maxAge());
+  private final OtlpStreams streams;
 
-  public OtlpPort(SeriesStore store) {
+  public OtlpPort(SeriesStore store, boolean wholeCollections) {
+    streams =
+        new OtlpStreams(
+            Staleness.DEFAULT,
+            Sampling.DEFAULT.maxAge(),
+            new Senders(wholeCollections, timeNs -> true));
     streams.addFeeds(store);
   }
 

@@ -1,10 +1,12 @@
 package io.leeway.daemon.otlp;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import java.io.IOException;
@@ -13,7 +15,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What honest senders do that can pass for something else. */
 class OtlpSendersTest extends OtlpFixture {
@@ -184,7 +186,6 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  @ExpectedToFail("Bug 310: the first deltas that come late are taken for zeros until they arrive")
   void deltasThatAreStillOnTheirWayAreNotZeros() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
@@ -192,7 +193,137 @@ class OtlpSendersTest extends OtlpFixture {
       pushAfter(5, "a", counter(DELTA, timeS, 500), with(SECOND_DISK, counter(DELTA, timeS, 500)));
     }
     pushAfter(5, "a", counter(DELTA, 135, 500));
-    assertThat(probe.read(rate)).isNotEqualTo("100.0");
+    assertThat(probe.read(rate)).isEqualTo("200.0");
+    publishAfter(1);
+    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
+    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("whole_collections");
+    pushAfter(1, "a", with(SECOND_DISK, counter(DELTA, 135, 500)));
+    assertThat(probe.read(rate)).isEqualTo("200.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 200.0", "false, 175.0"})
+  void aDeltaMayStillComeAfterTheNextCollection(boolean comes, String atLast) throws IOException {
+    ServerExpression rate = rateOf("hits_total", 20);
+    probe.want(rate);
+    for (int timeS = 100; timeS <= 130; timeS += 5) {
+      pushBothDisks(timeS);
+    }
+    pushAfter(5, "a", counter(DELTA, 135, 500));
+    pushBothDisks(140);
+    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
+    if (comes) {
+      take(parse("a", with(SECOND_DISK, counter(DELTA, 135, 500))), probe.nowUs);
+    }
+    for (int timeS = 145; timeS <= (comes ? 160 : 145); timeS += 5) {
+      assertThat(probe.read(rate)).isIn("INPUT_FAILED", "WINDOW_FILLING");
+      pushBothDisks(timeS);
+    }
+    assertThat(probe.read(rate)).isEqualTo(atLast);
+  }
+
+  /** The SDK for Java forgets a callback's last total if one collection lacks it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTotalThatACallbackFindsAgainIsNotOneStepsDelta(boolean hasRestarted) throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    int timeS = 100;
+    for (; timeS <= 130; timeS += 5) {
+      pushAfter(5, "a", startedAt(timeS - 5, counter(DELTA, timeS, 500)), gauge(timeS, "x", 1));
+    }
+    for (; !hasRestarted && timeS <= 170; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 1));
+    }
+    pushAfter(5, "a", startedAt(timeS - 3, counter(DELTA, timeS, 1_000_000)));
+    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
+    pushAfter(5, "a", startedAt(timeS, counter(DELTA, timeS + 5, 500)));
+    assertThat(probe.read(rate)).isEqualTo("100.0");
+  }
+
+  @Test
+  void deltasThatOverlapAreOfTwoSenders() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    publishAfter(10);
+    for (int timeS = 100; timeS < 160; timeS += 4) {
+      pushAfter(1, "a", startedAt(timeS - 4, counter(DELTA, timeS, 400)));
+      pushAfter(3, "a", startedAt(timeS - 3, counter(DELTA, timeS + 1, 400)));
+      assertThat(probe.read(rate)).isIn("INPUT_FAILED", "AMBIGUOUS", "WINDOW_FILLING");
+    }
+  }
+
+  @Test
+  void workersThatInheritTheirStartTimeAreToldApartByTheirConnections() throws IOException {
+    probe.want(DEPTH);
+    publishAfter(10);
+    for (int timeS = 100; timeS < 160; timeS += 2) {
+      connection = 1 + timeS / 2 % 2;
+      pushAfter(2, "", startedAt(1, gauge(timeS, "x", connection == 1 ? 500 : 10)));
+      assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
+    }
+  }
+
+  @Test
+  void aTotalThatFallsWithoutANewStartIsOfTwoSenders() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 4);
+    probe.want(rate);
+    publishAfter(10);
+    for (int timeS = 100; timeS < 160; timeS += 2) {
+      int total = (timeS % 4 == 0 ? 500 : 10) * timeS;
+      pushAfter(2, "a", startedAt(1, counter(CUMULATIVE, timeS, total)));
+      assertThat(probe.read(rate))
+          .isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS", "WINDOW_FILLING");
+    }
+  }
+
+  /** A collector that has been cut off sends its whole queue when it can. */
+  @Test
+  void aDataPointFromLongAgoIsNotCurrent() throws IOException {
+    startAgainWith(new Senders(false, OtlpInput::isCurrent));
+    probe.want(DEPTH);
+    int nowS = (int) (Clock.SYSTEM.wallUs() / 1_000_000);
+    begin(10, "a", gauge(nowS - 3_600, "x", 5));
+    assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("clock");
+    for (int timeS = nowS; timeS < nowS + 30; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 900));
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("900.0");
+  }
+
+  /** Micrometer sends NaN for a gauge whose function throws. */
+  @Test
+  void aGaugeThatCouldNotBeReadIsNotPassedOver() throws IOException {
+    ServerExpression most = Aggregation.of(Aggregation.Function.MAX, SeriesSelector.of("depth"));
+    probe.want(most);
+    begin(10, "a", gauge(100, "x", 3), gauge(100, "y", 5_000));
+    pushAfter(5, "a", gauge(105, "x", 3), gauge(105, "y", 77).replace(":77", ":'NaN'"));
+    assertThat(probe.read(most)).isEqualTo("INPUT_FAILED");
+    pushAfter(5, "a", gauge(110, "x", 3), gauge(110, "y", 5_000));
+    assertThat(probe.read(most)).isEqualTo("5000.0");
+  }
+
+  @Test
+  void aSumThatDoesNotSayWhetherItIsOfDeltasIsUnknown() throws IOException {
+    probe.want("hits_total");
+    begin(10, "a", counter(0, 100, 5));
+    assertThat(probe.read("hits_total")).isEqualTo("MALFORMED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"application/json, '{', 400", "application/json, {}{}, 400", "text/plain, {}, 415"})
+  void aRequestThatCannotBeReadMayHaveHadAnyMetric(String type, String body, int status)
+      throws IOException {
+    probe.want(DEPTH);
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+      assertThat(post(server, type, body.getBytes(UTF_8))).isEqualTo(status);
+    }
+    probe.nowUs = Clock.SYSTEM.monotonicUs();
+    begin(2, "a", gauge(100, "x", 1));
+    assertThat(probe.read(DEPTH)).isEqualTo("MALFORMED");
+    pushAfter(9, "a", gauge(109, "x", 1));
+    assertThat(probe.read(DEPTH)).isEqualTo("1.0");
   }
 
   @Test
@@ -212,5 +343,9 @@ class OtlpSendersTest extends OtlpFixture {
           .isEqualTo(413);
       assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
     }
+  }
+
+  private void pushBothDisks(int timeS) throws IOException {
+    pushAfter(5, "a", counter(DELTA, timeS, 500), with(SECOND_DISK, counter(DELTA, timeS, 500)));
   }
 }

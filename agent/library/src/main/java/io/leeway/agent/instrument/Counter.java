@@ -2,6 +2,7 @@ package io.leeway.agent.instrument;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.protocol.expression.Unknown;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A total that only rises, for {@code rate} and {@code increase}. */
@@ -13,6 +14,8 @@ public final class Counter implements Instrument {
   /** The increments since the last collection, which threads can make without a lock. */
   private final LongAdder increments = new LongAdder();
 
+  private boolean hasLostAnAmount;
+
   public Counter(String metric, Labels labels) {
     this.metric = metric;
     this.labels = labels;
@@ -22,10 +25,15 @@ public final class Counter implements Instrument {
     increments.increment();
   }
 
-  /** An amount that is negative, infinite or NaN is ignored. */
+  /**
+   * An amount that is negative, infinite or NaN cannot be counted, so the metric's windows start
+   * again.
+   */
   public synchronized void add(double amount) {
-    if (amount > 0 && Double.isFinite(amount)) {
+    if (amount >= 0 && Double.isFinite(amount)) {
       total.add(amount);
+    } else {
+      hasLostAnAmount = true;
     }
   }
 
@@ -33,5 +41,9 @@ public final class Counter implements Instrument {
   public synchronized void collect(Scrape.Builder scrape) {
     total.add((double) increments.sumThenReset());
     total.addTo(scrape, metric, labels);
+    if (hasLostAnAmount) {
+      hasLostAnAmount = false;
+      scrape.unknown(metric, Unknown.MALFORMED);
+    }
   }
 }

@@ -2,6 +2,7 @@ package io.leeway.agent.instrument;
 
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.protocol.expression.Unknown;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Histogram implements Instrument {
   private final BucketCounts negative = new BucketCounts();
   private double zeros;
   private double count;
+  private boolean hasLostAValue;
   private final ExactSum sum = new ExactSum();
 
   /** Made only for buckets that a query has wanted. */
@@ -56,7 +58,7 @@ public final class Histogram implements Instrument {
     return List.of(name, name + "_bucket", name + "_count", name + "_sum");
   }
 
-  /** A value that is infinite or NaN is ignored. */
+  /** A value that is infinite or NaN cannot be counted, so the metric's windows start again. */
   public void observe(double value) {
     observe(value, 1);
   }
@@ -64,6 +66,7 @@ public final class Histogram implements Instrument {
   /** Counts the value so many times, as for one of a sample. */
   public synchronized void observe(double value, double times) {
     if (!Double.isFinite(value)) {
+      hasLostAValue = true;
       return;
     }
     count += times;
@@ -86,6 +89,10 @@ public final class Histogram implements Instrument {
 
   @Override
   public synchronized void collect(Scrape.Builder scrape) {
+    if (hasLostAValue) {
+      hasLostAValue = false;
+      metricsOf(metric).forEach(name -> scrape.unknown(name, Unknown.MALFORMED));
+    }
     scrape.add(metric + "_count", labels, count);
     sum.addTo(scrape, metric + "_sum", labels);
     if (scrape.accepts(metric)) {

@@ -9,6 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ final class Evaluator {
   private final Labels server;
   private final WorkBudget budget;
   private final Graph graph;
+  private final Lock lock = new ReentrantLock();
   private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
   private @Nullable Request adopted = requested;
@@ -62,11 +65,11 @@ final class Evaluator {
     return graph.feeds();
   }
 
-  synchronized void add(Feed feed) {
+  void add(Feed feed) {
     change(() -> graph.add(feed));
   }
 
-  synchronized void remove(Feed feed) {
+  void remove(Feed feed) {
     change(
         () -> {
           graph.remove(feed);
@@ -75,17 +78,30 @@ final class Evaluator {
         });
   }
 
-  synchronized void publish(Feed feed, Scrape scrape, ScrapeContext context) {
-    if (!feed.isClosed()) {
-      change(
-          () -> {
+  void publish(Feed feed, Scrape scrape, ScrapeContext context) {
+    change(
+        () -> {
+          if (!feed.isClosed()) {
             feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
             evaluate(leaf -> leaf.take(feed, scrape, context));
-          });
+          }
+        });
+  }
+
+  /** Runs a task unless another thread is evaluating, and returns whether it did. */
+  boolean runIfIdle(Runnable task) {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      task.run();
+      return true;
+    } finally {
+      lock.unlock();
     }
   }
 
-  synchronized void fail(Feed feed) {
+  void fail(Feed feed) {
     change(
         () -> {
           feed.onFailure();
@@ -95,14 +111,19 @@ final class Evaluator {
 
   /** Makes a change. If the last one failed half way, every expression first starts afresh. */
   private void change(Runnable step) {
-    if (isChanging) {
-      roots.clear();
-      graph.keepOnly(List.of());
-      adopted = null;
+    lock.lock();
+    try {
+      if (isChanging) {
+        roots.clear();
+        graph.keepOnly(List.of());
+        adopted = null;
+      }
+      isChanging = true;
+      step.run();
+      isChanging = false;
+    } finally {
+      lock.unlock();
     }
-    isChanging = true;
-    step.run();
-    isChanging = false;
   }
 
   /**

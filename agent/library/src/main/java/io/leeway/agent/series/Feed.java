@@ -56,6 +56,13 @@ public final class Feed implements AutoCloseable {
         this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true, null));
   }
 
+  /**
+   * Publishes unless it would have to wait for another feed's evaluation, and says whether it did.
+   */
+  public boolean tryToPublish(Scrape scrape, long sampledAtUs) {
+    return evaluator.runIfIdle(() -> publish(scrape, sampledAtUs));
+  }
+
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
     evaluator.publish(

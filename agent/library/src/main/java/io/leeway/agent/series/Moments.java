@@ -47,7 +47,8 @@ record Moments(WindowCall call) implements Summary {
     Range timeApart = minus(later.get(from + MEAN_TIME), earlier.get(at + MEAN_TIME));
     Range valueApart = minus(later.get(from + MEAN_VALUE), earlier.get(at + MEAN_VALUE));
     earlier.set(at + COUNT, count);
-    add(earlier, at + MEAN_TIME, times(timeApart, share));
+    earlier.set(
+        at + MEAN_TIME, between(earlier.get(at + MEAN_TIME), later.get(from + MEAN_TIME), share));
     add(earlier, at + MEAN_VALUE, times(valueApart, share));
     add(earlier, at + TIME_TIME, times(times(timeApart, timeApart), weight));
     add(earlier, at + TIME_VALUE, times(times(timeApart, valueApart), weight));
@@ -83,6 +84,19 @@ record Moments(WindowCall call) implements Summary {
     Range asked = Windows.seconds(nowUs + MICROSECONDS.convert(call.selector().offset()));
     Range ahead = plus(minus(asked, summary.get(MEAN_TIME)), Range.exactly(call.horizonS()));
     return plus(summary.get(MEAN_VALUE), times(slope, ahead));
+  }
+
+  /**
+   * Goes a share of the way from one range to another, each end apart, so that doubt does not pile
+   * up.
+   */
+  private static Range between(Range from, Range to, Range share) {
+    return new Range(
+        between(from.lo(), to.lo(), share).lo(), between(from.hi(), to.hi(), share).hi());
+  }
+
+  private static Range between(double from, double to, Range share) {
+    return plus(Range.exactly(from), times(Windows.difference(from, to), share));
   }
 
   private static void add(Values values, int index, Range amount) {

@@ -51,6 +51,19 @@ class InstrumentsTest {
         .endsWith(",1.0]=1.0");
   }
 
+  @Test
+  void anAmountThatCannotBeCountedLeavesItsMetricUnknownForASample() {
+    instruments.counter("hits_total").add(Double.NaN);
+    assertThat(read("hits_total")).isEqualTo("MALFORMED");
+    instruments.counter("hits_total").add(2);
+    assertThat(read("hits_total")).isEqualTo("2.0");
+
+    instruments.histogram("wait").observe(Double.POSITIVE_INFINITY);
+    assertThat(read("wait_count")).isEqualTo("MALFORMED");
+    instruments.histogram("wait").observe(1);
+    assertThat(read("wait_count")).isEqualTo("1.0");
+  }
+
   @Property
   void aValueAtABoundaryIsInTheBucketBelowIt(@ForAll @IntRange(min = -300, max = 8_000) int index) {
     double top = Double.parseDouble(Buckets.positive(Buckets.SCALE, index).split(",", 2)[1]);

@@ -22,8 +22,9 @@ public final class OtlpTarget implements Target {
       "scopeMetrics":[{"metrics":[
       {"name":"x","unit":"1","sum":{"aggregationTemporality":1,"dataPoints":[{"timeUnixNano":"1","asInt":"2"}]}},
       {"name":"x","summary":{"dataPoints":[{"timeUnixNano":1,"quantileValues":[{"quantile":0.5}]}]}},
-      {"name":"x","histogram":{"dataPoints":[{"timeUnixNano":2,"explicitBounds":[1],"bucketCounts":[1,2]}]}},
-      {"name":"x","exponentialHistogram":{"dataPoints":[
+      {"name":"x","histogram":{"aggregationTemporality":2,
+        "dataPoints":[{"timeUnixNano":2,"explicitBounds":[1],"bucketCounts":[1,2]}]}},
+      {"name":"x","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[
         {"timeUnixNano":3,"scale":5,"zeroCount":1,"positive":{"offset":-3,"bucketCounts":[1,2]}},
         {"timeUnixNano":4,"scale":1,"negative":{"bucketCounts":[1]}}]}}]}]}]}
       """;
@@ -39,7 +40,9 @@ public final class OtlpTarget implements Target {
     }
     SeriesStore store = new SeriesStore(Clock.SYSTEM, "s1", Map.of());
     store.setExpressions(List.of(SeriesSelector.of("x"), SeriesSelector.of("x_bucket")));
-    OtlpStreams streams = new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2));
+    OtlpStreams streams =
+        new OtlpStreams(
+            Staleness.DEFAULT, Duration.ofSeconds(2), new Senders(false, timeNs -> true));
     streams.addFeeds(store);
     streams.take(data, 1, 0);
     streams.publish(0);
