@@ -16,7 +16,7 @@ class StatsdTotalsTest {
 
   @Test
   void aGaugeIsSetOrChanged() {
-    send("depth:10|g", "depth:+5|g", "depth:-3|g|#queue:a");
+    send("depth:10|g|#queue:a", "depth:+5|g|#queue:a", "depth:-3|g|#queue:a");
     assertThat(totals.gauge("depth", 0)).isEqualTo(12);
   }
 

@@ -46,7 +46,9 @@ class OtlpTest extends OtlpFixture {
   }
 
   @Test
-  void aDeltaCountsOnceThoughItIsSentAgainAndIsZeroWhenALiveSenderLeavesItOut() throws IOException {
+  void aDeltaCountsOnceThoughItIsSentAgainAndIsZeroWhenAWholeCollectionLeavesItOut()
+      throws IOException {
+    startAgainWith(new Senders(true, timeNs -> true));
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
     pushAfter(10, "a", counter(DELTA, 100, 7));
@@ -320,13 +322,13 @@ class OtlpTest extends OtlpFixture {
       byte[] protobuf = parse("a", counter(CUMULATIVE, 100, 5)).toByteArray();
       assertThat(post(server, "application/x-protobuf", protobuf)).isEqualTo(200);
       assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
-      assertThat(post(server, JSON, protobuf)).isEqualTo(400);
-      assertThat(post(server, "text/plain", protobuf)).isEqualTo(415);
       probe.nowUs = Clock.SYSTEM.monotonicUs();
       publishAfter(1);
       assertThat(probe.read("depth")).endsWith("=1.0");
       assertThat(probe.read("hits_total")).endsWith("=5.0");
 
+      assertThat(post(server, JSON, protobuf)).isEqualTo(400);
+      assertThat(post(server, "text/plain", protobuf)).isEqualTo(415);
       assertThat(post(server, JSON, new byte[OtlpServer.MAX_REQUEST_BYTES + 1])).isEqualTo(413);
       publishAfter(1);
       assertThat(probe.read("depth")).isEqualTo("TOO_MANY_SERIES");
