@@ -124,6 +124,9 @@ final class MetricStream {
 
   private long lastRequestAtUs;
 
+  /** When a collection last began after a silence, in which the sender did not go on at all. */
+  private long resumedAtUs = Long.MIN_VALUE;
+
   /** When any request last had the metric, even with nothing new. */
   private long heardAtUs;
 
@@ -314,7 +317,9 @@ final class MetricStream {
 
   /** Returns for how long the sender has gone on without a series. */
   long leftOutForUs(Point point) {
-    return isInLatestCollection(point) ? 0 : beganAtUs - point.arrivals.heardAtUs();
+    return isInLatestCollection(point)
+        ? 0
+        : beganAtUs - Math.max(point.arrivals.heardAtUs(), resumedAtUs);
   }
 
   /** Whether some time has passed between a series' last delta and one that is yet to be taken. */
@@ -327,6 +332,9 @@ final class MetricStream {
     if (beginsACollection(requestTimeNs)) {
       closeOnBeingReplaced(nowUs);
       open(nowUs);
+      if (silenceUs(nowUs) > staleness.maxSilenceUs()) {
+        resumedAtUs = nowUs;
+      }
       timeNs = requestTimeNs;
       beganAtUs = nowUs;
       outdatedSinceUs = Long.MAX_VALUE;

@@ -292,6 +292,17 @@ class OtlpSendersTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isEqualTo("900.0");
   }
 
+  @Test
+  void aSenderThatWasSilentHasNotGoneOnWithoutItsSeries() throws IOException {
+    probe.want(DEPTH);
+    begin(10, "a", gauge(100, "x", 100), gauge(100, "y", 100));
+    publishAfter(11);
+    pushAfter(4, "a", gauge(115, "x", 100));
+    assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    pushAfter(1, "a", gauge(115, "y", 100));
+    assertThat(probe.read(DEPTH)).isEqualTo("200.0");
+  }
+
   /** Micrometer sends NaN for a gauge whose function throws. */
   @Test
   void aGaugeThatCouldNotBeReadIsNotPassedOver() throws IOException {
