@@ -52,7 +52,7 @@ class ExactReferenceTest {
   @Test
   void whatTheAgentClaimsToKnowIsTrueAndItKnowsMostThings() {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      run(seed);
+      run(seed, false);
     }
     System.out.printf(
         "Of %d readings, %d were known. Of their %d values, %d were narrow.%n",
@@ -65,11 +65,23 @@ class ExactReferenceTest {
   @ParameterizedTest
   @ValueSource(longs = {5269, 5463, 7504})
   void historiesThatOnceFailedPass(long seed) {
-    run(seed);
+    run(seed, false);
   }
 
-  private void run(long seed) {
-    Wild wild = new Wild(seed);
+  /**
+   * Totals appear late, deltas come late, senders stop or share a resource, and pages are slow or
+   * stale.
+   */
+  @Test
+  void honestSendersThatCanPassForSomethingElseDoNotMisleadIt() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + 2 * SEEDS; seed++) {
+      run(seed, true);
+    }
+    assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
+  }
+
+  private void run(long seed, boolean setsTraps) {
+    Wild wild = new Wild(seed, setsTraps);
     SeriesProbe agent = new SeriesProbe();
     List<MessyInput> inputs = new ArrayList<>();
     int kind = wild.random.nextInt(5);

@@ -73,12 +73,19 @@ final class ExactSelector {
     if (countsGaps) {
       addSamplesBeforeGaps(samples, start, reachUs);
     }
-    IntToLongFunction timeUs = index -> history.get(index).timeUs();
+    IntToLongFunction timeUs = index -> history.get(index).takenAtUs();
     List<Series> results = new ArrayList<>();
     samples.forEach(
         (labels, ofSeries) -> {
           ExactWindow window =
-              new ExactWindow(call, ofSeries, timeUs, start, last, input.countersStartAtZero());
+              new ExactWindow(
+                  call,
+                  ofSeries,
+                  timeUs,
+                  start,
+                  last,
+                  history.get(last).timeUs(),
+                  input.startOf(labels));
           Real result = window.result();
           if (result != null) {
             results.add(new Series(labels, result));

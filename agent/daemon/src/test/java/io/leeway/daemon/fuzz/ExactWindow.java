@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param samples the series' values by the index of their sample, with any that a step into the
  *     window starts from
- * @param startsAtZero whether a counter that the sample before lacked has risen from zero
+ * @param askedAtUs when the last sample was asked for, which a prediction looks ahead from
+ * @param origin what a counter that the sample before lacked has risen from, if anything
  */
 record ExactWindow(
     WindowCall call,
@@ -24,7 +25,8 @@ record ExactWindow(
     IntToLongFunction timeUs,
     int start,
     int end,
-    boolean startsAtZero) {
+    long askedAtUs,
+    @Nullable Real origin) {
   private static final Real NAN = Real.of(Double.NaN);
 
   /** Returns the function's value, or null. */
@@ -36,8 +38,8 @@ record ExactWindow(
     Real covered = seconds(end).minus(seconds(start));
     Real length = Real.of((double) call.window().toSeconds());
     return switch (call.function()) {
-      case RATE, IRATE -> steps(ExactWindow::rise, startsAtZero).dividedBy(covered);
-      case INCREASE -> steps(ExactWindow::rise, startsAtZero).times(length).dividedBy(covered);
+      case RATE, IRATE -> steps(ExactWindow::rise, true).dividedBy(covered);
+      case INCREASE -> steps(ExactWindow::rise, true).times(length).dividedBy(covered);
       case DELTA -> steps((a, b) -> b.minus(a), false).times(length).dividedBy(covered);
       case IDELTA -> steps((a, b) -> b.minus(a), false);
       case CHANGES -> steps((a, b) -> a.equals(b) ? ZERO : ONE, false);
@@ -55,12 +57,13 @@ record ExactWindow(
     };
   }
 
-  private Real steps(BinaryOperator<Real> step, boolean fromZero) {
+  private Real steps(BinaryOperator<Real> step, boolean isOfCounters) {
     Real sum = ZERO;
     for (Map.Entry<Integer, Real> sample : samples.tailMap(start, false).entrySet()) {
       Map.Entry<Integer, Real> before = samples.lowerEntry(sample.getKey());
       if (before == null) {
-        sum = fromZero ? sum.plus(step.apply(ZERO, sample.getValue())) : sum;
+        sum =
+            isOfCounters && origin != null ? sum.plus(step.apply(origin, sample.getValue())) : sum;
       } else {
         sum = sum.plus(step.apply(before.getValue(), sample.getValue()));
       }
@@ -83,7 +86,11 @@ record ExactWindow(
       return slope;
     }
     Real ahead = Real.of(call.horizonS() + (double) call.selector().offset().toSeconds());
-    Real elapsed = seconds(end).plus(ahead).minus(Statistics.mean(times));
+    Real elapsed =
+        Real.of((double) askedAtUs)
+            .dividedBy(Real.of(1e6))
+            .plus(ahead)
+            .minus(Statistics.mean(times));
     return Statistics.mean(values).plus(slope.times(elapsed));
   }
 

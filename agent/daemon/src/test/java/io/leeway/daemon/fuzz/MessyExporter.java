@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exporter whose counters reset and glitch, and whose series leave the page and come back. Now
@@ -81,15 +82,26 @@ final class MessyExporter implements MessyInput {
     List<Series> gauges = isEmpty ? List.of() : write(GAUGE, page, nowUs);
     String spoilt = wild.oneIn(150) ? wild.oneOf(METRICS) : "";
     page.append(spoilt.isEmpty() ? "" : spoilt + wild.oneOf(WRONG_LINES) + "\n");
+    if (spoilt.isEmpty() && wild.trapsOneIn(150)) {
+      spoilt = wild.oneOf(METRICS);
+      page.append(spoilt).append("{k=\"stale\"} 1 1\n");
+    }
+    long takesUs = wild.trapsOneIn(5) ? wild.random.nextLong(1, 250_000) : 0;
+    long takenAtUs = nowUs + (takesUs == 0 ? 0 : wild.oneOf(List.of(0L, takesUs / 3, takesUs)));
+    endpoint.onRequest(() -> clock.nowUs += takesUs);
     endpoint.serve(page.toString().getBytes(ISO_8859_1));
     if (wild.oneIn(isDown ? 2 : 60)) {
       wild.oneOf(List.<Runnable>of(endpoint::fail, endpoint::cutShort)).run();
     }
-    isDown = !read(nowUs);
+    boolean isNoPage = wild.trapsOneIn(100);
+    if (isNoPage) {
+      endpoint.serve("OK\n");
+    }
+    isDown = !read(nowUs) || isNoPage;
     if (!isDown) {
       readAtUs = nowUs;
-      record(COUNTER, sampleOf(nowUs, counters), spoilt);
-      record(GAUGE, sampleOf(nowUs, gauges), spoilt);
+      record(COUNTER, new Sample(nowUs, takenAtUs, sampleOf(nowUs, counters).series()), spoilt);
+      record(GAUGE, new Sample(nowUs, takenAtUs, sampleOf(nowUs, gauges).series()), spoilt);
     }
   }
 
@@ -111,8 +123,8 @@ final class MessyExporter implements MessyInput {
   }
 
   @Override
-  public boolean countersStartAtZero() {
-    return false;
+  public @Nullable Real startOf(Map<String, String> labels) {
+    return null;
   }
 
   private void change(Exported series, long nowUs) {

@@ -3,17 +3,21 @@ package io.leeway.daemon.fuzz;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Something that feeds one of the daemon's inputs, and remembers all that was true of it. */
 interface MessyInput {
   String COUNTER = "c_total";
   String GAUGE = "g";
 
+  /** What a total that is found late has counted already. */
+  double OLD_TOTAL = 1e9;
+
   /** A series, with all its labels. */
   record Series(Map<String, String> labels, Real value) {}
 
-  /** All of one metric at one time. */
-  record Sample(long timeUs, List<Series> series) {}
+  /** All of one metric, which was asked for at one time and may have been taken a little later. */
+  record Sample(long timeUs, long takenAtUs, List<Series> series) {}
 
   /** Has the agent read whatever has happened by now. */
   void advanceTo(long nowUs);
@@ -27,8 +31,11 @@ interface MessyInput {
   /** Returns the samples that may stand now, by index. If none may, the metric must be unknown. */
   List<Integer> standing(String metric, long nowUs);
 
-  /** Whether a counter that was not in the sample before has risen from zero since. */
-  boolean countersStartAtZero();
+  /**
+   * Returns what a counter held at the sample before its first, or null if it counts from its
+   * first.
+   */
+  @Nullable Real startOf(Map<String, String> labels);
 
   /** Whether the agent may have had to skip samples, and so start a window farther off. */
   default boolean maySkipSamples() {
@@ -38,7 +45,9 @@ interface MessyInput {
   /** Makes a sample of series that have only their own labels. */
   default Sample sampleOf(long timeUs, List<Series> own) {
     return new Sample(
-        timeUs, own.stream().map(it -> new Series(fullLabels(it.labels()), it.value())).toList());
+        timeUs,
+        timeUs,
+        own.stream().map(it -> new Series(fullLabels(it.labels()), it.value())).toList());
   }
 
   default Map<String, String> fullLabels(Map<String, String> own) {

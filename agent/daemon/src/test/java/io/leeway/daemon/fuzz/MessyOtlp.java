@@ -3,6 +3,7 @@ package io.leeway.daemon.fuzz;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.otlp.OtlpPort;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,7 +15,9 @@ import java.util.PriorityQueue;
 /**
  * An OpenTelemetry sender that splits its collections between two requests, and repeats some. If it
  * is unreliable, a second request may be seconds late or lost, and gauges' series come and go. If
- * it is reliable, its counters reset instead.
+ * it is reliable, its counters reset instead. In a history with traps it loses nothing, so every
+ * delta must count, and it finds old totals, stops for a while, and may gain a twin with the same
+ * resource.
  */
 final class MessyOtlp implements MessyInput {
   private static final long EPOCH_US = 1_800_000_000_000_000L;
@@ -26,6 +29,14 @@ final class MessyOtlp implements MessyInput {
     final Map<String, String> labels;
     double total;
     boolean hasGauge = true;
+    boolean wasLeftOut;
+
+    /**
+     * What it had counted before it was found, and how much of that is yet to be sent as a delta.
+     */
+    double old;
+
+    double unsent;
 
     Stream(Map<String, String> labels, double total) {
       this.labels = labels;
@@ -33,7 +44,8 @@ final class MessyOtlp implements MessyInput {
     }
   }
 
-  private record Request(long arrivesAtUs, long timeUs, List<Series> counters, String json) {}
+  private record Request(
+      long arrivesAtUs, long connection, long timeUs, List<Series> counters, String json) {}
 
   private final Wild wild;
   private final OtlpPort port;
@@ -45,14 +57,16 @@ final class MessyOtlp implements MessyInput {
   private final List<Sample> gauges = new ArrayList<>();
   private final PriorityQueue<Request> underWay =
       new PriorityQueue<>(Comparator.comparingLong(Request::arrivesAtUs));
+  private final List<Request> sent = new ArrayList<>();
   private final List<Request> arrived = new ArrayList<>();
   private List<Sample> deltaTotals = List.of();
   private long collectsAtUs;
   private boolean lostTheLast;
+  private long twinSinceUs = Long.MAX_VALUE;
 
   MessyOtlp(Wild wild, boolean isUnreliable, SeriesStore store) {
     this.wild = wild;
-    this.port = new OtlpPort(store, !isUnreliable);
+    this.port = new OtlpPort(store, !isUnreliable && !wild.setsTraps());
     this.isUnreliable = isUnreliable;
     this.sendsDeltas = wild.oneIn(2);
     this.periodUs = wild.random.nextLong(2_100_000, 3_000_000);
@@ -65,10 +79,13 @@ final class MessyOtlp implements MessyInput {
   public void advanceTo(long nowUs) {
     for (; collectsAtUs <= nowUs; collectsAtUs += periodUs) {
       collect(collectsAtUs);
+      // A metric that is given up keeps nothing of its senders, so twins that stopped would be
+      // gone.
+      collectsAtUs += wild.trapsOneIn(60) && twinSinceUs == Long.MAX_VALUE ? 15_000_000 : 0;
     }
     while (!underWay.isEmpty() && underWay.element().arrivesAtUs() <= nowUs) {
       Request request = underWay.remove();
-      port.receive(request.json(), request.arrivesAtUs());
+      port.receive(request.json(), request.connection(), request.arrivesAtUs());
       if (arrived.stream().noneMatch(earlier -> earlier.json().equals(request.json()))) {
         arrived.add(request);
       }
@@ -93,13 +110,21 @@ final class MessyOtlp implements MessyInput {
   @Override
   public List<Integer> standing(String metric, long nowUs) {
     int latest = gauges.size() - 1;
+    if (nowUs - gauges.get(latest).timeUs() > Staleness.DEFAULT.maxSilenceUs()
+        || nowUs - PATIENCE_US > twinSinceUs) {
+      return List.of();
+    }
     boolean isNew = latest > 0 && nowUs - gauges.get(latest).timeUs() <= PATIENCE_US;
     return isNew ? List.of(latest, latest - 1) : List.of(latest);
   }
 
   @Override
-  public boolean countersStartAtZero() {
-    return true;
+  public Real startOf(Map<String, String> labels) {
+    return Real.of(
+        streams.stream()
+            .filter(it -> fullLabels(it.labels).equals(labels))
+            .mapToDouble(it -> it.old)
+            .sum());
   }
 
   @Override
@@ -113,13 +138,17 @@ final class MessyOtlp implements MessyInput {
     List<List<Series>> levels = List.of(new ArrayList<>(), new ArrayList<>());
     int known = streams.size();
     if (wild.oneIn(15)) {
-      streams.add(new Stream(wild.labels("o" + known), 0));
+      Stream found = new Stream(wild.labels("o" + known), 0);
+      found.old = wild.trapsOneIn(2) ? OLD_TOTAL : 0;
+      found.total = found.old;
+      found.unsent = found.old;
+      streams.add(found);
     }
     boolean isSplit = wild.oneIn(2);
     for (int i = 0; i < streams.size(); i++) {
       Stream stream = streams.get(i);
       int part = isSplit && (i < known || !isUnreliable) ? i % 2 : 0;
-      count(stream, counters.get(part));
+      count(stream, counters.get(wild.setsTraps() && stream.wasLeftOut ? 0 : part));
       boolean changes = isUnreliable && i > 0 && wild.oneIn(40);
       stream.hasGauge ^= changes;
       if (stream.hasGauge) {
@@ -130,7 +159,13 @@ final class MessyOtlp implements MessyInput {
     totals.add(whole(timeUs, counters));
     gauges.add(whole(timeUs, levels));
     send(timeUs, timeUs, counters.get(0), levels.get(0));
-    lostTheLast = isUnreliable && !lostTheLast && wild.oneIn(12);
+    if (twinSinceUs < timeUs || (timeUs > 70_000_000 && wild.trapsOneIn(30))) {
+      long twinsTimeUs = timeUs + periodUs / 2;
+      twinSinceUs = Math.min(twinSinceUs, twinsTimeUs);
+      String json = jsonOf(twinsTimeUs, both(counters), both(levels));
+      underWay.add(new Request(twinsTimeUs, 2, twinsTimeUs, List.of(), json));
+    }
+    lostTheLast = isUnreliable && !wild.setsTraps() && !lostTheLast && wild.oneIn(12);
     if (!lostTheLast) {
       long delayUs = wild.random.nextLong(isUnreliable && wild.oneIn(6) ? 3_000_000 : 400_000);
       send(timeUs + 1 + delayUs, timeUs, counters.get(1), levels.get(1));
@@ -138,44 +173,54 @@ final class MessyOtlp implements MessyInput {
   }
 
   private void count(Stream stream, List<Series> points) {
-    double rise = wild.oneIn(5) ? 0 : wild.random.nextInt(1, 9);
-    boolean resets = !isUnreliable && wild.oneIn(30);
+    double rise = wild.oneIn(wild.setsTraps() ? 40 : 5) ? 0 : wild.random.nextInt(1, 9);
+    boolean resets = !isUnreliable && wild.oneIn(30) && stream.old == 0;
     stream.total = (resets ? 0 : stream.total) + rise;
     if (!sendsDeltas) {
       points.add(new Series(stream.labels, Real.of(stream.total)));
     } else if (rise > 0) {
-      points.add(new Series(stream.labels, Real.of(wild.oneIn(200) ? 1e30 : rise)));
+      points.add(new Series(stream.labels, Real.of(wild.oneIn(200) ? 1e30 : stream.unsent + rise)));
+      stream.unsent = 0;
     }
+    stream.wasLeftOut = rise == 0;
   }
 
   private void send(long arrivesAtUs, long timeUs, List<Series> counters, List<Series> levels) {
-    String json =
-        """
+    String json = jsonOf(timeUs, counters, levels);
+    Request request = new Request(arrivesAtUs, 1, timeUs, counters, json);
+    sent.add(request);
+    underWay.add(request);
+    if (wild.oneIn(8)) {
+      long againUs = arrivesAtUs + 1 + wild.random.nextLong(4_000_000);
+      underWay.add(new Request(againUs, 1, timeUs, counters, json));
+    }
+  }
+
+  private String jsonOf(long timeUs, List<Series> counters, List<Series> levels) {
+    return """
         {"resourceMetrics":[{"resource":{"attributes":%s},"scopeMetrics":[{"metrics":[
           {"name":"c","sum":{"aggregationTemporality":%d,"isMonotonic":true,"dataPoints":%s}},
           {"name":"g","gauge":{"dataPoints":%s}}]}]}]}
         """
-            .formatted(
-                attributes(Map.of("service.name", "shop", "service.instance.id", "p1")),
-                sendsDeltas ? 1 : 2,
-                points(counters, timeUs),
-                points(levels, timeUs));
-    underWay.add(new Request(arrivesAtUs, timeUs, counters, json));
-    if (wild.oneIn(8)) {
-      long againUs = arrivesAtUs + 1 + wild.random.nextLong(4_000_000);
-      underWay.add(new Request(againUs, timeUs, counters, json));
-    }
+        .formatted(
+            attributes(Map.of("service.name", "shop", "service.instance.id", "p1")),
+            sendsDeltas ? 1 : 2,
+            points(counters, timeUs),
+            points(levels, timeUs));
   }
 
-  /** A delta that has not arrived is not counted, as docs/series.md says. */
+  /**
+   * Where requests are lost, a delta that has not arrived is not counted, as docs/series.md says.
+   */
   private List<Sample> totalsOfArrivedDeltas() {
     Map<Map<String, String>, Real> sums = new LinkedHashMap<>();
     List<Sample> history = new ArrayList<>();
     for (Sample collection : gauges) {
-      arrived.stream()
-          .filter(request -> request.timeUs() == collection.timeUs())
-          .flatMap(request -> request.counters().stream())
-          .forEach(delta -> sums.merge(delta.labels(), delta.value(), Real::plus));
+      (wild.setsTraps() ? sent : arrived)
+          .stream()
+              .filter(request -> request.timeUs() == collection.timeUs())
+              .flatMap(request -> request.counters().stream())
+              .forEach(delta -> sums.merge(delta.labels(), delta.value(), Real::plus));
       List<Series> series = new ArrayList<>();
       sums.forEach((labels, sum) -> series.add(new Series(labels, sum)));
       history.add(sampleOf(collection.timeUs(), series));
@@ -184,7 +229,11 @@ final class MessyOtlp implements MessyInput {
   }
 
   private Sample whole(long timeUs, List<List<Series>> parts) {
-    return sampleOf(timeUs, parts.stream().flatMap(List::stream).toList());
+    return sampleOf(timeUs, both(parts));
+  }
+
+  private static List<Series> both(List<List<Series>> parts) {
+    return parts.stream().flatMap(List::stream).toList();
   }
 
   private static String points(List<Series> series, long timeUs) {

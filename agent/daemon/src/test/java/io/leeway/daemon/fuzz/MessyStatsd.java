@@ -15,7 +15,14 @@ final class MessyStatsd implements MessyInput {
   private static final List<String> NONSENSE =
       List.of(":-1|c", ":x|c", ":1|c|@0", ":1|c|#k:x,k:y", ":1|c|#k:\u00ff");
 
+  private static final List<String> OTHER_DIALECTS =
+      List.of(":1|c:1|c", ":1|s", ",peer=10.0.0.1:8080:1|c", ":1|c|T1656581400");
+
   private final Wild wild;
+
+  /** The tags of the totals that are kept elsewhere, and are sent as gauges. */
+  private final List<Map<String, String>> oldTotals = new ArrayList<>();
+
   private final StatsdPort port;
   private final List<Map<String, String>> tagSets = new ArrayList<>();
   private final Map<Map<String, String>, Real> counters = new LinkedHashMap<>();
@@ -37,8 +44,13 @@ final class MessyStatsd implements MessyInput {
     for (Map<String, String> tags : tagSets) {
       datagram.append(count(tags)).append(gauge(tags));
     }
+    if (wild.trapsOneIn(40)) {
+      oldTotals.add(wild.labels("t" + oldTotals.size()));
+    }
+    oldTotals.forEach(tags -> datagram.append(oldTotal(tags)));
     boolean isSpoilt = wild.oneIn(200);
-    datagram.append(isSpoilt ? COUNTER + wild.oneOf(NONSENSE) : "");
+    datagram.append(
+        isSpoilt ? COUNTER + wild.oneOf(wild.setsTraps() ? OTHER_DIALECTS : NONSENSE) : "");
     port.receive(datagram.toString().getBytes(ISO_8859_1), nowUs);
     port.sample(nowUs);
     gaugeHistory.add(sampleOf(gauges, nowUs));
@@ -64,16 +76,26 @@ final class MessyStatsd implements MessyInput {
   }
 
   @Override
-  public boolean countersStartAtZero() {
-    return true;
+  public Real startOf(Map<String, String> labels) {
+    boolean isOld = oldTotals.stream().anyMatch(tags -> fullLabels(tags).equals(labels));
+    return isOld ? Real.of(OLD_TOTAL) : Real.ZERO;
   }
 
-  /** The amounts are whole, so that only a wild one makes the total inexact as a double. */
+  /** Without traps the amounts are whole, so that only a wild one makes the total inexact. */
   private String count(Map<String, String> tags) {
     double amount = wild.oneIn(300) ? wild.oneOf(List.of(1e17, 1e30)) : wild.random.nextInt(9);
+    if (wild.trapsOneIn(3)) {
+      amount = wild.oneIn(50) ? 1.8e15 : 0.001;
+    }
     boolean isSampled = wild.oneIn(5);
     counters.merge(tags, Real.of(isSampled ? 2 * amount : amount), Real::plus);
     return line(COUNTER, amount + (isSampled ? "|c|@0.5" : "|c"), tags);
+  }
+
+  private String oldTotal(Map<String, String> tags) {
+    Real before = counters.getOrDefault(tags, Real.of(OLD_TOTAL));
+    counters.put(tags, before.plus(Real.of(wild.random.nextInt(9))));
+    return line(COUNTER, counters.get(tags) + "|g", tags);
   }
 
   /** A wild change is taken back in the same line, around one that must not be lost. */

@@ -16,8 +16,21 @@ final class Wild {
 
   final SplittableRandom random;
 
-  Wild(long seed) {
+  /** Whether senders also do the honest things that can pass for something else. */
+  private final boolean setsTraps;
+
+  Wild(long seed, boolean setsTraps) {
     this.random = new SplittableRandom(seed);
+    this.setsTraps = setsTraps;
+  }
+
+  boolean setsTraps() {
+    return setsTraps;
+  }
+
+  /** Draws nothing in a history without traps, so that its seed keeps its meaning. */
+  boolean trapsOneIn(int times) {
+    return setsTraps && oneIn(times);
   }
 
   boolean oneIn(int times) {

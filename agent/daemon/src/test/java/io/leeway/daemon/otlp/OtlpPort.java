@@ -20,9 +20,9 @@ public final class OtlpPort {
     streams.addFeeds(store);
   }
 
-  public void receive(String json, long nowUs) {
+  public void receive(String json, long connection, long nowUs) {
     try {
-      streams.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), 1, nowUs);
+      streams.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), connection, nowUs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
