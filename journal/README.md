@@ -268,3 +268,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [730](bug-730-hidden-gauge.md) | A server that joined changed a plain aggregate from a gauge to the series of its name. |
 | [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels choose between a gauge and series of its name. *Open.* |
 | [732](bug-732-group-without-the-label.md) | One server without a label stopped grouped quantiles and rankings. |
+| [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |

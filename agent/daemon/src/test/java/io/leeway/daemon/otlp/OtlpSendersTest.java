@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What honest senders do that can pass for something else. */
 class OtlpSendersTest extends OtlpFixture {
@@ -220,6 +221,30 @@ class OtlpSendersTest extends OtlpFixture {
       pushBothDisks(timeS);
     }
     assertThat(probe.read(rate)).isEqualTo(atLast);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 310: nothing shows that a series which is not known is still on its way")
+  void aNewSeriesThatIsStillOnItsWayIsNotLeftOut() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    for (int timeS = 100; timeS <= 135; timeS += 5) {
+      pushAfter(5, "a", counter(DELTA, timeS, 500));
+    }
+    String beforeTheRest = probe.read(rate);
+    pushAfter(3, "a", with(SECOND_DISK, counter(DELTA, 135, 500)));
+    assertThat(beforeTheRest).isNotEqualTo("100.0");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 305: workers that give one process and one start time pass for one sender")
+  void workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender() throws IOException {
+    probe.want(DEPTH);
+    for (int timeS = 100; timeS < 160; timeS += 2) {
+      connection++;
+      pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));
+    }
+    assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
   }
 
   /** The SDK for Java forgets a callback's last total if one collection lacks it. */
