@@ -76,11 +76,12 @@ public final class Rate {
       windowRise += step.rise();
       coveredUs += step.lengthUs();
     }
-    isReadTooSlowly = doubtUs() > LARGEST_DOUBT * coveredUs;
-    return coveredUs == 0 || isReadTooSlowly ? Double.NaN : windowRise * 1e6 / coveredUs;
+    boolean isInDoubt = doubtUs() > LARGEST_DOUBT * coveredUs;
+    isReadTooSlowly = isInDoubt && read.widthUs() > LARGEST_DOUBT * windowUs;
+    return coveredUs == 0 || isInDoubt ? Double.NaN : windowRise * 1e6 / coveredUs;
   }
 
-  /** Whether the last update was unknown because of how long the reads took. */
+  /** Whether the rate is unknown, and would stay so if every read took as long as the last. */
   public boolean isReadTooSlowly() {
     return isReadTooSlowly;
   }

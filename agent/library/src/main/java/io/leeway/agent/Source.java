@@ -72,6 +72,7 @@ public final class Source implements StateMachine {
   private long usualUncertaintyUs;
   private int unansweredBeats;
   private long leftAtUs = NEVER;
+  private boolean wasEnrolled;
   private volatile boolean leaving;
   private volatile boolean retired;
   private volatile boolean enrolled;
@@ -197,7 +198,8 @@ public final class Source implements StateMachine {
   }
 
   /**
-   * Whether a relay that knew of its leaving has said that it is not enrolled. Any thread may ask.
+   * Whether a relay that knew of its leaving has said that it is no longer enrolled. Until it has
+   * been enrolled, that may yet happen. Any thread may ask.
    */
   boolean isRetired() {
     return retired;
@@ -279,7 +281,8 @@ public final class Source implements StateMachine {
     }
     timetable = order.timetable();
     enrolled = order.enrolled();
-    retired = !enrolled && order.echo().askedAtUs() >= leftAtUs;
+    wasEnrolled |= enrolled;
+    retired = wasEnrolled && !enrolled && order.echo().askedAtUs() >= leftAtUs;
     answered = true;
     offsetUs = order.offsetUs();
     if (order.id() != orderId && order.rules().size() == filters.size()) {

@@ -145,6 +145,22 @@ class HostTroubleTest {
     }
   }
 
+  @Test
+  void aRetirementIsNotConfirmedWhileTheEnrolmentMayBeOnItsWay() {
+    SourceFixture server = new SourceFixture();
+    server.enrolled = false;
+    server.pass(0);
+    server.order(1);
+    server.source.leave();
+    for (boolean enrolled : new boolean[] {false, true, false}) {
+      assertThat(server.source.isRetired()).isFalse();
+      server.enrolled = enrolled;
+      server.passBeat();
+      server.order(1);
+    }
+    assertThat(server.source.isRetired()).isTrue();
+  }
+
   private void failOnce() {
     if (isInTrouble.getAndSet(false)) {
       throw new StackOverflowError("planted");
