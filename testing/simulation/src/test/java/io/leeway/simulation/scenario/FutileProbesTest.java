@@ -1,0 +1,47 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.link.Probe;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
+class FutileProbesTest {
+  private final ScenarioCluster cluster = new ScenarioCluster();
+  private final List<Probe> probes = new ArrayList<>();
+
+  @Test
+  @ExpectedToFail("Bug 606: an answer that cannot be narrowed is still probed")
+  void aSumThatOneReadingKeepsTooWideIsNotProbed() {
+    cluster.world.network().tap(new ProbeRecorder());
+    cluster.runPastBeat(0);
+    long beatUs = cluster.nowUs();
+
+    cluster.set("a1", 900);
+    List<Answer> answers = ScenarioCluster.answersTo("all", cluster.run(BEAT_US));
+
+    assertThat(answers)
+        .filteredOn(answer -> answer.timestampUs() == beatUs)
+        .extracting(Answer::status)
+        .doesNotContain(Status.BOUNDED);
+    assertThat(probes).isEmpty();
+  }
+
+  private final class ProbeRecorder implements Wiretap {
+    @Override
+    public void onSent(Host from, Host to, Message message) {
+      if (message instanceof Probe probe) {
+        probes.add(probe);
+      }
+    }
+  }
+}
