@@ -207,7 +207,7 @@ public final class CoordinatorApi {
 
   /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
   public Answer latest(StandingQuery query) {
-    return latestAnswers.serve(query, nowUs());
+    return latestAnswers.serve(query, wallClock.read().time());
   }
 
   /**

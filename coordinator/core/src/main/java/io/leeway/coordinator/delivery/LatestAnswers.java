@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,13 +54,14 @@ public final class LatestAnswers {
    * was for another expression. A query's first unavailable answer is recorded, so that no later
    * answer has an earlier timestamp.
    */
-  public Answer serve(StandingQuery query, long nowUs) {
+  public Answer serve(StandingQuery query, TimeInterval now) {
+    long nowUs = now.latestUs();
     Answer answer = latest.get(query.id());
     if (answer != null && isCurrent(answer, query, nowUs)) {
       return answer;
     }
     // A query that a wrong clock has dated ahead must not hold back the answers until then.
-    long sinceUs = Math.min(query.sinceUs(), nowUs);
+    long sinceUs = Math.min(query.sinceUs(), now.earliestUs());
     long timestampUs = answer == null ? Math.max(floorUs, sinceUs) : answer.timestampUs();
     Answer none = Answer.unavailable(query, timestampUs, nowUs, Reason.NO_CURRENT_ANSWER);
     latest.putIfAbsent(query.id(), none);

@@ -127,6 +127,20 @@ class CatalogTimeTest {
   }
 
   @Test
+  void aQueryThatIsDatedAheadIsNotGivenATimestampInTheFuture() {
+    CoordinatorHost right = scene.world.coordinators().get(0);
+    CoordinatorHost wrong = startAloneWithClockOffBy(DAY_US);
+    Command put = new Command.PutQuery("early", Query.parse("max(load) within 1"));
+    wrong.request(api -> api.submit("put", put, outcome -> {}));
+    scene.run(SECOND_US);
+    wrong.kill();
+    right.start();
+    scene.run(3 * SECOND_US);
+
+    assertThat(scene.read(right, "early").timestampUs()).isLessThanOrEqualTo(scene.nowUs());
+  }
+
+  @Test
   void aPutThatIsCommittedLateWithdrawsTheAnswerToTheFormerExpression() {
     CoordinatorHost slow = scene.world.coordinators().get(1);
     Command put = new Command.PutQuery("all", Query.parse("min(load{site='b'}) within 1"));
