@@ -5,13 +5,16 @@ import io.leeway.cli.Exit;
 import io.leeway.simulation.trial.Campaign;
 import io.leeway.simulation.trial.CheckCounts;
 import io.leeway.simulation.trial.ClusterSize;
+import io.leeway.simulation.trial.Hardship;
 import io.leeway.simulation.trial.Inputs;
 import io.leeway.simulation.trial.Trial;
 import io.leeway.simulation.trial.TrialResults;
 import io.leeway.simulation.trial.TrialResults.Failure;
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,6 +64,13 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--series", description = "Give the servers labelled series too, and query them.")
   boolean series;
 
+  @Option(
+      names = "--hardship",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Make the trials harsher, with any of: ${COMPLETION-CANDIDATES}.")
+  Set<Hardship> hardships = EnumSet.noneOf(Hardship.class);
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   boolean trace;
 
@@ -78,8 +88,8 @@ final class SimulateCommand implements Callable<Integer> {
     Inputs inputs = series ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
     TrialResults findings =
         trace
-            ? Trial.run(firstSeed, size, inputs, out::println)
-            : Campaign.run(firstSeed, seeds, size, inputs, threads, this::showProgress);
+            ? Trial.run(firstSeed, size, inputs, hardships, out::println)
+            : Campaign.run(firstSeed, seeds, size, inputs, hardships, threads, this::showProgress);
     CheckCounts checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, %,d notices and %,d estimates.%n",
@@ -122,7 +132,12 @@ final class SimulateCommand implements Callable<Integer> {
           out.printf("Seed %d, %s%n", first.seed(), first.description());
           out.printf(
               "To replay it: ./leeway simulate --seed %d%s --trace%n%n",
-              first.seed(), (large ? " --large" : "") + (series ? " --series" : ""));
+              first.seed(),
+              (large ? " --large" : "")
+                  + (series ? " --series" : "")
+                  + hardships.stream()
+                      .map(one -> " --hardship " + one)
+                      .collect(Collectors.joining()));
         });
     out.printf("%,d of %,d seeds failed.%n", failures.size(), seeds);
   }

@@ -1,6 +1,7 @@
 package io.leeway.simulation.trial;
 
 import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -33,12 +34,25 @@ public final class Campaign {
       int threads,
       Consumer<TrialResults> progress)
       throws InterruptedException {
+    return run(firstSeed, seeds, size, inputs, Set.of(), threads, progress);
+  }
+
+  /** The same, with hardships. */
+  public static TrialResults run(
+      long firstSeed,
+      long seeds,
+      ClusterSize size,
+      Inputs inputs,
+      Set<Hardship> hardships,
+      int threads,
+      Consumer<TrialResults> progress)
+      throws InterruptedException {
     AtomicLong begun = new AtomicLong();
     Callable<TrialResults> worker =
         () -> {
           TrialResults own = TrialResults.NONE;
           for (long n = begun.getAndIncrement(); n < seeds; n = begun.getAndIncrement()) {
-            TrialResults trial = Trial.run(firstSeed + n, size, inputs, null);
+            TrialResults trial = Trial.run(firstSeed + n, size, inputs, hardships, null);
             progress.accept(trial);
             own = own.plus(trial);
           }

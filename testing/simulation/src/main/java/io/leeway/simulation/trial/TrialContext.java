@@ -6,6 +6,7 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
+import java.util.Set;
 
 /** What all the parts of a trial share. */
 record TrialContext(
@@ -15,6 +16,7 @@ record TrialContext(
     Scale scale,
     ClusterSize size,
     Inputs inputs,
+    Set<Hardship> hardships,
     double estimateBudget,
     long calmFromUs) {
   Timeline timeline() {
@@ -28,6 +30,10 @@ record TrialContext(
   /** Whether faults and changes have stopped. */
   boolean isCalm() {
     return nowUs() >= calmFromUs;
+  }
+
+  boolean has(Hardship hardship) {
+    return hardships.contains(hardship);
   }
 
   boolean hasSeries() {

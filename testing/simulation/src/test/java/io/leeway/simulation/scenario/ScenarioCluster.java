@@ -16,6 +16,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
+import io.leeway.simulation.trial.DeafListener;
 import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
@@ -88,18 +89,7 @@ final class ScenarioCluster {
 
   /** Adds a coordinator that is not started, and whose answers nobody hears. */
   CoordinatorHost addUncheckedCoordinator() {
-    AnswerListener deaf =
-        new AnswerListener() {
-          @Override
-          public void onAnswers(List<Answer> answers) {}
-
-          @Override
-          public void onNotice(Notice notice) {}
-
-          @Override
-          public void onDeleted(String query) {}
-        };
-    return world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> deaf);
+    return world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> new DeafListener());
   }
 
   SourceHost source(String id) {
