@@ -43,6 +43,11 @@ public final class Lease {
   }
 
   private void noteIfMissed(long beatUs, TimeFix now, Timetable timetable) {
+    long latestUs = now.time().latestUs();
+    if (missedBeatUs > latestUs + timetable.beatUs()) {
+      // The relay's time was ahead then, and the lapse must not count until that beat comes.
+      missedBeatUs = timetable.beatAtOrBefore(latestUs);
+    }
     // Answers from before the previous beat have expired, which has shown any silence before it. A
     // relay that is unsure when that beat was must take it to be as long ago as it may be.
     long silentSinceUs = Math.max(renewedAtUs, now.monotonicBefore(beatUs) - timetable.beatUs());
