@@ -82,7 +82,9 @@ final class OwnRanges implements Invariant {
     String id = part.id(member);
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY
-        && !truth.reached(id, metric, soFar, value -> value < metric.min())) {
+        && truth.catalogHistory().enrolments().stream()
+            .map(enrolment -> declaredIn(enrolment, metric))
+            .noneMatch(then -> truth.reached(id, metric, soFar, value -> value < then.min()))) {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
@@ -90,6 +92,12 @@ final class OwnRanges implements Invariant {
     }
     return truth.catalogHistory().enrolments().stream()
         .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment));
+  }
+
+  /** A member that was beyond an earlier declaration is not taken to be within a later one. */
+  private static Metric declaredIn(Enrolment enrolment, Metric metric) {
+    int index = enrolment.roster().metricIndex(metric.name());
+    return index < 0 ? metric : enrolment.roster().metrics().get(index);
   }
 
   /**
@@ -102,7 +110,7 @@ final class OwnRanges implements Invariant {
     return enrolment.roster().zones().stream()
         .flatMap(zone -> zone.members().stream())
         .filter(member -> member.id().equals(id))
-        .map(member -> member.limits().byMetric().getOrDefault(metric.name(), metric.max()))
+        .map(member -> member.assumedRange(declaredIn(enrolment, metric)).hi())
         .anyMatch(
             limit ->
                 truth.reached(

@@ -184,11 +184,12 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     throw new IllegalStateException("this replica is given every entry");
   }
 
-  /** A query that is dated anew keeps its revision. */
+  /** A query that is dated anew keeps its revision, and its schema as it was put. */
   private void noteDate(StandingQuery standing) {
     List<Revision> history = revisionsOf(standing.id());
     if (!history.isEmpty()) {
-      history.set(history.size() - 1, new Revision(standing, Long.MAX_VALUE));
+      StandingQuery dated = standing.withQuery(standing.query().asStored());
+      history.set(history.size() - 1, new Revision(dated, Long.MAX_VALUE));
     }
   }
 
