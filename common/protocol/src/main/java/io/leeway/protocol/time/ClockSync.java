@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,10 +123,13 @@ public final class ClockSync {
   /** Widens a fix for use on an instant, to allow for each correction that may have followed it. */
   public TimeFix forInstant(long instantUs, TimeFix now) {
     TimeInterval time = now.time();
-    for (Correction correction : corrections) {
-      if (correction.fresh().time().latestUs() >= instantUs) {
-        time = time.hull(correction.refuted().at(now.monotonicUs()));
+    // Once one came before the instant so did all earlier ones, whatever times they were told.
+    for (Iterator<Correction> newest = corrections.descendingIterator(); newest.hasNext(); ) {
+      Correction correction = newest.next();
+      if (correction.fresh().time().latestUs() < instantUs) {
+        break;
       }
+      time = time.hull(correction.refuted().at(now.monotonicUs()));
     }
     return new TimeFix(now.monotonicUs(), time);
   }

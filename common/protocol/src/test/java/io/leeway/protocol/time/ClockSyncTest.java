@@ -31,6 +31,21 @@ class ClockSyncTest {
     }
   }
 
+  @Example
+  void timesThatWereFarAheadWidenNoInstantAfterTheyWerePutRight() {
+    ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
+    roundTrip(misled, 100);
+    for (long aheadUs : new long[] {7_200 * SECOND, 3_600 * SECOND}) {
+      long toldUs = clock.trueUs() + aheadUs;
+      misled.onEcho(new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs, toldUs)));
+    }
+    roundTrip(misled, 100);
+    keepReading(misled, 2);
+
+    TimeFix now = requireNonNull(misled.read());
+    assertThat(misled.forInstant(clock.trueUs() - SECOND, now)).isEqualTo(now);
+  }
+
   @Property
   void holdsTheTrueTimeWhateverHappensToClocksAndMessages(
       @ForAll long seed, @ForAll boolean declared) {
