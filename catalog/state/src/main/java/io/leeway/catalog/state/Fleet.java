@@ -103,15 +103,20 @@ public final class Fleet {
     } else if (!edit.open(zone)) {
       return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
     }
+    List<String> joining = new ArrayList<>();
     for (Member applicant : applicants) {
       Member member = afterEnrolment(applicant, zone);
       if (member != null && edit.put(zone, member)) {
         removeStandIn(member.id(), zone, edit, effect);
         if (!rosters.isEnrolled(member.id())) {
           outliers.forgetSource(member.id());
+          joining.add(member.id());
         }
         retirements.onReturned(member.id());
       }
+    }
+    if (effect.version() >= Versions.V6) {
+      maintenance.admit(joining, zone, rosters);
     }
     return commit(edit, effect);
   }

@@ -10,6 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,6 +112,40 @@ public final class Maintenance {
           .groupByZone(window.sources().stream().filter(rosters::isEnrolled).toList())
           .forEach((zone, ids) -> ids.forEach(id -> zoneBySource.put(id, zone.name())));
     }
+  }
+
+  /**
+   * A source that was in no zone, or in another, when a deploy token took it out has not been
+   * counted against this one. It leaves the deploys' windows if the zone's share has no room for
+   * it.
+   *
+   * @param enrolling the sources that are about to join the zone
+   */
+  void admit(List<String> enrolling, String zone, RosterHistory rosters) {
+    List<String> held = enrolling.stream().filter(untilUsBySource::containsKey).toList();
+    if (held.isEmpty()) {
+      return;
+    }
+    List<MaintenanceWindow> deploys =
+        byName.values().stream().filter(window -> !window.owner().isEmpty()).toList();
+    Set<String> out = new HashSet<>();
+    deploys.forEach(window -> out.addAll(window.sources()));
+    List<String> counted = out.stream().filter(id -> zone.equals(zoneBySource.get(id))).toList();
+    Set<String> absent = new HashSet<>(enrolling);
+    counted.stream().filter(id -> !rosters.isEnrolled(id)).forEach(absent::add);
+    Zone known = rosters.zoneNamed(zone);
+    int room =
+        DEPLOYS_OF_A_ZONE.of((known == null ? 0 : known.size()) + absent.size()) - counted.size();
+    Set<String> released = new HashSet<>();
+    for (String id : held) {
+      boolean isUncounted = out.contains(id) && !zone.equals(zoneBySource.get(id));
+      if (isUncounted && room-- > 0) {
+        zoneBySource.put(id, zone);
+      } else if (isUncounted) {
+        released.add(id);
+      }
+    }
+    replace(window -> false, deploys.stream().map(window -> window.without(released)).toList());
   }
 
   private static String tooMany(int count, String where, int allowed) {

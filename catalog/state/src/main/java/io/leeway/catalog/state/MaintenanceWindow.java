@@ -4,6 +4,7 @@ import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Some sources that count in no query for a time.
@@ -20,6 +21,10 @@ public record MaintenanceWindow(String name, List<String> sources, long untilUs,
 
   public MaintenanceWindow withSources(List<String> others) {
     return new MaintenanceWindow(name, others, untilUs, owner);
+  }
+
+  MaintenanceWindow without(Set<String> released) {
+    return withSources(sources.stream().filter(id -> !released.contains(id)).toList());
   }
 
   MaintenanceWindow endingAt(long endUs) {

@@ -265,6 +265,22 @@ class FleetTest {
   }
 
   @Test
+  void serversThatRetiredBeforeTheirDeployCannotComeBackBeyondTheirZonesLimit() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    List<String> zone = ids("z0", 0, 100);
+    apply(new Expect(zone.stream().map(id -> listed(id, "z0")).toList()));
+    apply(new Expect(ids("x", 0, 400).stream().map(id -> listed(id, "x")).toList()));
+    apply(new Retire(zone));
+    assertThat(apply(start("w", "deployer", zone)).kind()).isEqualTo(Kind.DONE);
+    apply(start("repair", ADMIN, "z0-99"));
+
+    apply(new Enrol("z0", zone.stream().map(id -> agent(id, "z0", "load")).toList()));
+    restart();
+
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(74);
+  }
+
+  @Test
   void theBoundOfAQueryThatNoLongerFitsCanStillBeChanged() {
     apply(new Command.Announce("c", "c:1", "c:2"));
     apply(new Command.PutQuery("q", Query.parse("sum(load) within 1% every 900ms")));
