@@ -255,6 +255,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
+| [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
+| [720](bug-720-lapse-by-a-wrong-clock.md) | A lease that lapsed while the time was ahead kept its server out until that time came. |
+| [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
 | [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
 | [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |

@@ -12,3 +12,5 @@ fault, so a cluster that has stopped in this way answers again as soon as its re
 **Test.** `MetricDeletionTest.twoDeletedMetricsChangeNoAnswer`.
 
 **Cost.** None.
+
+**Attack.** Trials with `DELETED_METRICS` delete metrics under faults, leave several gaps and reuse their indexes. They found nothing.

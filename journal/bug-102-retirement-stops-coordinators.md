@@ -16,3 +16,8 @@ gets past such an entry. So a log that already has one replays.
 command about coordinators could still change a zone's successor (it no longer does, from version 6), and a backup could not be restored if a source had had over 256 gauges.
 
 **Cost.** While such a source is not enrolled, it is not missed by a query that selects it by one of its own labels that did not fit.
+
+**Attack.** The fuzzer now has episodes, marks of outliers, stand-ins, clients' keys and queries whose schemas are corrected. A review also replayed 150 random logs of version 5 in
+this code and in bbc28c73, and compared each outcome and snapshot. They differed where the old code throws, and where an enrolment removed a stand-in, which now waits for version 6.
+A full roster refused a load of the inventory after applying part of it, and acknowledged a retirement that it had not made. From version 6 both are refused whole:
+`FleetTest.aRosterWithNoRoomForAnotherZoneRefusesAndChangesNothing`.

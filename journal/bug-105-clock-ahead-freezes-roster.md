@@ -13,8 +13,9 @@ so its reader had none for the present.
 - It proposes the latest roster again for the present. That proposal is [settled like any other](bug-111-late-change-alters-the-past.md), so it cannot change an instant
   that was answered. The maintenance windows that were counted from the far start move with it.
 - It dates the queries that were put for the future to the present. `LatestAnswers` no longer gives such a query's date as a timestamp.
-- Only a clock that a peer has agreed with, or that of the only active coordinator, may do this, settle a change or end a window. So a clock that is *behind*
-  cannot pull the catalog back.
+- Only a clock that a peer has agreed with may do this, unless the cluster has no other coordinator, not even one that is down. So a clock that is *behind*
+  cannot pull the catalog back. The only active coordinator may settle a change or end a window, since nobody else could.
+- No answer is certified while the roster is dated so far ahead, and the coordinator's log says what to do.
 - A snapshot holds every version of the roster that is kept.
 
 A catalog that is already damaged mends itself within a beat or two, once every coordinator has been upgraded or forgotten.
@@ -24,3 +25,15 @@ A catalog that is already damaged mends itself within a beat or two, once every 
 
 **Cost.** Two new commands and a new form of snapshot, in version 6. If a damaged snapshot has no roster for the present, it does not show which windows
 were in force, and every window that ends after the far start ends sooner by the clock's error. A clock that is ahead by less than two beats still delays changes by that much.
+
+**Attack.** A review broke the first fix in three ways, each now in `CatalogTimeTest`.
+
+- The first coordinator back from an outage was the only active one. With its clock a day *behind*, it moved the roster and every query into the past and ended every maintenance window.
+- While nobody could mend a frozen roster, answers were still bounded without the servers that had joined.
+- A query that was dated ahead was given a timestamp in the future by the width of the clock's error.
+
+Trials with `WRONG_CLOCKS` then found the same lasting damage in [relays](bug-720-lapse-by-a-wrong-clock.md) and [agents](bug-721-agent-remembers-a-wrong-time.md).
+Placement, episodes and recorded reads already ignore a time that is far ahead.
+
+**What no design can mend.** A coordinator that is alone cannot tell its own wrong clock from an earlier one. If its clock is ahead, or is behind in a cluster of one,
+maintenance windows end early, and their servers count as missing. If it has answered for the future it must be restarted, since it gives no answer that is older than its last.

@@ -18,3 +18,7 @@ coordinator at every beat, and lets one fast clock postpone everything, which is
 
 **Cost.** A new command in version 6; the old rule holds until every coordinator is upgraded. A change of the roster costs up to one more small entry for each
 coordinator, and its client waits for two commits and not one. If the catalog is so slow that the second is not read by a beat's deadline, that beat is `catalog_unconfirmed`.
+
+**Attack.** A review found the sibling for queries. A put that is committed late is dated before the last answer to the expression that it replaces, and that
+answer was still served as current after the put was acknowledged. `LatestAnswers.withdraw` now ends it:
+`CatalogTimeTest.aPutThatIsCommittedLateWithdrawsTheAnswerToTheFormerExpression`. Settling itself held in trials with wrong clocks, changing leases and emptied zones.

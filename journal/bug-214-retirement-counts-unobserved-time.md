@@ -10,3 +10,5 @@ last report, although `retire-after` was 10 minutes, and the sum was bounded wit
 **Test.** `SettingsChangeTest.aServerThatReportedWhileTheCatalogWasOutOfReachIsNotRetired`.
 
 **Cost.** A pause of a zone's owner for a beat, or a change of the lease, restarts the wait for that zone's silent servers, as a restart already did.
+
+**Attack.** A review looked for ways to count unobserved time, or to keep a silent server for ever: answers between beats, an unhealthy coordinator, a zone with no digest and a change of the lease. It found none.

@@ -7,3 +7,5 @@
 | A coordinator that was waiting for the catalog called whole zones `warming_up`. | The relay's new session digested the last beat again, although it was no beat of the new timetable. That digest had no tallies, and replaced a complete one. | A relay digests again only what is still a beat. | `aChangeOfTheLeaseJustAfterABeatLeavesItsEvidenceAlone` |
 
 **Cost.** The end of a window has a new result in version 6.
+
+**Attack.** Trials with `CHANGING_SETTINGS` change the lease every few seconds, among six values and under faults. They found nothing.

@@ -12,3 +12,5 @@ before the log, so a backup can always be restored.
 
 **Cost.** A zone of over 5,400 sources is measured once for each of its versions that meets an application. A zone whose servers share hardly any labels holds about 10,000
 of them and not 20,000, and the coordinator's log says so. The limit is for each zone, so the relays of many zones together can still take too much.
+
+**Attack.** A review checked that every hello of a real agent makes an application that is taken, and repeated the flood with a real relay. It found nothing.

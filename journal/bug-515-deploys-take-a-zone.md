@@ -9,4 +9,7 @@ and the zone's sum was bounded at 0.
 
 **Test.** `FleetTest.serversThatRetireInADeployStillCountAgainstTheirZonesLimit`.
 
-**Cost.** A new field in snapshots of version 6. A source that is only expected when its window starts has no zone yet, and counts against the share of those that are not enrolled.
+**Cost.** A new field in snapshots of version 6.
+
+**Attack.** A review took a whole zone out by retiring its expected servers first, so that their windows counted against the share of those that are not enrolled.
+Now a source that enrols in a zone whose share is used up leaves the deploys' windows: `FleetTest.serversThatRetiredBeforeTheirDeployCannotComeBackBeyondTheirZonesLimit`.

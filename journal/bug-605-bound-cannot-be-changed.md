@@ -9,4 +9,6 @@ query keeps its owner.
 
 **Tests.** `AdmissionTest.anotherTokenCanChangeABoundInAFullCluster` and `FleetTest.theBoundOfAQueryThatNoLongerFitsCanStillBeChanged`.
 
-**Cost.** A put has a new result in version 6. A token that already has 10,000 queries is still refused another token's query.
+**Cost.** A put has a new result in version 6.
+
+**Attack.** A token that had 10,000 queries was still refused. The query now keeps its owner then too: `QueryLimitsTest.aTokenThatHasUsedItsQuotaCanStillChangeTheBoundOfAnothersQuery`.

@@ -14,6 +14,7 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -121,6 +122,9 @@ public final class RandomCommands {
                 Timetable.DEFAULT.beatAfter(stampUs() + CatalogTimes.ROSTER_NOTICE_US),
                 some(() -> name("w"))),
         () -> new TimeChange.RescheduleQueries(revision()),
+        () ->
+            new FleetChange.MarkOutliers(
+                some(() -> new OutlierMarks.Change(name("s"), marks(), marks()))),
         () -> new Command.Enrol(zone(), some(() -> StandIns.of(member(), zone()))));
   }
 
@@ -161,6 +165,10 @@ public final class RandomCommands {
 
   private StandingQuery savedQuery() {
     return new StandingQuery(name("q"), query(), 1 + random.nextInt(9), 0, owner(), metadata());
+  }
+
+  private BitSet marks() {
+    return BitSet.valueOf(random.longs(pick(0, 1, 16, 17)).toArray());
   }
 
   private Metadata metadata() {

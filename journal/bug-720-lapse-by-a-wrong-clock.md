@@ -1,0 +1,12 @@
+# Bug 720: a lease that lapsed while the time was ahead kept its server out until that time came
+
+**How it showed.** In trials with `WRONG_CLOCKS`, a healthy server stayed `source_silent` long after every clock had been put right.
+
+**Cause.** A relay remembers the last beat at which a source's lease ran out, and counts no report up to it. It had taken its time from a coordinator
+whose clock was ahead, so that beat lay in the future.
+
+**Fix.** `Lease` takes a lapse that is dated ahead to be of the present beat.
+
+**Test.** `LeaseTest.aLapseWhileTheTimeWasAheadCostsOneBeatOnceItIsRight`.
+
+**Cost.** None.

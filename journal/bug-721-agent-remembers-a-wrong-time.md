@@ -1,0 +1,12 @@
+# Bug 721: an agent that had been told a time far ahead had unknown values until that time came
+
+**How it showed.** In a trial with `WRONG_CLOCKS`, two healthy servers stayed `value_unknown` after every clock had been put right.
+
+**Cause.** The fix of [bug 210](bug-210-slewed-and-paused-clocks.md) widens an instant by each correction of the clock that may have followed it. It judged that by the time
+which the correction itself gave. One that gave a time far ahead seemed to follow every instant.
+
+**Fix.** `ClockSync.forInstant` goes back from the latest correction, and stops at the first that came before the instant.
+
+**Test.** `ClockSyncTest.timesThatWereFarAheadWidenNoInstantAfterTheyWerePutRight`.
+
+**Cost.** None.

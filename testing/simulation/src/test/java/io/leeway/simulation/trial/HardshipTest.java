@@ -1,0 +1,40 @@
+package io.leeway.simulation.trial;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
+class HardshipTest {
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FROZEN_CLOCKS")
+  void everyPromiseHoldsAndTheClusterRecovers(Hardship hardship) throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    Inputs inputs = hardship == Hardship.DRIFTING_SERIES ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
+
+    TrialResults findings =
+        Campaign.run(
+            1,
+            seedsFor(hardship),
+            ClusterSize.SMALL,
+            inputs,
+            Set.of(hardship),
+            threads,
+            trial -> {});
+
+    assertThat(findings.failures())
+        .as("replay one with ./leeway simulate --seed S --hardship %s --trace", hardship)
+        .isEmpty();
+    assertThat(findings.checked().bounded()).isPositive();
+  }
+
+  private static int seedsFor(Hardship hardship) {
+    return switch (hardship) {
+      case WRONG_CLOCKS -> 30;
+      case LARGE_ZONES, MANY_ZONES, MANY_GAUGES, LONG_FAULTS -> 1;
+      default -> 4;
+    };
+  }
+}
