@@ -11,3 +11,11 @@ Traffic is then unknown and has no limit, and the log names the interfaces and t
 **Test.** `HostInputTest.aSecondUplinkMakesTrafficUnknownUntilTheInterfacesAreNamed`.
 
 **Cost.** A server with a second card in use, even only for management, must now be given `interfaces`.
+
+**Attack.** With two next hops on real interfaces, traffic was unknown, and was right once `interfaces` was given. A review went through bonds, VLANs, bridges,
+tunnels and containers. Default routes on both an interface and one above it counted traffic twice, and now only the lower counts
+(`HostInputTest.aDefaultRouteOnAnInterfaceAndOnOneAboveItIsNotCountedTwice`). A further next hop on the card beneath a counted VLAN was not noticed, so a card beneath counts as another way out if it has
+routes of its own (`aCardWithRoutesOfItsOwnMayBeAnUplinkBesideTheVlanAboveIt`).
+
+**One case is open.** A further next hop on a veth, beside a counted card, looks in `/proc` and `/sys` just like the interface of a container. Asking every host of containers for
+`interfaces` would cost far more than so rare a layout does. `aVirtualUplinkBesideACardIsNotLeftOut` is expected to fail.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -150,7 +151,9 @@ public final class HostInput implements Input {
    */
   private List<String> defaultRoutes() throws IOException {
     List<String> interfaces = new ArrayList<>();
+    Set<String> routed = new HashSet<>();
     for (List<String> route : rows("net/route", "")) {
+      routed.add(route.get(0));
       if (route.get(ROUTE_MASK_COLUMN).equals("00000000")) {
         interfaces.add(route.get(0));
       }
@@ -160,7 +163,7 @@ public final class HostInput implements Input {
     }
     InterfaceStack stack = new InterfaceStack(sys);
     interfaces = stack.lowest(interfaces);
-    List<String> others = stack.otherWaysOut(interfaces, activeInterfaces());
+    List<String> others = stack.otherWaysOut(interfaces, activeInterfaces(), routed);
     if (!others.isEmpty()) {
       throw new IOException(
           "%s may be uplinks as well as %s: name those that count in host.interfaces"

@@ -30,9 +30,11 @@ final class InterfaceStack {
   /**
    * Returns those of the active interfaces by which traffic could leave the host without crossing a
    * counted one. Where the counted ones rest on devices, only another device leads out. Where they
-   * do not, as in a container, any interface may.
+   * do not, as in a container, any interface may. One that is beneath a counted one leads out only
+   * if it has routes of its own, and is not a member of a bond or a bridge.
    */
-  List<String> otherWaysOut(Collection<String> counted, Collection<String> active)
+  List<String> otherWaysOut(
+      Collection<String> counted, Collection<String> active, Collection<String> routed)
       throws IOException {
     Set<String> onDevices =
         andAllAbove(
@@ -44,7 +46,9 @@ final class InterfaceStack {
     others.removeAll(andAllAbove(counted));
     others.remove("lo");
     for (String name : List.copyOf(others)) {
-      if (!Collections.disjoint(andAllAbove(List.of(name)), counted) || isDown(name)) {
+      boolean isBeneath = !Collections.disjoint(andAllAbove(List.of(name)), counted);
+      boolean isMember = Files.exists(folder.resolve(name + "/master"));
+      if ((isBeneath && (isMember || !routed.contains(name))) || isDown(name)) {
         others.remove(name);
       }
     }

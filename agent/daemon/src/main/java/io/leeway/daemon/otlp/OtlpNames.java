@@ -10,7 +10,6 @@ import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.resource.v1.Resource;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -88,12 +87,13 @@ final class OtlpNames {
 
   /** The values of attributes whose names come out equal are joined with semicolons. */
   static Labels of(List<KeyValue> attributes) {
-    Map<String, String> labels = new HashMap<>();
-    for (KeyValue attribute : attributes) {
-      String name = PrometheusNames.of(attribute.getKey()).intern();
-      labels.merge(name, text(attribute.getValue()), PrometheusNames::join);
-    }
-    return Labels.of(labels);
+    return Labels.of(
+        attributes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    attribute -> PrometheusNames.of(attribute.getKey()).intern(),
+                    Collectors.mapping(
+                        attribute -> text(attribute.getValue()), Collectors.joining(";")))));
   }
 
   private static String text(AnyValue value) {

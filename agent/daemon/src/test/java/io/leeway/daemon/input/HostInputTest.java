@@ -14,6 +14,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostInputTest {
   @TempDir Path proc;
@@ -99,6 +100,21 @@ class HostInputTest {
     Files.createDirectories(sys.resolve("class/net/eth0/upper_bond0"));
     moreRoutes = "eth0\t00000000\t010300C0\t0003\t0\t0\t100\t00000000\t0\t0\t0\n";
     assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
+  }
+
+  @Test
+  void aCardWithRoutesOfItsOwnMayBeAnUplinkBesideTheVlanAboveIt() throws IOException {
+    Files.createDirectories(sys.resolve("class/net/eth0/upper_bond0"));
+    moreRoutes = "eth0\t000300C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0\n";
+    assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 304: a virtual second next hop looks just like a container's interface")
+  void aVirtualUplinkBesideACardIsNotLeftOut() throws IOException {
+    Files.createDirectories(sys.resolve("class/net/bond0/device"));
+    moreRoutes = "eth0\t000300C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0\n";
+    assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
   }
 
   private Map<String, Double> limitsOf(String... interfaces) {

@@ -7,12 +7,15 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Clock;
+import io.opentelemetry.proto.common.v1.AnyValue;
+import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -379,6 +382,19 @@ class OtlpSendersTest extends OtlpFixture {
           .isEqualTo(413);
       assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
     }
+  }
+
+  /** Joining them one at a time took minutes, in which no other sender was heard. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void veryManyAttributesWithOneNameAreJoinedInOnePass() {
+    KeyValue attribute =
+        KeyValue.newBuilder()
+            .setKey("k")
+            .setValue(AnyValue.newBuilder().setStringValue("v".repeat(29)))
+            .build();
+    assertThat(OtlpNames.of(Collections.nCopies(400_000, attribute)).get("k").length())
+        .isEqualTo(30 * 400_000 - 1);
   }
 
   private void pushBothDisks(int timeS) throws IOException {
