@@ -14,3 +14,9 @@ histogram is new only if it started after the collection before.
 `MeterSeriesTest`.
 
 **Cost.** An OTLP counter that really is new widens its rate by its first value, for one window. `Scrape` and `FeedConfig` have other components.
+
+**Attack.** The OpenTelemetry SDK for Java 1.66 sent a callback's total of 1e9 that was found late, then lost for 18 s, and then found again, both as cumulative
+and as deltas. A review had seen that a total which is found again, or whose sender restarts, is sent whole as one delta. In a test that was bounded at 200,000
+for 100. Now a delta that follows a gap, and is no less than all before it, starts the windows again
+(`OtlpSendersTest.aTotalThatACallbackFindsAgainIsNotOneStepsDelta`). With that, no answer about the real SDK was wrong. The exact reference now has late totals
+from OTLP and StatsD.

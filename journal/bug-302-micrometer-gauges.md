@@ -11,3 +11,8 @@ are being read (`FeedConfig.gainsMetricsUnread`).
 **Test.** `MeterSeriesTest.aGaugeWhoseFunctionThrowsMakesItsMetricUnknown` and `LeewayMeterRegistryTest.aGaugeThatHangsFromItsFirstCallIsUnknownAndNotAbsent`.
 
 **Cost.** While such a feed fails or hangs, every query of series is unknown on that server, and not only those of its own metrics.
+
+**Attack.** The bridge held, by reading and in a real cluster. The same gauge sent by OTLP did not: NaN was passed over, and `max` was 3 for 5,000. It now makes
+the metric unknown (`OtlpSendersTest.aGaugeThatCouldNotBeReadIsNotPassedOver`). The library's counters and histograms dropped amounts such as NaN, and now start
+their windows again (`InstrumentsTest.anAmountThatCannotBeCountedLeavesItsMetricUnknownForASample`). A callback of the real SDK for Java that threw left its
+metric unknown. NaN on an exporter's page still means what it does in Prometheus.

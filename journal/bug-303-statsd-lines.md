@@ -10,4 +10,13 @@ tags. Only events, service checks and lines with no name are ignored.
 
 **Test.** `StatsdSeriesTest.aLineThatCannotBeReadSpoilsItsOwnMetricForAWhile` and `StatsdTotalsTest.aRiseThatCannotBeCountedLeavesItsCounterUnknown`.
 
-**Cost.** Sets, and metrics that are sent in those forms, are unknown.
+**Cost.** Sets, and metrics that are sent in those forms, are unknown. A sender whose OTLP cannot be read leaves all its server's series unknown, and the log
+says so.
+
+**Attack.** The parser held, and the exact reference now sends these dialects. The names that are made into gauges had three faults: `gauges.NAME` was whichever
+of two tag sets came last, `rates.NAME` took a negative count off its rises, and a sampled change was taken for all the changes. Each is now unknown, and has a
+test in `StatsdTotalsTest`.
+
+OTLP had the same fault as StatsD. A request that could not be read was refused and forgotten, a second request in one body was dropped, and a sum with no
+temporality was taken to be cumulative. Each is now unknown (`OtlpSendersTest.aRequestThatCannotBeReadMayHaveHadAnyMetric` and
+`aSumThatDoesNotSayWhetherItIsOfDeltasIsUnknown`).

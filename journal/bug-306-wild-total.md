@@ -10,3 +10,5 @@ StatsD rate that is a gauge has no interval, so its total starts again once it w
 **Test.** `StatsdSeriesTest.oneWildTimingLeavesNoTraceOnceItHasLeftTheWindow` and `StatsdTotalsTest.aTotalThatHasGrownTooLargeToShowItsRisesStartsAgain`.
 
 **Cost.** A few objects at each sample for every inexact total that a query needs. `Scrape.Family` has another component.
+
+**Attack.** The exact reference now mixes amounts of 0.001 with some of 1.8e15, and found nothing.

@@ -10,3 +10,6 @@ for a window.
 **Test.** `NginxInputTest.aClientsRequestForTheStatusPagesPathCounts` and `aLineInAnotherFormatLeavesTheErrorRateUnknownForAWindow`.
 
 **Cost.** A log that mixes formats has no error rate.
+
+**Attack.** A real nginx logged the agent's requests beside 100 a second from clients, of which 90 were 502 for `/`, and some were junk or had quotes. The log
+was renamed and truncated, and nginx was reloaded. All 18 answers were bounded and right.

@@ -11,3 +11,5 @@ Pushed inputs treat `up` as any other metric.
 
 **Cost.** `up` is unknown, and not 0, while a page that has labelled `up` series is down. On a server with `[statsd]` or `[otlp]` it is unknown for the first
 `max_silence`, as other metrics are.
+
+**Attack.** A review of the paths by which `up` is published, fails and is reloaded found nothing.

@@ -13,3 +13,7 @@ the present, which Prometheus would not show either, makes its metric unknown.
 `PrometheusInputTest.aSampleThatWasStampedLongAgoIsNotCurrent`.
 
 **Cost.** A sender whose period is exactly `max_silence` is now unknown from time to time. One stale sample makes its whole metric unknown.
+
+**Attack.** An OTLP data point from an hour ago, as a collector sends when it empties its queue, was taken to be current. One that is over five minutes from the
+present now makes its metric unknown, as on a page (`OtlpSendersTest.aDataPointFromLongAgoIsNotCurrent`). Senders that stop were added to the exact reference,
+which found [bug 750](bug-750-split-after-silence.md).

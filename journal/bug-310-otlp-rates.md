@@ -7,11 +7,18 @@
 out is taken to be zero.
 
 **Fix.** A histogram has restarted only if it starts after its last data point and before its own time. A request counts as a metric's collection only if that
-is about due and the request has a metric which came with it before (`Cadence`). **The third is open.** Until the late request arrives, the agent has heard
-exactly what it would from a sender whose other series were idle, and OTLP does not mark a collection's end. The only sound rule is never to trust a delta that
-is left out, which would leave most delta senders unknown for good. After one late request, deltas are awaited.
+is about due and the request has a metric which came with it before (`Cadence`). A delta that is left out is awaited, as any series is. Until a late request
+arrives, the agent has heard exactly what it would from a sender whose other series were idle, so it cannot know, and asks for a setting: `whole_collections`
+promises that no collection is split. Totals are unknown for `max_silence` after a collection that lacked a delta, even if later ones are whole. **One case is
+open.** A late part may have a series that the agent does not know, or that has not been sent for `max_silence`. Nothing shows that it exists, and OTLP does not
+mark a collection's end. Holding every collection back would make every answer old, and would still be wrong for a part that came later yet.
 
-**Test.** `OtlpSendersTest.aHistogramWhoseStartIsNotKnownAddsOnlyWhatIsNew` and `thePushesOfAnotherPipelineAreNotDeltasOfZero`.
-`deltasThatAreStillOnTheirWayAreNotZeros` is expected to fail.
+**Test.** `OtlpSendersTest.aHistogramWhoseStartIsNotKnownAddsOnlyWhatIsNew` and `thePushesOfAnotherPipelineAreNotDeltasOfZero`. Then
+`deltasThatAreStillOnTheirWayAreNotZeros` and `aDeltaMayStillComeAfterTheNextCollection`. `aNewSeriesThatIsStillOnItsWayIsNotLeftOut` is expected to fail.
 
-**Cost.** An idle delta is unknown, and not zero, once its sender has made a collection far sooner than usual, until it is sent again.
+**Cost.** An idle delta is unknown, and not zero, once its sender has made a collection far sooner than usual, until it is sent again. Without
+`whole_collections`, a metric of deltas is unknown while any of its series has lately been idle.
+
+**Attack.** The exact reference now requires every delta that is sent to count, however late. The real SDK for Java sent deltas every 2 s, with one series that
+rose only every 7 s. That metric was never bounded without `whole_collections`, and was bounded and right at all 45 beats with it. Busy deltas, and cumulative
+metrics, were always bounded without it.

@@ -6,13 +6,18 @@ was up. Among 15,000 timers a silent gauge was left out. An offset into an outag
 **Cause.** A sample was dated by its request. Nothing looked for `# EOF`, or at the lines of metrics that no query needed. A full list of names lost a wanted
 metric that was unknown. `Delay` took the nearest sample at any distance.
 
-**Fix.** What a read takes beyond 50 ms is doubt about its time, which widens rates and slopes. OpenMetrics needs its last line, and a page with text needs a
-sample. A wanted metric is always recorded. An offset is unknown if no sample is within half of the longest step, beside the spacing of kept samples. **A part
-is open.** The first 50 ms are not allowed for, because every healthy read would then spend much of the bound of a short window. That can be 0.5% of a rate over
-10 s. A gauge from `rates.NAME` is one number, and is still dated by the request.
+**Fix.** All the time that a read takes is doubt about its time, which widens rates and slopes. OpenMetrics needs its last line, and a page with text needs a
+sample. A wanted metric is always recorded. An offset is unknown if no sample is within half of the longest step, beside the spacing of kept samples. A rate
+that is a gauge is one number, so it is dated by the middle of each read, and is unknown if it could be 1% off.
 
 **Test.** In `PrometheusInputTest`, `aSlowScrapeMayHaveBeenTakenAtAnyTimeWhileItLasted` and `aPageWithTextButNoSampleIsNoExportersPage`;
 `PageTest.anOpenMetricsPageIsWholeOnlyWithItsLastLine`; `StatsdSeriesTest.aSilentGaugeIsUnknownHoweverManyOtherNamesThereAre`; and
-`OutageTest.anOffsetThatFallsInAnOutageIsUnknown`. `aSlowScrapeDoesNotRaiseARateThatIsAGauge` is expected to fail.
+`OutageTest.anOffsetThatFallsInAnOutageIsUnknown`. Also `aSlowScrapeDoesNotRaiseARateThatIsAGauge` and `evenAPromptScrapeIsUnsureOfItsTimeButStaysNarrow`.
 
-**Cost.** An exporter that always takes 150 ms widens a rate over 10 s by 1% each way, so it needs a longer window or a looser bound.
+**Cost.** Reads of 20 ms make a rate over 10 s 0.4% wide, and a slope 3%. So `rate(x[10s]) within 1%` needs reads of under 50 ms, and so does a gauge's rate
+with a `window` of 5 s. A slower exporter needs a longer window or a looser bound.
+
+**Attack.** The first fix forgave 50 ms of each read, so that a steady 1,000 was exactly 1,002. It also left out the rates of `[host]`, `[nginx]` and
+Micrometer, and the library's sampler, where one slow gauge bounded a rate at two thirds of the truth
+(`HostTroubleTest.aSlowInstrumentMayHaveBeenReadAtAnyTimeWhileItLasted`). A page that said `Error 503 Service Unavailable` passed for a sample. All are mended.
+The exact reference now has slow, stale and foreign pages. The tutorial, the nginx example and the comparison with Prometheus still pass.

@@ -12,3 +12,6 @@ as after a restart.
 **Test.** `DaemonTest.aReloadKeepsTheWindowsOfTheInputsThatItDoesNotChange`.
 
 **Cost.** None.
+
+**Attack.** A later change of tests had switched this fix off by mistake, so that its test failed. It is restored. A review of a reload that fails at each of
+its steps found nothing, and real daemons kept their windows.

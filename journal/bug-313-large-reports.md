@@ -9,3 +9,6 @@
 **Test.** `ReadingsEncoderTest`.
 
 **Cost.** None.
+
+**Attack.** With 200 queries of 400 groups the lease held. But the thread that renews it waited for any input's evaluation, whenever a window was taken of a
+declared gauge. It now tries again 5 ms later (`HostTroubleTest.reportsGoOnWhileAnInputIsBeingEvaluated`).

@@ -13,3 +13,7 @@ and streams keep digests of their resources and scopes.
 `StatsdSeriesTest`, `namesThatNoQueryCouldSpellTakeNoRoom` and `histogramsThatGrowTooLargeCostOnlyTheirOwnMetric`.
 
 **Cost.** With several inputs, or long labels, an input holds fewer than 20,000 series. A request in protobuf is read twice.
+
+**Attack.** A daemon with the packaged heap, and a page of 19,600 long series under four rates, was sent requests just within the limits: 249,000 empty data
+points, metrics, resources or attributes, 54,000 metrics, and two million buckets. It survived all of them. A request of 83,000 attributes with one name took 24
+s, in which no other sender was heard. They are now joined in one pass (`OtlpSendersTest.veryManyAttributesWithOneNameAreJoinedInOnePass`).

@@ -13,3 +13,6 @@ when it is removed, and finds one again when it is set.
 `InstrumentsTest.aGaugeThatIsRemovedFreesItsPlaceAndCanBeSetAgain`.
 
 **Cost.** The first `set` of a labelled gauge, and `remove`, take a lock.
+
+**Attack.** A later change of tests had undone the fix of `History` by mistake, so that its test failed. It is restored. A real program then recovered from a
+full heap and from a stack overflow.

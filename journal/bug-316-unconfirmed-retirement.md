@@ -8,4 +8,7 @@
 
 **Test.** `HostTroubleTest.aRetirementThatNoRelayHasAnsweredIsNotConfirmed`.
 
-**Cost.** With `retire_on_stop`, an agent that has no relay takes 30 s to stop.
+**Cost.** With `retire_on_stop`, an agent that has no relay takes 30 s to stop. So does one that has never been enrolled.
+
+**Attack.** A server that was stopped just after its first hello was told that it was not enrolled, and took that for the confirmation, although its enrolment
+might still land. It must now have been enrolled first (`HostTroubleTest.aRetirementIsNotConfirmedWhileTheEnrolmentMayBeOnItsWay`).

@@ -12,3 +12,6 @@ has been sent a change with a plus sign (`StatsdGauge`).
 `StatsdSeriesTest.aNegativeGaugeIsUnknownUnlessItIsClearWhetherItIsAChange`.
 
 **Cost.** A gauge whose first change is a fall is unknown until it is set again, unless its sender has sent `+0|g`.
+
+**Attack.** A review found that a sampled change to a gauge was taken for all its changes, which [bug 303](bug-303-statsd-lines.md) tells of. It found nothing
+else.
