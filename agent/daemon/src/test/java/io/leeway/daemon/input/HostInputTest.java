@@ -25,6 +25,7 @@ class HostInputTest {
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
     Files.createDirectories(sys.resolve("class/net/eth0/device"));
     Files.createDirectories(sys.resolve("class/net/eth0/upper_bond0"));
+    Files.createDirectories(sys.resolve("class/net/eth0/master"));
     InputSample sample = secondSample(List.of());
 
     assertThat(sample.get("egress_mbps")).isCloseTo(80, within(1e-9));
