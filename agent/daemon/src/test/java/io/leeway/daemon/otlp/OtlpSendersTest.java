@@ -69,6 +69,20 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
+  void aHistogramMayBeOldOnceARequestHasBeenLost() throws IOException {
+    ServerExpression rate = rateOf("wait", 5);
+    probe.want(rate);
+    pushAfter(5, "a", exponential(95, 0, 0, "1"));
+    streams.onRequestTooLarge(probe.nowUs);
+    for (int timeS = 100; timeS <= 120; timeS += 5) {
+      pushAfter(5, "a", exponential(timeS, 0, 0, "1"));
+    }
+    String found = with(SECOND_DISK, exponential(125, 0, 0, "10"));
+    pushAfter(5, "a", exponential(125, 0, 0, "1"), startedAt(122, found));
+    assertThat(probe.read(rate)).isEqualTo("0.0..2.0");
+  }
+
+  @Test
   void forkedWorkersThatKeepTheirConnectionsAreToldApartByThem() throws IOException {
     probe.want(DEPTH);
     publishAfter(10);
