@@ -31,13 +31,14 @@ undid what had shown a server to be innocent, and a coordinator that had missed 
 - Each start and end is one catalog write from each coordinator, and a page ends only after that write. The catalog grows by at most 9 MB. The command and the snapshot need protocol version 6.
 
 **The attack.** The model's coordinators all heard the same servers, and their writes took no time. `EpisodeRacesTest` drops both assumptions, and demands a page for as long as a server
-that made the alert fire has not been heard to be well. It, and a reading of the limits, found five more routes. Each is mended, and failed that test first.
+that made the alert fire has not been heard to be well. It, and a reading of the limits, found six more routes. Each is mended, and failed that test first.
 
 | the route | the rule now |
 | --- | --- |
 | A beat was answered `clear` without a server, whose late report then made it fire. That began no episode. | A firing outweighs an end of the same instant. |
 | One coordinator had found a server innocent, and only the other heard it at fault later. | An end is dated by the instant at which the first innocent server went missing. |
 | One coordinator excused a server that the other had heard, and ended the episode before the other's write arrived. | An end records whom it overlooked, and a coordinator that knows better opens it again at once. |
+| A server ceased to be excused because another coordinator had heard it at fault, and was then taken for one that had been heard innocent. | Innocence is counted from all that were missing, excused or not. |
 | With 2,900 servers already missing an episode was too large to keep, and with 600 a query had room for about forty. | An episode is kept without its list of the excused if need be, and lists get half of the room. |
 | A page from before the upgrade was ended by a later episode, which had excused its silent server. | Such an end does not count while the page's server is missing. |
 

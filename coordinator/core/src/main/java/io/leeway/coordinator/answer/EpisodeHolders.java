@@ -2,9 +2,9 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.catalog.state.Episode;
 import io.leeway.protocol.time.Timetable;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,12 +59,14 @@ final class EpisodeHolders {
       return suspects.findAny().isPresent() ? OptionalLong.empty() : OptionalLong.of(instantUs);
     }
     advanceTo(instantUs, timetable);
-    Map<String, Long> fromUs =
-        suspects.collect(
-            Collectors.toMap(
-                id -> id, id -> before == null ? UNHEARD : before.getOrDefault(id, instantUs)));
+    // The excused are counted too, since another coordinator may yet hear one of them at fault.
+    Map<String, Long> fromUs = new HashMap<>();
+    for (String id : overlooked.sources()) {
+      fromUs.put(id, before == null ? UNHEARD : before.getOrDefault(id, instantUs));
+    }
     missingFromUs = fromUs;
-    long earliestUs = fromUs.values().stream().reduce(instantUs, Math::min);
+    long earliestUs =
+        suspects.mapToLong(id -> fromUs.getOrDefault(id, UNHEARD)).reduce(instantUs, Math::min);
     return earliestUs == UNHEARD ? OptionalLong.empty() : OptionalLong.of(earliestUs);
   }
 

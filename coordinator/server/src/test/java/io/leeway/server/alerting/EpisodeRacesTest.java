@@ -46,6 +46,19 @@ class EpisodeRacesTest {
     assertThat(cluster.page()).isNull();
   }
 
+  @Test
+  void aServerThatCeasesToBeExcusedIsNotTakenToHaveBeenHeardInnocent() {
+    ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
+    beat(cluster, Set.of("b"), true);
+    cluster.nextBeat();
+    cluster.node(0).answer(Set.of("b", "c"), false);
+    cluster.node(1).answer(Set.of(), true);
+    cluster.settle();
+
+    assertThat(beat(cluster, Set.of("b"), false)).isEqualTo(UNKNOWN);
+    assertThat(waitingFor(cluster)).isEqualTo("b");
+  }
+
   @ParameterizedTest
   @CsvSource({"2900, false", "2900, true", "4000, false"})
   void anEpisodeWithTooManyMissingToListStillPagesAndEnds(int count, boolean restarts) {
