@@ -31,7 +31,7 @@ undid what had shown a server to be innocent, and a coordinator that had missed 
 - Each start and end is one catalog write from each coordinator, and a page ends only after that write. The catalog grows by at most 9 MB. The command and the snapshot need protocol version 6.
 
 **The attack.** The model's coordinators all heard the same servers, and their writes took no time. `EpisodeRacesTest` drops both assumptions, and demands a page for as long as a server
-that made the alert fire has not been heard to be well. It, and a reading of the limits, found six more routes. Each is mended, and failed that test first.
+that made the alert fire has not been heard to be well. It, and a reading of the limits, found six more routes. Each is mended, and that test failed before.
 
 | the route | the rule now |
 | --- | --- |
@@ -45,7 +45,7 @@ that made the alert fire has not been heard to be well. It, and a reading of the
 These rules have costs. When coordinators disagree, a page may be resolved for a moment and then start again. An episode without its list waits for every missing member once all
 the coordinators that saw it begin have restarted. So does a page from before the upgrade that never fires again. Both name those members in `waiting_for`.
 
-The attack also read the paths of suspension, retirement, a new bound, lost quorum and unlisted groups, and found no route there.
+`episodes-of-series.test` tried groups that no answer lists, through a restart and a retirement, and found no route. Nor did a reading of the paths of suspension and lost quorum.
 
 **What is left.** An episode for which the catalog has no room at all is known only to the coordinators that saw it fire. One that restarts may then answer `clear` over those that report,
 which `EpisodeRacesTest` shows as an expected failure. That does not end the page, but a later episode does, unless the page names its server. One mark for all of a query's unrecorded groups was
