@@ -9,11 +9,13 @@ import io.leeway.model.query.Alert;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.GaugeFormula;
+import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +35,7 @@ final class TrueFormulas implements Invariant {
   @Override
   public void check(Claim claim) {
     GaugeFormula formula = truth.formulas().get(claim.query().expression().toString());
-    if (formula == null || !claim.query().expression().isOfGauges()) {
+    if (formula == null) {
       return;
     }
     Answer answer = claim.answer();
@@ -42,7 +44,7 @@ final class TrueFormulas implements Invariant {
       Predicate<String> mayBeMissing =
           source -> !claim.namesAllMissing() || answer.missingSources().contains(source);
       List<Range> spans =
-          spans(formula, claim.rosters(), answer.timestampUs(), mayBeMissing).toList();
+          spans(formula, claim, claim.rosters(), answer.timestampUs(), mayBeMissing).toList();
       require(
           spans.stream().anyMatch(span -> range.lo() <= span.lo() + slackOf(span.lo()))
               && spans.stream().anyMatch(span -> span.hi() - slackOf(span.hi()) <= range.hi()),
@@ -74,16 +76,28 @@ final class TrueFormulas implements Invariant {
             claim.answer().timestampUs(),
             requireNonNull(state),
             instantUs ->
-                spans(formula, truth.catalogHistory().rostersAt(instantUs), instantUs, any -> true)
+                spans(
+                        formula,
+                        claim,
+                        truth.catalogHistory().rostersAt(instantUs),
+                        instantUs,
+                        any -> true)
                     .anyMatch(span -> agrees.test(span.lo()) && agrees.test(span.hi()))),
         "it is wrongly " + state,
         claim);
   }
 
   private Stream<Range> spans(
-      GaugeFormula formula, List<Roster> rosters, long instantUs, Predicate<String> mayBeMissing) {
+      GaugeFormula formula,
+      Claim claim,
+      List<Roster> rosters,
+      long instantUs,
+      Predicate<String> mayBeMissing) {
+    // Where it is read as series, a server with no value has none, or is missing and may have none.
+    UnaryOperator<MemberValues> counted =
+        claim.query().expression().isOfGauges() ? UnaryOperator.identity() : MemberValues::known;
     return rosters.stream()
-        .flatMap(roster -> formula.spans(truth, roster, instantUs, mayBeMissing).stream());
+        .flatMap(roster -> formula.spans(truth, roster, instantUs, counted, mayBeMissing).stream());
   }
 
   private static double slackOf(double value) {

@@ -74,7 +74,9 @@ final class FormulaUsers {
     Operation operation = random.pick(List.of(Operation.values()));
     GaugeFormula formula = new GaugeFormula(aggregate(left), operation, aggregate(right));
     List<Double> values =
-        formula.spans(context.truth(), roster(), context.nowUs(), source -> false).stream()
+        formula
+            .spans(context.truth(), roster(), context.nowUs(), all -> all, source -> false)
+            .stream()
             .map(Range::hi)
             .filter(value -> Math.abs(value) < MAX_THRESHOLD)
             .toList();

@@ -8,6 +8,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Arithmetic between two aggregates of gauges, and its true value worked out by hand.
@@ -66,12 +67,18 @@ public record GaugeFormula(String left, Operation operation, String right) {
    * For each way that things may have stood at an instant, all that its value may be wherever in
    * their ranges the unknown lie. None if it had no value.
    *
+   * @param counted leaves out the members that do not count
    * @param mayBeMissing as for {@link MemberValues#assumingRangeOf}
    */
   public List<Range> spans(
-      Truth truth, Roster roster, long instantUs, Predicate<String> mayBeMissing) {
-    List<List<BigDecimal>> rights = extremesOf(right, truth, roster, instantUs, mayBeMissing);
-    return extremesOf(left, truth, roster, instantUs, mayBeMissing).stream()
+      Truth truth,
+      Roster roster,
+      long instantUs,
+      UnaryOperator<MemberValues> counted,
+      Predicate<String> mayBeMissing) {
+    List<List<BigDecimal>> rights =
+        extremesOf(right, truth, roster, instantUs, counted, mayBeMissing);
+    return extremesOf(left, truth, roster, instantUs, counted, mayBeMissing).stream()
         .flatMap(one -> rights.stream().map(other -> operation.apply(one, other)))
         .toList();
   }
@@ -83,8 +90,14 @@ public record GaugeFormula(String left, Operation operation, String right) {
   }
 
   private static List<List<BigDecimal>> extremesOf(
-      String side, Truth truth, Roster roster, long instantUs, Predicate<String> mayBeMissing) {
+      String side,
+      Truth truth,
+      Roster roster,
+      long instantUs,
+      UnaryOperator<MemberValues> counted,
+      Predicate<String> mayBeMissing) {
     return truth.moments(queryOf(side), instantUs, List.of(roster)).stream()
+        .map(counted)
         .flatMap(moment -> moment.assumingRangeOf(mayBeMissing))
         .map(MemberValues::extremes)
         .filter(extremes -> !extremes.isEmpty())
