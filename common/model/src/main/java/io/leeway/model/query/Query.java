@@ -60,6 +60,10 @@ public record Query(
         : QuerySyntaxException.at(1, () -> new QueryParser(toString(), true).query(false, schema));
   }
 
+  public Query withoutTolerance() {
+    return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates);
+  }
+
   /** The query as it was put, without any correction of its schema. */
   public Query asStored() {
     return expression.schema().stored() == null ? this : parseStored(storedText());

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,8 +258,25 @@ public final class Certifier {
       }
       List<TermResult> terms =
           group.terms().stream().limit(expression.termsBeforeGuards()).map(this::resultOf).toList();
+      boolean hasShare = query.tolerance().percent().signum() > 0;
+      boolean isDiluted =
+          hasShare
+              && expression.schema().prefersGauges()
+              && IntStream.range(0, terms.size())
+                  .anyMatch(
+                      index ->
+                          !Reporters.areEnoughWithGauge(
+                              terms.get(index),
+                              members
+                                  .get(index)
+                                  .countingFor(asked.get(index).expression().metrics().get(0)),
+                              query.tolerance()));
       return Evaluation.of(
-          query, terms, MemberSet.countInAny(members), termsAgree(query, group), meter);
+          isDiluted ? query.withoutTolerance() : query,
+          terms,
+          MemberSet.countInAny(members),
+          termsAgree(query, group),
+          meter);
     }
   }
 }
