@@ -69,8 +69,9 @@ public final class TrueTallies {
     void makeCells(double q, List<String> labels) {
       KeyedSummary buckets = combiner.uncut();
       combiner = new Combiner(subject.combination());
-      combiner.add(
-          HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size()));
+      KeyedSummary cells =
+          HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size());
+      combiner.add(HistogramCells.fit(cells, labels, q));
       listing = Listing.ALL;
     }
 

@@ -120,7 +120,14 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
 
   /** Returns the edges between which the quantile of the observations lies. */
   Range bucket() {
-    return buckets.get(lowestBucket()).span().hull(buckets.get(highestBucket()).span());
+    return bucketsAround(0);
+  }
+
+  /** Returns the edges of the quantile's bucket and of so many more on each side. */
+  Range bucketsAround(int margin) {
+    Bucket first = buckets.get(Math.max(0, lowestBucket() - margin));
+    Bucket last = buckets.get(Math.min(buckets.size() - 1, highestBucket() + margin));
+    return first.span().hull(last.span());
   }
 
   /**

@@ -7,6 +7,7 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 public final class HistogramCells {
   /** A relay chooses the cells, so planning may take no longer than evaluating a query. */
   private static final long MAX_PLANNING_STEPS = 1_000_000;
+
+  /** The most buckets on each side of its quantile that a histogram keeps when room is short. */
+  private static final int WIDEST_MARGIN = 4;
 
   private static final double INFINITY = Double.POSITIVE_INFINITY;
   private static final Range BEFORE_ALL = Range.exactly(-INFINITY);
@@ -107,6 +111,66 @@ public final class HistogramCells {
       }
     }
     return new KeyedSummary(cells, null);
+  }
+
+  /**
+   * Returns the same cells if one summary can list them. Otherwise each histogram keeps only as
+   * many buckets around its own quantile as there is room for, since a cell that was cut would
+   * leave every quantile open.
+   */
+  public static KeyedSummary fit(KeyedSummary cells, List<String> labels, double q) {
+    if (cells.unlisted() != null || KeyedSummary.canList(cells.listed())) {
+      return cells;
+    }
+    int index = labels.indexOf(HistogramQuantile.bucketLabel(labels));
+    Map<Key, List<KeyedValue>> parts = new LinkedHashMap<>();
+    for (KeyedValue cell : cells.listed()) {
+      parts.computeIfAbsent(cell.key().with(index, ""), first -> new ArrayList<>()).add(cell);
+    }
+    Map<Key, Histogram> histograms = new HashMap<>();
+    WorkMeter meter = new WorkMeter(MAX_PLANNING_STEPS);
+    try {
+      byHistogram(cells, labels).forEach((key, sums) -> histograms.put(key, add(q, sums, meter)));
+    } catch (WorkMeter.Overrun e) {
+      return cells;
+    }
+    for (int margin = WIDEST_MARGIN; margin >= 0; margin--) {
+      List<KeyedValue> fewer = new ArrayList<>();
+      for (Map.Entry<Key, List<KeyedValue>> part : parts.entrySet()) {
+        Histogram histogram = histograms.get(part.getKey());
+        if (histogram != null) {
+          fewer.addAll(nearQuantile(histogram, margin, part.getValue(), index));
+        }
+      }
+      if (KeyedSummary.canList(fewer)) {
+        return new KeyedSummary(fewer, null);
+      }
+    }
+    return cells;
+  }
+
+  /** Replaces one histogram's cells with those of so many buckets on each side of its quantile. */
+  private static List<KeyedValue> nearQuantile(
+      Histogram histogram, int margin, List<KeyedValue> cells, int index) {
+    // Unknown buckets would not show whether it is classic.
+    if (histogram.isDefined() != Truth.TRUE
+        || histogram.buckets().stream().allMatch(Bucket::isUnknown)) {
+      return cells;
+    }
+    int surely = cells.stream().mapToInt(KeyedValue::surely).max().orElse(0);
+    int possibly = cells.stream().mapToInt(KeyedValue::possibly).max().orElse(0);
+    List<KeyedValue> near = new ArrayList<>();
+    of(histogram, histogram.bucketsAround(margin))
+        .forEach(
+            (text, value) ->
+                near.add(
+                    new KeyedValue(
+                        cells.get(0).key().with(index, text),
+                        value.lo(),
+                        value.hi(),
+                        surely,
+                        possibly)));
+    return near;
   }
 
   /**

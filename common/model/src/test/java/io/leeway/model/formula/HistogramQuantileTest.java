@@ -58,6 +58,49 @@ class HistogramQuantileTest {
     assertThat(quantile(0.5, "le", parse("le", counts), false).isNaN()).isTrue();
   }
 
+  /** Each of two levels of merging keeps only some buckets, as it does when room is short. */
+  @Property(tries = 20_000, seed = "508")
+  void cellsThatAreMadeOfMergedCellsAddUpToo(@ForAll Random random) {
+    boolean isClassic = random.nextBoolean();
+    List<String> labels = List.of(isClassic ? HistogramQuantile.EDGE : HistogramQuantile.SPAN);
+    List<String> buckets =
+        isClassic
+            ? List.of("-1", "0", "1", "2", "4", "8", "+Inf")
+            : List.of("-4,-2", "-2,-1", "0,0", "1,2", "2,4", "4,8");
+    double q = random.nextInt(4) == 0 ? random.nextInt(2) : random.nextDouble();
+    Map<String, Sample> all = new HashMap<>();
+    Map<String, Sample> sums = new HashMap<>();
+    for (int coordinators = random.nextInt(1, 4); coordinators > 0; coordinators--) {
+      Map<String, Sample> partial = new HashMap<>();
+      for (int zones = random.nextInt(1, 4); zones > 0; zones--) {
+        Map<String, Sample> counts = new HashMap<>();
+        double count = 0;
+        for (String bucket : buckets) {
+          count = (isClassic ? count : 0) + random.nextInt(1, 5);
+          if (isClassic || bucket.equals("1,2") || random.nextBoolean()) {
+            add(counts, bucket, Range.exactly(count));
+            add(all, bucket, Range.exactly(count));
+          }
+        }
+        addNearQuantile(partial, Histogram.of(q, labels, counts), random);
+      }
+      addNearQuantile(sums, HistogramCells.add(q, partial, WorkMeter.unlimited()), random);
+    }
+
+    Histogram sum = HistogramCells.add(q, sums, WorkMeter.unlimited());
+
+    assertThat(sum.isDefined()).isNotEqualTo(Truth.FALSE);
+    if (sum.isDefined() == Truth.TRUE) {
+      assertHolds(Sample.certain(sum.value()), Histogram.of(q, labels, all).value().middle());
+    }
+  }
+
+  private static void addNearQuantile(
+      Map<String, Sample> sums, Histogram histogram, Random random) {
+    HistogramCells.of(histogram, histogram.bucketsAround(random.nextInt(4)))
+        .forEach((cell, remainder) -> add(sums, cell, remainder));
+  }
+
   @Property(tries = 5_000, seed = "18")
   void classicCountsInDoubtHoldTheNumberEvenIfTheyFall(@ForAll Random random) {
     TreeMap<Double, Double> counts = new TreeMap<>();

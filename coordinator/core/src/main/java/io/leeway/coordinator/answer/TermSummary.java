@@ -1,9 +1,12 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.query.Term;
+import io.leeway.model.reduction.HistogramSum;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValueCodec;
@@ -69,9 +72,13 @@ public record TermSummary(
       isSharp = false;
     }
 
-    public TermSummary build(Listing listing) {
-      return new TermSummary(
-          reporting, combination, combiner.summary(listing), peak, isSharp, List.copyOf(absences));
+    public TermSummary build(Term term, Listing listing) {
+      KeyedSummary values = combiner.summary(listing);
+      if (values.unlisted() != null && term.reduction() instanceof HistogramSum sum) {
+        values =
+            HistogramCells.fit(combiner.uncut(), term.keys(), sum.q()).cut(listing, combination);
+      }
+      return new TermSummary(reporting, combination, values, peak, isSharp, List.copyOf(absences));
     }
   }
 

@@ -216,7 +216,7 @@ public final class LocalEvidence {
     if (request.isCoarse()) {
       sum.markCoarse();
     }
-    TermSummary summary = sum.build(request.listing());
+    TermSummary summary = sum.build(term.term(), request.listing());
     extraKeys += TermSummary.extraKeysOf(summary.values());
     return summary;
   }

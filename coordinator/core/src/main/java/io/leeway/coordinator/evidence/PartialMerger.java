@@ -139,7 +139,7 @@ public final class PartialMerger {
     }
     TermSummary.Builder merged = new TermSummary.Builder(term.question().combination());
     parts.forEach(merged::add);
-    return merged.build(Listing.ALL);
+    return merged.build(term.term(), Listing.ALL);
   }
 
   /**
@@ -160,7 +160,7 @@ public final class PartialMerger {
       boolean isWhole = summary.accountedFor() >= members.membersIn(peerPartial.zones);
       merged.add(isWhole ? summary : allAwaited(members, peerPartial.zones));
     }
-    return merged.build(Listing.ALL);
+    return merged.build(term.term(), Listing.ALL);
   }
 
   private static TermSummary allAwaited(MemberSet members, BitSet zones) {

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets that have more keys than one summary can list. */
 class ManyKeysTest {
@@ -135,7 +134,6 @@ class ManyKeysTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 508: a summary that is cut opens the quantile of every histogram")
   void theQuantilesOfFourHundredHistogramsAreBounded() {
     for (int server = 0; server < 20; server++) {
       Scrape.Builder page = new Scrape.Builder(name -> true);
@@ -153,6 +151,44 @@ class ManyKeysTest {
 
     assertThat(fleet.latest("p95").status()).isEqualTo(Status.BOUNDED);
     assertThat(fleet.latest("p95").groups()).hasSize(400);
+  }
+
+  @Test
+  void sixHundredHistogramsThatEveryZoneHasAreBoundedAsTheirQuantilesMove() {
+    List<SourceHost> hosts = new ArrayList<>();
+    for (int server = 0; server < 80; server++) {
+      hosts.add(fleet.addServer("s" + server, "site" + server / 20));
+    }
+    fleet.put("p50", "histogram_quantile(0.5, sum by (le, route) (latency_bucket)) within 5%");
+
+    for (int shift = 0; shift < 2; shift++) {
+      for (int server = 0; server < hosts.size(); server++) {
+        Scrape.Builder page = new Scrape.Builder(name -> true);
+        for (int route = server % 20; route < 600; route += 20) {
+          // The median is in this bucket, but in the first zone it is in the one before.
+          int busiest = 2 + (route + 3 * shift) % 8 - (server < 20 ? 1 : 0);
+          for (int edge = 0; edge < EDGES.size(); edge++) {
+            Labels labels = Labels.of("le", EDGES.get(edge), "route", "/api/v1/resource-" + route);
+            page.add("latency_bucket", labels, edge + (edge < busiest ? 0 : 100));
+          }
+        }
+        fleet.show(hosts.get(server), page.build());
+      }
+      fleet.runBeats(3);
+
+      Answer answer = fleet.latest("p50");
+      assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+      assertThat(answer.groups()).hasSize(600);
+      for (Answer.Group group : answer.groups()) {
+        int route = Integer.parseInt(requireNonNull(group.labels().get("route")).split("-", -1)[1]);
+        int bucket = 2 + (route + 3 * shift) % 8;
+        double lo = Double.parseDouble(EDGES.get(bucket - 1));
+        double hi = Double.parseDouble(EDGES.get(bucket));
+        double median = lo + (hi - lo) * (4 * 111 / 2.0 - 4 * (bucket - 1) - 100) / 304;
+        Range range = requireNonNull(group.result().range());
+        assertThat(median).isBetween(range.lo() - 1e-12, range.hi() + 1e-12);
+      }
+    }
   }
 
   private static void assertBounded(Answer answer, double truth) {
