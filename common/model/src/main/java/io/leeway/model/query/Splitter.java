@@ -57,12 +57,15 @@ final class Splitter {
     return splitter.terms.expression(syntax, formula);
   }
 
-  /** Whether it is a condition that agents can judge, each for its own server. */
+  /**
+   * Whether it is a condition that agents can judge, each for its own server. One that was put as a
+   * query of gauges keeps its groups, and so its pages, when it is read as series.
+   */
   static boolean isAlertOnEachServer(Syntax syntax, Schema schema) {
     return Shapes.isCondition(syntax)
         && Shapes.isPerServer(syntax, schema)
         && (Shapes.hasUnaggregatedSeries(syntax)
-            || !new Splitter(syntax, schema).terms.areOfGauges());
+            || !new Splitter(syntax, schema.asStored()).terms.areOfGauges());
   }
 
   private static Syntax unsorted(Syntax syntax) {
