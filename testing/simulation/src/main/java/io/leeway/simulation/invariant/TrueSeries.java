@@ -43,8 +43,7 @@ final class TrueSeries {
     }
     List<String> complaints = new ArrayList<>();
     for (Roster roster : rosters) {
-      for (List<Page> pages :
-          question.accounts(query, roster, truth.pages(), answer.timestampUs())) {
+      for (List<Page> pages : question.accounts(roster, truth.pages(), answer.timestampUs())) {
         Optional<String> complaint = complaints(answer, query, question, pages).findFirst();
         if (complaint.isEmpty()) {
           return;

@@ -54,7 +54,7 @@ final class TrueSeriesAlerts {
   private List<Set<Map<String, String>>> offendersAt(
       long instantUs, Query query, SeriesQuestion question) {
     return truth.catalogHistory().rostersAt(instantUs).stream()
-        .flatMap(roster -> question.accounts(query, roster, truth.pages(), instantUs).stream())
+        .flatMap(roster -> question.accounts(roster, truth.pages(), instantUs).stream())
         .map(
             pages ->
                 question.valueOver(pages).entrySet().stream()

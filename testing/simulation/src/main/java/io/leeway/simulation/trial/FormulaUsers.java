@@ -116,9 +116,7 @@ final class FormulaUsers {
             ? new SeriesQuestion(kind, "", "")
             : new SeriesQuestion(kind, "site", random.pick(fleet.zones()));
     List<Double> values =
-        question
-            .accounts(question.query(), roster(), context.truth().pages(), context.nowUs())
-            .stream()
+        question.accounts(roster(), context.truth().pages(), context.nowUs()).stream()
             .flatMap(pages -> question.valueOver(pages).values().stream())
             .sorted()
             .toList();

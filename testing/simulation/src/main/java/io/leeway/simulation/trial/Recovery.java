@@ -213,7 +213,7 @@ final class Recovery {
       return answer.reason() == Reason.NO_SERIES || answer.reason() == Reason.NO_MEMBERS;
     }
     Roster roster = context.catalog().rosters().latest();
-    return question.accounts(query, roster, pages, answer.timestampUs()).stream()
+    return question.accounts(roster, pages, answer.timestampUs()).stream()
         .map(account -> question.valueOver(account).size())
         .allMatch(
             groups ->

@@ -70,21 +70,21 @@ public record SeriesQuestion(Kind kind, String label, String value) {
     return Query.parse(text.replace("SEL", matcher).replace(",}", "}").replace("{}", ""));
   }
 
-  /** For each way that things may have stood at an instant, the pages of the query's members. */
-  public List<List<Page>> accounts(Query stored, Roster roster, Pages pages, long instantUs) {
-    boolean byRoster = isSelectedByRoster(stored);
+  /**
+   * For each way that things may have stood at an instant, the pages of the query's members. A
+   * server has the roster's labels, since one whose agent has others must be missing.
+   */
+  public List<List<Page>> accounts(Roster roster, Pages pages, long instantUs) {
     List<Member> members =
         roster.zones().stream()
             .flatMap(
                 zone ->
                     zone.members().stream()
                         .filter(one -> !zone.maintenance().containsKey(one.id())))
-            .filter(member -> !byRoster || member.label(label).equals(value))
+            .filter(member -> label.isEmpty() || member.label(label).equals(value))
             .toList();
-    boolean siteByRoster = !stored.expression().schema().seriesLabels().contains("site");
     return pages.accountsAt(members.stream().map(Member::id).toList(), instantUs).stream()
-        .map(account -> siteByRoster ? withSitesOf(members, account) : account)
-        .map(account -> byRoster ? account : account.stream().map(this::ifSelected).toList())
+        .map(account -> withSitesOf(members, account))
         .toList();
   }
 
@@ -142,22 +142,11 @@ public record SeriesQuestion(Kind kind, String label, String value) {
         : Map.of();
   }
 
-  /** A label that few servers had when the query was put is left for each agent to test. */
-  private static boolean isSelectedByRoster(Query stored) {
-    return !stored.expression().terms().get(0).selector().matchers().isEmpty();
-  }
-
   /** An inventory may expect a server at another site than its agent names, until that enrols. */
   private static List<Page> withSitesOf(List<Member> members, List<Page> pages) {
     return IntStream.range(0, pages.size())
         .mapToObj(index -> pages.get(index).with("site", members.get(index).label("site")))
         .toList();
-  }
-
-  private Page ifSelected(Page page) {
-    return label.isEmpty() || page.label(label).equals(value)
-        ? page
-        : new Page(page.server(), page.labels(), List.of(), page.readable());
   }
 
   private static Map<String, String> customer(Page page, Line line) {

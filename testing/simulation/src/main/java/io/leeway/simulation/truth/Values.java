@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Every value that was handed to a source. Twins share an id, and each has a series of its own. */
 public final class Values {
@@ -16,7 +15,6 @@ public final class Values {
     /** Several values can be set in one microsecond. Each was held, and the last one stands. */
     private final Map<String, NavigableMap<Long, List<Double>>> byMetric = new HashMap<>();
 
-    private final NavigableMap<Long, Map<String, String>> labels = new TreeMap<>();
     private final long fromUs;
     private long untilUs = Long.MAX_VALUE;
 
@@ -30,11 +28,6 @@ public final class Values {
           .computeIfAbsent(metric, name -> new TreeMap<>())
           .computeIfAbsent(atUs, at -> new ArrayList<>(1))
           .add(finite);
-    }
-
-    /** Its agent has these labels from now on, whatever the roster says. */
-    public void label(long atUs, Map<String, String> given) {
-      labels.put(atUs, given);
     }
 
     /** The server is gone for good. */
@@ -63,15 +56,6 @@ public final class Values {
     Series series = new Series(atUs);
     bySource.computeIfAbsent(source, id -> new ArrayList<>()).add(series);
     return series;
-  }
-
-  /** The labels of each agent with this id at an instant, as far as they were recorded. */
-  public List<Map<String, String>> labelsAt(String source, long instantUs) {
-    return bySource.getOrDefault(source, List.of()).stream()
-        .filter(series -> instantUs <= series.untilUs)
-        .flatMap(series -> Stream.ofNullable(series.labels.floorEntry(instantUs)))
-        .map(Map.Entry::getValue)
-        .toList();
   }
 
   /** All that any server with this id held from one instant to another, inclusive. */
