@@ -171,7 +171,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-216-too-few-leaders](bug-216-too-few-leaders.md) | A bounded ranking listed fewer than k leaders although more existed. |
 | [bug-223-unlabelled-leader-and-least-observation](bug-223-unlabelled-leader-and-least-observation.md) | A leader with no labels had no interval in a scrape, and a quantile 0 had a value where Prometheus has none. |
 | [bug-507-zone-with-many-keys](bug-507-zone-with-many-keys.md) | A zone with more keys than a summary holds was never covered. |
-| [bug-508-quantile-with-a-large-summary](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. *Open for histograms.* |
+| [bug-508-quantile-with-a-large-summary](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. |
 | [bug-517-nan-in-a-ranking](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
 | [bug-607-three-small-faults-of-cells](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.* |
 | [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
@@ -271,4 +271,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [730](bug-730-hidden-gauge.md) | A server that joined changed a plain aggregate from a gauge to the series of its name. |
 | [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels choose between a gauge and series of its name. *Open.* |
 | [732](bug-732-group-without-the-label.md) | One server without a label stopped grouped quantiles and rankings. |
+| [733](bug-733-diluted-tolerance.md) | Servers without a gauge diluted a tolerated share. |
+| [734](bug-734-alert-changes-its-groups.md) | An alert's groups changed their labels when a server joined. |
 | [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |

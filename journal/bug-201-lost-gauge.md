@@ -19,3 +19,8 @@ An assignment gives each source's lost gauges, and `Column` makes any expression
 ## What it cost
 
 A field in version 6 of the assignment, of a byte for each source. The fix needs upgraded relays. A server that moves a gauge to a series of the same name is missing until it is retired and enrols again.
+
+## The attack
+
+A review lost the gauge inside `or`, `unless`, `absent`, `offset`, `count` and both kinds of ratio, restarted every coordinator, and moved the server to another zone. It stayed missing from each,
+and a query of its other gauge stayed bounded. `MixedFleetTest` loses gauges at random among its other changes. Nothing was found.

@@ -41,3 +41,10 @@ those changes. Every beat is held against a truth that knows only the query's te
 - One server without a label made grouped quantiles and rankings unavailable for good ([732](bug-732-group-without-the-label.md)).
 
 `alert-outlasts-correction.test` shows that a correction does not release a silent server that is at fault.
+An alert on each server changed the labels of its groups ([734](bug-734-alert-changes-its-groups.md)).
+
+The review also gave `PromqlFuzzTest` mixed fleets for one run, and put its queries before some or all of the servers. Of 10,000 queries, 4,028 had values compared with Prometheus's, and none differed.
+Three rankings named a gauge's server by `instance` alone, as documented.
+
+The simulation had taken the product's word that a query was corrected, and then checked only its interval. It now requires a reason among the servers, and also judges `reported`, members, leaders, alerts and formulas.
+Its truth no longer asks the schema which labels are the roster's.

@@ -20,3 +20,12 @@ A metric is read as a gauge only while every server that the query may select ha
 
 Nothing but a server's own report shows that it has no such series. So a server that never had the gauge is now a member, and no longer `excluded`, and its silence widens the answer.
 A query that selects one is read as series: it has no estimates or notices, and a missing member leaves its sum open.
+In a ratio, a group in which no server has the metric is now left out, as in PromQL, where it was 0.
+
+This gives up an earlier statement: that a server which never had the gauge is no member, and is counted in `excluded`. That cannot hold together with the first promise, that a bounded answer is true,
+since nothing says of a silent server that it has no such series. To keep both, the roster would have to record which declared metrics each server has as series.
+
+## The attack
+
+`MixedFleetTest` and a run against Prometheus are described [with 202](bug-202-meaning-of-labels.md#the-attack). They and a reading of the fix found that it had caused [730](bug-730-hidden-gauge.md),
+[733](bug-733-diluted-tolerance.md) and [734](bug-734-alert-changes-its-groups.md), which are mended.

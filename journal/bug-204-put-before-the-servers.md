@@ -19,3 +19,8 @@ The query is corrected when the first server enrols for which that is wrong. [Th
 ## What it cost
 
 Nothing beyond what 202 cost.
+
+## The attack
+
+`MixedFleetTest` puts queries on an empty cluster and before each later change, and a run against Prometheus put every form of query before its servers. Both are described [with 202](bug-202-meaning-of-labels.md#the-attack).
+`hidden-gauge.test` also puts one before its metric is declared. Nothing was found that is peculiar to this bug.

@@ -20,3 +20,10 @@ is as true as before, and may still be acted on if it meets the bound. Such a qu
 ## What it cost
 
 A tolerant query is not usable while one of its servers has only some of its metrics, as when one exporter is down. Dead servers cost nothing more.
+
+## The attack
+
+A review cut off 110 of 130 servers, which is more than an answer names. A ratio and an average of series stayed usable and true. With a gauge lost from one term, neither a ratio of gauges nor one of series had `reported`,
+also after every coordinator had restarted. The three checks that the fix changed are each stricter than before. Nothing was found in the product.
+
+`TermResultTest` failed now and then, since it asked an open interval to hold 0 / 0. It now requires that such an answer lacks members and claims nothing.

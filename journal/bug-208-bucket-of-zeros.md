@@ -10,3 +10,6 @@ the lower edge itself. The bucket `0,0` ends at its own lower edge, so another z
 **Tests.** `HistogramEdgesTest.aMedianThatJumpsOverTheBucketOfZerosIsTrueAtOnce` failed before the fix. `HistogramQuantileTest.theCellsOfHistogramsAroundZeroAddUpWhateverTheirWindows` tries random windows.
 
 **Cost.** Such a histogram has one more cell.
+
+**The attack.** A review had three zones' histograms jump at random among negative, zero and positive buckets, and held each beat against its own interpolation. 200 seeds were true and bounded.
+Ten of them are kept as `HistogramEdgesTest.aQuantileOfExponentialHistogramsIsTrueWhereverItJumpsAroundZero`.

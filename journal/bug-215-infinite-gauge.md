@@ -19,3 +19,8 @@ A gauge keeps infinity as the largest double. Only a plain aggregate turned it b
 ## What it cost
 
 A gauge that really is the largest double is taken for infinite, as plain aggregates have always taken it.
+
+## The attack
+
+A review set a gauge to minus infinity under a product with zero, a window, a ranking of groups, a quantile and a division on the coordinator. None was usable, a clamp and a count were true,
+and the product, the quotient and the window were bounded again once the gauge was finite. Nothing was found.

@@ -10,3 +10,5 @@ A first attempt withheld only the label, and did not count the members of a gaug
 **Test.** `ChangingKeysTest.aRankingWhoseLeadersVanishListsTheNextAtOnce`. Its neighbour shows that a ranking of fewer than k groups is still bounded.
 
 **Cost.** Such a beat costs a probe. If the list is short and some other series comes or goes at the very instant, the answer is widened.
+
+**The attack.** A review tried healthy rankings that have fewer than k groups: with a group that is NaN, under a filter, of single series, and with a server cut off within the tolerance. Each was bounded or usable.

@@ -19,3 +19,7 @@ The relay compared an agent's labels with the roster's only if a value had a key
 ## What it cost
 
 An agent that restarts with other labels, gauges or limits is missing from all queries of series until the roster has them, which takes about two beats.
+
+## The attack
+
+`MixedFleetTest` restarts servers with other labels and gauges, and judges every beat of the change. The simulation's truth now gives each server that reports the roster's labels, and so relies on this fix. Nothing was found.

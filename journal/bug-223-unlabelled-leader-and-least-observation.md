@@ -11,3 +11,5 @@ that overlap no longer show that. So the rule that Prometheus looks for the leas
 **Tests.** `HistoryTest.aRankedGroupWithNoLabelsIsExposedToo`, and `HistogramQuantileTest.theLeastOfClassicHistogramsHasNoValueIfPrometheussIsNaN`.
 
 **Cost.** The rank series of such a leader had `source=""`, and so change their name.
+
+**The attack.** A review read both changes, and merged classic histograms twice over with quantiles of 0 and 1 among others. Nothing was found.

@@ -10,3 +10,5 @@ The subject was never covered, so its rule was never planned again.
 **Tests.** `ManyKeysTest.aZoneOfSmallCustomersCountsInARankingWhoseLeadersAreElsewhere` and `anAlertOnEachSeriesFiresWhenThousandsAreAtFault`.
 
 **Cost.** While it makes a digest, a relay holds one more value for each key beyond about 10,000.
+
+**The attack.** A review read the change and ran the case that first showed the bug. Nothing was found.

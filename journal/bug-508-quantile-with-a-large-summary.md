@@ -8,5 +8,9 @@
 
 **Test.** `ManyKeysTest.aMedianOfValuesThatFillTooManyBinsIsBounded`.
 
-**Still open.** The cells of histograms are still cut, which `ManyKeysTest.theQuantilesOfFourHundredHistogramsAreBounded` shows. The answer is open, and never wrong. To cut whole
-histograms would not be enough, since one window serves all the groups of a term, and groups whose quantiles differ need all their cells.
+**Histograms.** Their cells were still cut after that. Now, if a summary has no room for them all, each histogram keeps only the buckets around its own quantile (`HistogramCells.fit`), at the relay and at each merge.
+`ManyKeysTest.theQuantilesOfFourHundredHistogramsAreBounded` and `sixHundredHistogramsThatEveryZoneHasAreBoundedAsTheirQuantilesMove` failed before. `HistogramQuantileTest.cellsThatAreMadeOfMergedCellsAddUpToo`
+tries the merging, and passed a million cases.
+
+**Cost.** Such a summary is worked out again at each merge. It is still limited to 200 KB, so the more histograms it has, the closer each one's zones must be. With 600 of them, zones that are a bucket apart are bounded.
+Beyond that limit the answer is open, and never wrong.

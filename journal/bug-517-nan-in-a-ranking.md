@@ -9,3 +9,5 @@
 **Test.** `ChangingKeysTest.aRankingIsStillPlannedAfterSomeBeatsOfNaN`.
 
 **Cost.** None.
+
+**The attack.** A review read the change and ran the case that first showed the bug. Nothing was found.

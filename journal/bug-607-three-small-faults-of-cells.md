@@ -7,3 +7,6 @@ plan, once they outnumber the present ones. `ChangingKeysTest.aCoordinatorForget
 
 **Still open.** `histogram_quantile(1, ...)` of rates is never bounded if the top buckets are empty. Equal rates are rounded outwards one by one, so no remainder is exactly zero. Agents would have to send
 differences between buckets. `HistogramEdgesTest.theGreatestObservationIsBoundedThoughTheTopBucketsAreEmpty` shows it.
+
+**The attack.** A review read both fixes and found nothing. It tried to mend the quantile 1 by having each agent compare a bucket with its total, which would give whole numbers. That fails too,
+since an agent's own rates are intervals, and two equal intervals do not prove equal values. A window would have to subtract the counters before it takes their rates.
