@@ -250,6 +250,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |
 | [bug-407-wide-incident-never-fires.md](bug-407-wide-incident-never-fires.md) | 407: an alert on each series with a `for` never fired in a wide incident |
 | [114](bug-114-upgrade-deletes-a-query.md) | The upgrade from 0.1.0 deleted a query. |
+| [119](bug-119-settings.md) | Two changes of different settings lost one. |
 | [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
 | [221](bug-221-lease-change-side-effects.md) | A change of the lease ended a window early, listed healthy servers as silent, and emptied a beat. |
 | [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |

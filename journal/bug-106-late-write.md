@@ -22,11 +22,14 @@ A deadline in each write was the alternative. It trusts two clocks, and a client
 - A write that a coordinator encoded in version 5, just as the catalog went to 6, was not checked at all. It now counts as following no write.
 - The coordinators' own writes for alerts made the beginning of a restore stale, each time after its whole upload.
 
+Seven kinds of plain write were then held by each of two real coordinators in turn, both with a retry under the same key and with none, and none undid a later write.
+Beside a coordinator of bbc28c73, keys still protected all but loads of the inventory, which need version 6.
+
 **What is left.** A plain request without `Leeway-After-Sequence` does not say when it was sent. If a proxy holds it, or its client gives it up and the coordinator does not see the connection close, only its key
 protects later writes, for 100,000 writes. No design can do better: such a request is the same, byte for byte, as an honest new one, and only a list of every key ever used could tell them apart.
 
 **Cost.** Version 6 of the log and the snapshot, with up to 480 KB more in a snapshot. A write takes a second round trip and two more log entries if its subject was written since the client's last reply, as for
-a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and more under contention. It gets a 503 if over 16 clients of its token write the same subject
-at once. It also does if its connection was idle through 50,000 writes, or its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
+a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and more under contention. It gets a 503 if 16 retries all lose to writes of its own token. With 4, 8 and 32 clients
+that wrote one query without a break, that was 0%, 2% and 49% of writes. It also gets one if its connection was idle through 50,000 writes, or its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
 
 **Tests.** `LateWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.

@@ -6,6 +6,9 @@
 
 **Fix.** `Batches` halves any command that would not fit, of queries or of sources. A backup has the inventory as it is, and the retired servers in a list of their own.
 
-**Cost.** A backup with the new list `retired` needs version 6, for the command `RestoreRetired`.
+**The attack.** Backups of bbc28c73 and fa388a0 were restored twice each, and came back the same. One of 60,000 sources, as large an inventory and 5,000 queries took 13 s.
+It found that a backup lacked the [marks of outliers](bug-207-forgotten-outliers.md), so after a restore a missing source was assumed inside a range that it had left. A backup now holds them, by their metrics' names.
 
-**Tests.** `BackupTest.longQueriesAndRetiredSourcesComeBackAsTheyWere`.
+**Cost.** A backup with the new lists `retired` or `outliers` needs version 6, for the commands `RestoreRetired` and `RestoreOutliers`.
+
+**Tests.** `BackupTest.longQueriesAndRetiredSourcesComeBackAsTheyWere` and `RandomBackupsTest`.

@@ -6,6 +6,8 @@
 
 **Fix.** A file with no queries prunes none without `--force`, and likewise for metrics. The refusal comes before any write. A dry run still shows the difference.
 
+**The attack.** An empty file, one with only a comment, and one with only the heading `[queries]` were all refused, and deleted nothing. A file that is cut off between two queries cannot be told from one that is meant so.
+
 **Cost.** None.
 
 **Tests.** `ApplyCommandTest.anEmptyFilePrunesNothingUnlessForced`.

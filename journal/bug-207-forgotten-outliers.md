@@ -22,4 +22,4 @@ and the simulation's `OwnRanges` allows exactly that.
 writes a second after a burst of 100. In queries of series, a server that has once been outside is open on that side whenever it is missing, until it is retired.
 To widen the metric's range no longer ends that, since nothing records how far outside it was.
 
-**What remains.** A mark is lost if every coordinator that knows of it dies before the catalog has it, and the source is never heard again. Backups hold no marks.
+**What remains.** A mark is lost if every coordinator that knows of it dies before the catalog has it, and the source is never heard again.

@@ -6,6 +6,8 @@
 
 **Fix.** Every exchange begins on one of the `SpareThreads`, a pool that grows as needed, and watches run there too. Whatever a listener throws is caught. Expiry is checked before each event, and not only after each batch.
 
+**The attack.** Both original cases were run again, with a silent name server and a listener that throws, and each answer was withdrawn in time. A review of the changes found no other call that can hold up a withdrawal. A busy common pool did fail requests, which is [bug 710](bug-710-busy-common-pool.md).
+
 **Cost.** A process may have a thread for each watch that is busy at one moment. Calls still come one at a time, so a listener that blocks hears of its own withdrawals only when it returns.
 
 **Tests.** `WithdrawalTest`.

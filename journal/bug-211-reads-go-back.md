@@ -12,6 +12,6 @@ With `after_us` or `Last-Event-ID` a read waits only for that, and records nothi
 fresh one, or a longer lease, and a restart. It also waited for instants that nobody would ever answer, such as a retry that failed. The record in the catalog mends all that, and a change of the lease counts as a read of every query.
 
 **Cost.** A plain read that comes between a beat and its answer waits for that answer: up to 1.1 s when members are missing. It fails with a 503 if none comes in 3 s. The first plain read of each answer between beats
-takes an entry in the log. Until every coordinator has version 6, only beats are kept in order.
+takes an entry in the log. Plain reads can fail for some seconds after a change of the lease. Until every coordinator has version 6, only beats are kept in order.
 
 **Tests.** `ReadOrderTest` and `ReadInstantsTest`.

@@ -6,6 +6,8 @@
 
 **Fix.** `YamlTargets` takes each scalar's text from SnakeYAML's nodes, resolves aliases and merges, and refuses repeated keys. A load must be forced if it takes every label from a source that has not enrolled, or some labels from many.
 
+**The attack.** Eleven files were loaded, with nulls, merges, tags, block scalars, a byte order mark and two documents, and four were compared with `promtool`. One label differed: Prometheus decodes `!!binary`. That tag is now refused.
+
 **Cost.** Such a change of labels that is meant needs one load with `--force`.
 
 **Tests.** `DiscoveryFilesTest` and `LateWritesTest.aLoadThatIsCutOffBeforeItsLabelsMustBeForced`.

@@ -6,6 +6,8 @@
 
 **Fix.** A watch ends once a coordinator has refused it and every other has been tried. Java withdraws its answers and calls `onDenied`, Python raises `Denied`, and the command exits with 7. Python carries on without a thread that cannot start, and raises whatever else ends its reader.
 
+**The attack.** Both original cases were run again and ended as they should. A review of a refusal by only one coordinator, and of a successor that cannot start, found nothing.
+
 **Cost.** A watch no longer waits for a token that becomes valid later. Its program must start another.
 
 **Tests.** `ClientCommandsTest.aWatchWhoseTokenIsRefusedEnds`, and in Python `test_ends_once_its_token_is_refused` and `test_outlasts_a_time_in_which_no_thread_can_start`.

@@ -6,6 +6,8 @@
 
 **Fix.** The 30 s now cover the whole exchange, which is then cancelled.
 
+**The attack.** The original case was run again with the real 30 s. The loader said why it had failed, and its next load added the new server.
+
 **Cost.** None.
 
 **Tests.** `DiscoveryFilesTest.aReplyThatStallsAfterItsHeadersFailsInTime`.

@@ -55,6 +55,9 @@ final class YamlTargets {
     if (node instanceof ScalarNode scalar) {
       if (scalar.getTag().equals(Tag.NULL)) {
         return depth == VALUE_DEPTH ? NODES.textNode("") : NODES.nullNode();
+      } else if (scalar.getTag().equals(Tag.BINARY)) {
+        // Prometheus decodes it, so its text is not its value.
+        throw damagedAt(node.getStartMark());
       }
       return NODES.textNode(scalar.getValue());
     } else if (depth == VALUE_DEPTH) {

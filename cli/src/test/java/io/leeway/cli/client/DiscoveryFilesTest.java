@@ -50,7 +50,13 @@ class DiscoveryFilesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"- &a {<<: *a}", "&a [*a]", "- labels: {site: a, site: b}", "- labels: *nowhere"})
+      strings = {
+        "- &a {<<: *a}",
+        "&a [*a]",
+        "- labels: {site: a, site: b}",
+        "- labels: *nowhere",
+        "- labels: {site: !!binary aGk=}"
+      })
   void yamlThatHasNoOneMeaningIsRefused(String text) {
     assertThatThrownBy(() -> readYaml(text))
         .isInstanceOf(CommandFailure.class)

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
 import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
+import io.leeway.catalog.state.FleetChange.RestoreOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
@@ -60,6 +61,7 @@ public interface Command extends MessageCodec.Message {
           .with(90, BeginWrite.class, in -> new BeginWrite(in.choice(BeginWrite.Scope.values())))
           .with(91, RestoreRetired.class, in -> new RestoreRetired(in.list(Member::read)))
           .with(92, RecordRead.class, RecordRead::read)
+          .with(93, RestoreOutliers.class, RestoreOutliers::read)
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))
           .with(61, ForgetRelay.class, in -> new ForgetRelay(in.text(), in.text()))
           .with(85, SettleRoster.class, in -> new SettleRoster(in.unsigned(), in.signed()))

@@ -113,6 +113,23 @@ public sealed interface FleetChange extends Command {
     }
   }
 
+  /** Brings back the marks of a backup. */
+  record RestoreOutliers(List<OutlierMarks.Saved> marks) implements FleetChange {
+    static RestoreOutliers read(WireReader in) {
+      return new RestoreOutliers(in.list(OutlierMarks.Saved::read));
+    }
+
+    @Override
+    public int minVersion() {
+      return Versions.V6;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.list(marks, OutlierMarks.Saved::write);
+    }
+  }
+
   /** A zone's owner records who has been heard outside a range, or inside it again. */
   record MarkOutliers(List<OutlierMarks.Change> changes) implements FleetChange {
     @Override

@@ -6,6 +6,7 @@ import io.leeway.catalog.state.FleetChange.Expect;
 import io.leeway.catalog.state.FleetChange.ExpireMaintenance;
 import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
+import io.leeway.catalog.state.FleetChange.RestoreOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
@@ -54,6 +55,8 @@ final class FleetChangeHandler {
       return fleet.stopExpecting(stop.sources(), effect);
     } else if (command instanceof MarkOutliers marks) {
       fleet.outliers().apply(marks.changes(), rosters);
+    } else if (command instanceof RestoreOutliers restore) {
+      fleet.outliers().restore(restore.marks(), rosters);
     } else if (command instanceof ConfirmRetirements) {
       fleet.retirements().confirmAll();
     }

@@ -1,9 +1,12 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,17 @@ public final class OutlierMarks {
     }
   }
 
+  /** One mark, in a form that means the same in a catalog that numbers its metrics otherwise. */
+  public record Saved(String source, String metric, Mark mark) {
+    void write(WireWriter out) {
+      out.text(source).text(metric).choice(mark);
+    }
+
+    static Saved read(WireReader in) {
+      return new Saved(in.text(), in.text(), in.choice(Mark.values()));
+    }
+  }
+
   private final Map<String, BitSet> bySource = new LinkedHashMap<>();
   private long changes;
 
@@ -72,6 +86,39 @@ public final class OutlierMarks {
     if (bySource.size() > rosters.sources() + SPARE_SOURCES) {
       bySource.keySet().removeIf(source -> !rosters.isEnrolled(source));
     }
+  }
+
+  /** Returns the marks of enrolled sources in declared metrics, for a backup. */
+  public List<Saved> save(RosterHistory rosters) {
+    Roster roster = rosters.latest();
+    Map<Integer, String> names = new HashMap<>();
+    roster
+        .declaredMetrics()
+        .forEach(metric -> names.put(roster.metricIndex(metric.name()), metric.name()));
+    List<Saved> saved = new ArrayList<>();
+    bySource.forEach(
+        (source, marks) -> {
+          for (int bit : marks.stream().toArray()) {
+            String metric = names.get(bit / Mark.COUNT);
+            if (metric != null && rosters.isEnrolled(source)) {
+              saved.add(new Saved(source, metric, Mark.values()[bit % Mark.COUNT]));
+            }
+          }
+        });
+    return saved;
+  }
+
+  void restore(List<Saved> all, RosterHistory rosters) {
+    List<Change> additions = new ArrayList<>();
+    for (Saved saved : all) {
+      int metric = rosters.latest().metricIndex(saved.metric());
+      if (metric >= 0) {
+        BitSet set = new BitSet();
+        set.set(saved.mark().bitFor(metric));
+        additions.add(new Change(saved.source(), new BitSet(), set));
+      }
+    }
+    apply(additions, rosters);
   }
 
   /** A source that enrols anew starts without marks. */

@@ -81,6 +81,12 @@ public final class RandomCommands {
         () -> new Command.Enrol(zone(), some(this::member)),
         () -> new Command.Retire(sources()),
         () -> new Command.Configure(settings()),
+        () ->
+            new FleetChange.RestoreOutliers(
+                some(
+                    () ->
+                        new OutlierMarks.Saved(
+                            name("s"), name("m"), pick(OutlierMarks.Mark.values())))),
         () -> new RecordRead(name("q"), instantUs()),
         () -> new Command.BeginWrite(pick(Command.BeginWrite.Scope.values())),
         () ->

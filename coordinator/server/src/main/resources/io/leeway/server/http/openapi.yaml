@@ -1249,6 +1249,15 @@ components:
               sources: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
         inventory: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
         retired: {type: array, items: {$ref: "#/components/schemas/SavedSource"}}
+        outliers:
+          type: array
+          items:
+            type: object
+            required: [source, metric, mark]
+            properties:
+              source: {type: string}
+              metric: {type: string}
+              mark: {type: string, enum: [above, below, was_above, was_below]}
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
         queries:
           type: array

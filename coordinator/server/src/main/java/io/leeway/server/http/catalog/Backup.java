@@ -10,6 +10,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.MaintenanceWindow;
+import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
@@ -158,6 +159,12 @@ final class Backup {
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
   private List<MaintenanceWindow> maintenance = List.of();
 
+  /** Without these, a missing source that was heard outside a range would be assumed inside it. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<OutlierMarks.Saved> outliers = List.of();
+
   @JsonCreator
   Backup(
       @JsonProperty("format") int format,
@@ -190,6 +197,7 @@ final class Backup {
     List<StandingQuery> queries = List.copyOf(catalog.queries().values());
     List<Member> expected = List.copyOf(catalog.fleet().inventory().values());
     List<MaintenanceWindow> windows = List.copyOf(catalog.fleet().maintenance().windows().values());
+    List<OutlierMarks.Saved> marks = catalog.fleet().outliers().save(catalog.rosters());
     return () -> {
       Backup backup =
           new Backup(
@@ -208,6 +216,7 @@ final class Backup {
       backup.inventory = expected.stream().map(SavedSource::new).toList();
       backup.retired = saveRetired(expected, roster);
       backup.maintenance = windows;
+      backup.outliers = marks;
       return backup;
     };
   }
@@ -254,6 +263,10 @@ final class Backup {
       List<Member> members = retired.stream().map(SavedSource::member).toList();
       commands.addAll(
           Batches.of(members, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreRetired::new));
+    }
+    if (!outliers.isEmpty()) {
+      commands.addAll(
+          Batches.of(outliers, Batches.IDS_PER_COMMAND, FleetChange.RestoreOutliers::new));
     }
     for (MaintenanceWindow window : maintenance) {
       commands.addAll(

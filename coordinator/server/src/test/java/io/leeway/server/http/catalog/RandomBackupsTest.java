@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.OutlierMarks.Change;
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.RandomCommands;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Whatever users have written, its backup restores to the same state. */
@@ -47,6 +54,31 @@ class RandomBackupsTest {
           .as("seed " + seed)
           .isEqualTo(withoutRevision(saved));
     }
+  }
+
+  @Test
+  void aSourceThatWasHeardOutsideItsRangeIsNotAssumedInsideItAfterARestore() throws IOException {
+    Command declare = new Command.DeclareMetric(new Metric("load", "", 0, 100, 1));
+    LoneReplica original = newCluster();
+    commit(original, declare, NOW_US);
+    commit(original, new Command.Enrol("z", List.of(new Member("a", new TreeMap<>()))), NOW_US);
+    Change heard = new Change("a", new BitSet(), aboveIn(0));
+    commit(original, new FleetChange.MarkOutliers(List.of(heard)), NOW_US);
+
+    LoneReplica restored = newCluster();
+    commit(restored, new Command.DeclareMetric(new Metric("first", "", 0, 1, 1)), NOW_US);
+    Json.read(new ByteArrayInputStream(save(original)), Backup.class)
+        .commands()
+        .forEach(command -> commit(restored, command, NOW_US));
+
+    assertThat(restored.replica.catalog().fleet().outliers().of("a")).isEqualTo(aboveIn(1));
+  }
+
+  private static BitSet aboveIn(int metric) {
+    BitSet marks = new BitSet();
+    marks.set(Mark.ABOVE.bitFor(metric));
+    marks.set(Mark.WAS_ABOVE.bitFor(metric));
+    return marks;
   }
 
   private static LoneReplica newCluster() {

@@ -1,0 +1,13 @@
+# Bug 119: two changes of different settings lost one
+
+**How it showed.** It was found by reading. Two operators each changed one setting at the same time, both were acknowledged, and only one change remained.
+
+**Cause.** `leeway settings` read all the settings and wrote them all back.
+
+**Fix.** `LeewayClient.updateSettings` sends a number in the [order of writes](bug-106-late-write.md) from before its read, and never a later one. If the settings were written in between, the write is refused, and the client reads them again.
+
+**The attack.** A review checked that a hedged try, or a retry inside the coordinator, cannot pass that check. Only administrators write settings, and they all count as one token. The command also worked against a cluster of mixed versions.
+
+**Cost.** The command usually reads and writes twice. Until every coordinator has version 6, a change can still be lost.
+
+**Tests.** `LateWritesTest.twoChangesOfDifferentSettingsBothCount`.
