@@ -1,6 +1,7 @@
 package io.leeway.relay;
 
 import static io.leeway.protocol.time.LivenessTimes.RETRY_US;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Link;
 import io.leeway.link.RelayHello;
@@ -36,7 +37,7 @@ final class CoordinatorLinks {
   private long searchAtUs = Long.MIN_VALUE;
   private long firstDialledAtUs = Long.MAX_VALUE;
 
-  /** The newest on any link, or the last that was known. */
+  /** The newest on any link, or the last that was known. One in doubt yields to one that is not. */
   private Route route = new Route(0, "", "", "", List.of(), List.of());
 
   CoordinatorLinks(RelayConfig config, Link.Dialer dialer, RandomGenerator random) {
@@ -90,13 +91,18 @@ final class CoordinatorLinks {
 
   void onRoute(CoordinatorLink link, Route next) {
     link.onRoute(next);
-    route = next;
+    // After an accepted loss, a coordinator that is cut off keeps the highest revision for long.
+    boolean anySure = !next.isInDoubt() || links.stream().anyMatch(CoordinatorLinks::isSure);
+    Route best = anySure && next.isInDoubt() ? null : next;
     for (CoordinatorLink other : links) {
       Route told = other.route();
-      if (told != null && told.revision() > route.revision()) {
-        route = told;
+      if (told != null
+          && !(anySure && told.isInDoubt())
+          && (best == null || told.revision() > best.revision())) {
+        best = told;
       }
     }
+    route = requireNonNull(best);
     searchOrder.removeIf(
         address ->
             !route.coordinators().contains(address) && !config.coordinators().contains(address));
@@ -168,6 +174,12 @@ final class CoordinatorLinks {
     link.send(new RelayHello(config.zone(), config.id(), firstDialledAtUs, nowUs));
     links.add(new CoordinatorLink(link, address, nowUs));
     return nowUs + random.nextLong(RETRY_US / 2, RETRY_US);
+  }
+
+  /** Whether its coordinator answers, and does not doubt its route. */
+  private static boolean isSure(CoordinatorLink link) {
+    Route told = link.route();
+    return told != null && !told.isInDoubt() && link.state() == State.ALIVE;
   }
 
   private boolean isSearching() {

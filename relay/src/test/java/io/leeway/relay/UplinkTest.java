@@ -155,6 +155,33 @@ class UplinkTest {
     assertThat(sessions).containsExactly(1L, 2L);
   }
 
+  /** After an accepted loss, the revisions of the history that was lost are the higher ones. */
+  @Test
+  void leavesAnOwnerThatIsCutOffFromTheCatalogWhateverItsRevision() {
+    connect();
+    Route cutOff = new Route(90, "a", "a", "b", List.of(), ALL).withAllAsCandidates();
+    receive("a", cutOff);
+
+    receive("b", new Route(2, "b", "b", "c", List.of(), ALL));
+    receive("b", assignment(2));
+    receive("a", cutOff);
+    receive("a", assignment(3));
+
+    assertThat(sessions).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void followsTheHighestRevisionWhileAllThatAnswerAreInDoubt() {
+    connect();
+    echo("a", 0);
+    run(1_000);
+
+    receive("b", new Route(2, "b", "b", "c", List.of(), ALL).withAllAsCandidates());
+    receive("b", assignment(2));
+
+    assertThat(sessions).containsExactly(1L, 2L);
+  }
+
   @Test
   void startsAfreshWithAnOwnerThatNeverLearnedThatItHadLostTheZone() {
     connect();
