@@ -29,3 +29,11 @@ A coordinator now shuns a member that fails `HistoryCheck` until it passes, and 
 
 A damaged member is down until its folder is emptied, and no other member can restart meanwhile, as with any member that is down.
 The digest says that two copies differ, and not which is right, so the advice is to keep a copy of the folder.
+
+## What an attack found
+
+In the first case the member now refuses to start and says what to do, and both coordinators list every query before and after a restart of everything.
+A member whose digest differed [went on serving](bug-703-dropped-write-comes-back.md), a hole that no transaction follows [was not seen](bug-702-epoch-outlives-the-log.md),
+and a new coordinator [shunned the wrong members](bug-704-lone-catalog-answers-first.md). Those are mended.
+
+A wrong digest from a leader would now stop every member. In 166 runs of writers that race to compact, whose deletions fail, no digest differed once it had agreed.

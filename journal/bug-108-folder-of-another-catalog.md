@@ -25,3 +25,8 @@ they can restart. If the folders differ and no catalog has a majority, the membe
 
 The status on a member's fourth port has two more fields at its end. Members of earlier releases ignore them, and are not checked.
 A copy of this catalog's own folder that went on elsewhere has the same name, and is not told apart.
+
+## What an attack found
+
+The first case no longer shows. Another catalog's folder that has no entry and the shorter history passes for an old disk, and is sent only the latest writes.
+Its digest then differs, and it [now serves nobody](bug-703-dropped-write-comes-back.md) until it stops. Another catalog that *runs* at one member's address was [bug 704](bug-704-lone-catalog-answers-first.md).

@@ -19,3 +19,7 @@ Every change holds a lock on the file `.lock` in the folder, and reads what it b
 ## What it cost
 
 Changes take turns, and the folder's file system must have locks. Commands that only read take none.
+
+## What an attack found
+
+The first case no longer shows. A review found no change to the folder that reads or writes outside the lock.

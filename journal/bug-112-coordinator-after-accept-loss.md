@@ -18,6 +18,8 @@ One that cannot reach the catalog does not find out that way, so each history ha
 [its epoch shows](bug-118-accepted-loss-has-no-end.md). Heartbeats between coordinators name it. A partial from a peer with another history counts as empty. A coordinator that
 hears of a later history, and has not read it 3 s later, exits. So does one that cannot compare its last entry after a loss, because the log was compacted.
 
+One that is cut off from its peers too marks its routes as in doubt. A relay follows such a route only while no coordinator that answers is sure of its own, whatever the revisions.
+
 ## The test
 
 `LostCatalogTest` has the exit, `LostHistoryTest` the partials, and `RollCallTest.aReaderThatIsCutOffGivesUpOnceAnotherHasReadOnAfterALoss` the coordinator that is cut off.
@@ -25,4 +27,9 @@ hears of a later history, and has not read it 3 s later, exits. So does one that
 ## What it cost
 
 A heartbeat has two more fields in version 6. In a catalog that has had a loss, a coordinator that has just started counts no partial of a peer until a heartbeat has named
-its history, which can widen its first answers. A coordinator that relays can reach, and that is cut off from both the catalog and its peers, keeps its zones silent until it is restarted.
+its history, which can widen its first answers. If a coordinator that is a moment behind has no doubt of its route, a relay follows that one until it has caught up.
+
+## What an attack found
+
+In the first case the old coordinator now exits, and the other's answers are bounded and true. A coordinator that was cut off from both the catalog and its peers still kept its zones silent,
+since its routes had the higher revision. `UplinkTest.leavesAnOwnerThatIsCutOffFromTheCatalogWhateverItsRevision` shows that, and the rule for routes in doubt mends it.

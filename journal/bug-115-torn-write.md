@@ -26,3 +26,8 @@ They edit files and record syncs. No power was cut.
 
 One more sync for each new file, and one more reading of the last log at a start. A single member cannot tell a torn last record from one that rotted
 after it was acknowledged. It logs a warning and cuts both.
+
+## What an attack found
+
+Both torn files of the first case are now repaired, and the query is answered again. But the repair [deleted the snapshots](bug-701-member-deletes-its-snapshots.md) of a member that had no log,
+and a member whose log was cut [could still lead](bug-702-epoch-outlives-the-log.md). Both are mended.

@@ -20,3 +20,7 @@ again. So does a member without security that cannot tell whether the others are
 ## What it cost
 
 A misspelt name is tried again every second, where it used to stop the unit. The message is the same.
+
+## What an attack found
+
+The first case no longer shows. Three members that each knew only their own name founded a catalog by themselves once the others' names could be looked up.

@@ -22,3 +22,8 @@ The epoch is not raised if a majority has been up all along, since nothing can h
 ## What it cost
 
 A second loss during one start needs the file a second time.
+
+## What an attack found
+
+A member that returned before anything was written after the loss kept its lost writes in a snapshot, and [served them](bug-703-dropped-write-comes-back.md). That is mended.
+If a second loss is accepted on disks that are all older than the first, the two skips can end at the same epoch. Nobody who answers then knows of the first, so keep the lost members stopped.

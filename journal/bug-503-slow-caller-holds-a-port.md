@@ -20,3 +20,7 @@ so held connections cannot fill the port.
 ## What it cost
 
 Up to 64 more threads in a member that is under attack.
+
+## What an attack found
+
+Neither first case shows. The test now holds 40 connections to each election port as well, since to hang up on a TLS handshake might have blocked the port. It does not.

@@ -22,3 +22,7 @@ started waits for that, for at most `CatalogTimes.leaderConnectUs`.
 
 One more byte in a status. A follower loses that wait if the leader's own guard turns it down. The fix does not touch the time that a far coordinator
 takes to reconnect, which [audit.md](../docs/audit.md) describes.
+
+## What an attack found
+
+Two members that ask a far one at once are now answered together, at round trips of 80 and 300 ms. The audit over lossy links has not been repeated for this.

@@ -24,3 +24,7 @@ afresh, which a candidate that is still waiting from before cannot bring about.
 ## What it cost
 
 Nothing changes for three members, where a majority of the others is all of them. `leeway status --safe-to-restart` still asks for all the others.
+
+## What an attack found
+
+The first case no longer shows, and a review of the argument found no fault. Five real members went through the rounds of [bug 103](bug-103-leader-serves-a-gap.md).

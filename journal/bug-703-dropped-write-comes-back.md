@@ -20,7 +20,7 @@ While its digest differs, a member hangs up on each client at the transaction th
 
 ## The test
 
-`BadDisksTest.aWriteThatTheOthersDroppedLeavesNoTraceInAMemberThatHadIt` and `aMemberWhoseCopyDiffersServesNobody`.
+`BadDisksTest.aWriteThatTheOthersDroppedLeavesNoTraceInAMemberThatHadIt`, `aTruncationKeepsNothingBeyondATransactionThatOnlyASnapshotHolds` and `aMemberWhoseCopyDiffersServesNobody`.
 
 ## What it cost
 

@@ -8,7 +8,8 @@ import java.util.List;
  * Tells a relay which coordinators to hold links to. It is a coordinator's first frame to a relay,
  * and is sent again whenever it changes. Coordinators are named by their addresses.
  *
- * @param revision of the sender's catalog. A relay follows the route with the highest
+ * @param revision of the sender's catalog. A relay follows the route with the highest, and passes
+ *     over those in doubt while it has another
  * @param owner of the relay's zone, or empty if there is none
  * @param successor gets the zone if the owner fails; empty if there is none
  * @param candidates further ones to hold links to: those that are to measure their distance, are

@@ -2,6 +2,7 @@ package io.leeway.catalog.zookeeper;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.ByteArrayOutputStream;
@@ -226,6 +227,25 @@ class BadDisksTest {
     }
   }
 
+  @Test
+  void aTruncationKeepsNothingBeyondATransactionThatOnlyASnapshotHolds() throws IOException {
+    try (LocalMembers members = new LocalMembers(dir, 1)) {
+      members.runEpoch("kept");
+      saveSnapshot(members.folder(1));
+      long zxid = lastZxidIn(members.folder(1));
+      for (Path log : members.logs(1)) {
+        Files.delete(log);
+      }
+      members.runEpoch("dropped");
+
+      truncate(members.folder(1), zxid);
+
+      assertThat(lastZxidIn(members.folder(1))).isEqualTo(zxid);
+      assertThatExceptionOfType(ShortHistoryException.class)
+          .isThrownBy(() -> truncate(members.folder(1), zxid - 1));
+    }
+  }
+
   /** Its zxids are among the leader's, so it is sent only the writes that follow them. */
   @Test
   void aMemberWhoseCopyDiffersServesNobody() throws IOException {
@@ -281,6 +301,14 @@ class BadDisksTest {
     change.accept(database.getDataTree());
     files.save(database.getDataTree(), database.getSessionWithTimeOuts(), false);
     database.close();
+  }
+
+  private static long lastZxidIn(Path folder) throws IOException {
+    return new ZKDatabase(new FileTxnSnapLog(folder.toFile(), folder.toFile())).loadDataBase();
+  }
+
+  private static void truncate(Path folder, long zxid) throws IOException {
+    new MemberDatabase(new MemberDisk(folder, failure -> {}), folder).truncateLog(zxid);
   }
 
   private static Path logWith(String entry, List<Path> logs) throws IOException {
