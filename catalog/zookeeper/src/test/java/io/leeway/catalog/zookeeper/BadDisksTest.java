@@ -251,6 +251,9 @@ class BadDisksTest {
   void aMemberWhoseCopyDiffersServesNobody() throws IOException {
     try (LocalMembers members = new LocalMembers(dir, 3)) {
       members.runEpoch("ours");
+      // A member that had logged one transaction more would be sent a snapshot, and be cured.
+      members.replaceFolder(2, members.copyFolder(1));
+      members.replaceFolder(3, members.copyFolder(1));
       saveSnapshot(members.folder(3), tree -> tree.setData(Nodes.entry(1), new byte[1], 0, 0, 0));
       Files.createFile(members.folder(3).resolve("catching-up"));
       members.start(1, 2);
