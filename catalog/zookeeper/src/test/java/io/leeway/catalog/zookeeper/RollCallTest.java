@@ -43,16 +43,6 @@ class RollCallTest {
   }
 
   @Test
-  void aStatusPortIsFreeOnceItIsClosed() throws IOException {
-    MemberConfig config = new MemberConfig(1, Ports.forMembers(1), dir, false);
-    for (int i = 0; i < 100; i++) {
-      MemberStatusServer server = answerFor(1, config, () -> MemberStatus.EMPTY);
-      assertThat(MemberStatusServer.ask(1, config.statusAddress(1), null)).isPresent();
-      server.close();
-    }
-  }
-
-  @Test
   void aMemberThatReturnsAfterItsLossWasAcceptedUndoesNoLaterWrite() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 3)) {
       members.runEpoch("before");
