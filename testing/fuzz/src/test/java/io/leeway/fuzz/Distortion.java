@@ -63,7 +63,7 @@ record Distortion(Choices choices) {
 
   private static <M extends Message> List<Message> asReceived(MessageCodec<M> wire, M message) {
     try {
-      return List.of(wire.decode(ByteBuffer.wrap(wire.encode(message))));
+      return List.of(wire.decode(ByteBuffer.wrap(wire.encode(message, wire.versions().newest()))));
     } catch (MalformedMessageException refused) {
       return List.of();
     }

@@ -5,9 +5,11 @@ import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A decoder may throw nothing but "malformed", and what it accepts must be safe to pass on. */
 record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M> family)
@@ -20,14 +22,24 @@ record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M>
     } catch (MalformedMessageException refused) {
       return;
     }
-    wire.decode(ByteBuffer.wrap(wire.encode(message)));
+    encodingsOf(message).forEach(bytes -> wire.decode(ByteBuffer.wrap(bytes)));
   }
 
-  /** The last message of each kind in the life of a small cluster. */
+  /** The last message of each kind in the lives of two small clusters, of gauges and of series. */
   @Override
   public List<byte[]> seeds() {
-    Map<Class<?>, byte[]> lastOfKind = new LinkedHashMap<>();
-    SmallCluster cluster = new SmallCluster();
+    return Stream.of(SmallCluster.QUERIES, SmallCluster.QUERIES_OF_SERIES)
+        .flatMap(queries -> lastOfEachKind(new SmallCluster(queries)).stream())
+        .flatMap(this::encodingsOf)
+        .toList();
+  }
+
+  private Stream<byte[]> encodingsOf(M message) {
+    return Stream.of(wire.encode(message), wire.encode(message, wire.versions().newest()));
+  }
+
+  private Collection<M> lastOfEachKind(SmallCluster cluster) {
+    Map<Class<?>, M> lastOfKind = new LinkedHashMap<>();
     cluster
         .network()
         .tap(
@@ -35,11 +47,11 @@ record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M>
               @Override
               public void onSent(Host from, Host to, MessageCodec.Message message) {
                 if (family.isInstance(message)) {
-                  lastOfKind.put(message.getClass(), wire.encode(family.cast(message)));
+                  lastOfKind.put(message.getClass(), family.cast(message));
                 }
               }
             });
     cluster.runBeats(SmallCluster.BEATS_TO_SETTLE + 3);
-    return List.copyOf(lastOfKind.values());
+    return lastOfKind.values();
   }
 }
