@@ -4,6 +4,8 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.netty.handler.codec.DecoderException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +21,7 @@ public final class MalformedInput {
   private final TokenBucket lines =
       new TokenBucket(LINES_AT_ONCE, LINES_PER_SECOND, Clock.SYSTEM.monotonicUs());
   private long count;
+  private @Nullable RuntimeException lastBug;
 
   MalformedInput() {}
 
@@ -26,12 +29,20 @@ public final class MalformedInput {
     return count;
   }
 
+  /** Returns the latest exception that was no refusal of bad input, if there has been one. */
+  public synchronized Optional<RuntimeException> lastBug() {
+    return Optional.ofNullable(lastBug);
+  }
+
   synchronized void note(Object sender, RuntimeException problem) {
     count++;
+    boolean isBug =
+        !(problem instanceof MalformedMessageException || problem instanceof DecoderException);
+    lastBug = isBug ? problem : lastBug;
     if (!lines.tryTake(Clock.SYSTEM.monotonicUs())) {
       return;
     }
-    if (!(problem instanceof MalformedMessageException || problem instanceof DecoderException)) {
+    if (isBug) {
       LOG.error("Dropped a message from {}. Please report this bug.", sender, problem);
     } else {
       LOG.warn(

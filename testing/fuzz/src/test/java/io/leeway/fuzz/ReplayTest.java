@@ -1,12 +1,16 @@
 package io.leeway.fuzz;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import io.leeway.coordinator.frame.CoordinatorFrames;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** Runs the targets without the fuzzer. */
@@ -30,6 +34,14 @@ class ReplayTest {
         .sorted()
         .map(FINDINGS::relativize)
         .map(finding -> dynamicTest(finding.toString(), () -> replay(finding)));
+  }
+
+  @Test
+  void theSeedsHaveEveryFrameOfTheCells() {
+    assertThat(Targets.named("frame").seeds())
+        .extracting(
+            seed -> CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(seed)).getClass().getSimpleName())
+        .contains("Plan", "Digest", "Poll", "Probe", "Partial", "Moves");
   }
 
   private static void replay(Path finding) throws IOException {

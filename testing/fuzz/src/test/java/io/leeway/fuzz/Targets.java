@@ -6,6 +6,7 @@ import io.leeway.daemon.input.InputTarget;
 import io.leeway.daemon.otlp.OtlpTarget;
 import io.leeway.link.Frame;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.seal.RelayPortTarget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,12 +16,17 @@ import java.util.Objects;
 
 /** Every target, and Jazzer's way in to the one that the system property "target" names. */
 public final class Targets {
+  private static final Target DATAGRAMS = new WireTarget<>(Datagram.WIRE, Datagram.class);
+  private static final Target FRAMES = new WireTarget<>(CoordinatorFrames.WIRE, Frame.class);
+
   static final Map<String, Target> BY_NAME =
       Map.ofEntries(
-          Map.entry("datagram", new WireTarget<>(Datagram.WIRE, Datagram.class)),
-          Map.entry("frame", new WireTarget<>(CoordinatorFrames.WIRE, Frame.class)),
+          Map.entry("datagram", DATAGRAMS),
+          Map.entry("frame", FRAMES),
           Map.entry("transport", new TransportTarget()),
           Map.entry("packet", new PacketTarget()),
+          Map.entry("relay-port", new RelayPortTarget(DATAGRAMS)),
+          Map.entry("link-port", new LinkPortTarget(FRAMES)),
           Map.entry("join", new JoinTarget()),
           Map.entry("log", new LogTarget()),
           Map.entry("snapshot", new SnapshotTarget()),
