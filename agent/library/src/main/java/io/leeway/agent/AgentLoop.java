@@ -211,8 +211,11 @@ public final class AgentLoop implements AutoCloseable {
         if (entry != null) {
           entry.receive(from, received);
         }
-      } catch (RuntimeException e) {
+      } catch (MalformedMessageException e) {
         refuse(from, e);
+      } catch (RuntimeException bug) {
+        refuse(from, bug);
+        recover();
       }
     }
   }
