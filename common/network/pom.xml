@@ -30,6 +30,10 @@
     <!-- Hundreds of handshakes come at once in a failover. Where it does not load, the JDK does them. -->
     <dependency>
       <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-classes</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>
       <scope>runtime</scope>
     </dependency>

@@ -21,13 +21,22 @@ final class CertificateWatch {
   /** Each process reads its files at its own moment, up to two seconds apart. */
   private static final int REVIEWS_OF_GRACE = 8;
 
+  /** What each end's proofs are bound to. Both are empty if this platform cannot bind them. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Bindings(byte[] own, byte[] peers) {
+    static final Bindings NONE = new Bindings(new byte[0], new byte[0]);
+  }
+
   private final Credentials credentials;
   private final PeerCertificate peer;
+  private final Bindings bindings;
   private X509Certificate shown;
   private int reviewsUntrusted;
 
   /** Takes this end's certificate from before the handshake, and the other end's. */
-  CertificateWatch(Credentials credentials, X509Certificate own, X509Certificate peers) {
+  CertificateWatch(
+      Credentials credentials, X509Certificate own, X509Certificate peers, Bindings bindings) {
+    this.bindings = bindings;
     this.credentials = credentials;
     this.shown = own;
     this.peer = credentials.follow(peers);
@@ -38,7 +47,15 @@ final class CertificateWatch {
   }
 
   void onOffer(NewCertificate offer) {
-    require(peer.offer(offer.certificate(), offer.proof()), "its new certificate is not its own");
+    require(
+        bindings.peers().length > 0
+            && peer.offer(offer.certificate(), offer.proof(), bindings.peers()),
+        "it has not shown that its new certificate is its own");
+  }
+
+  /** A handshake that resumes an old session checks no certificate, so this must be asked first. */
+  boolean isPeerTrusted() {
+    return peer.review();
   }
 
   /** Returns whether the link may go on. Call it every {@link #REVIEW_US}. */
@@ -55,7 +72,8 @@ final class CertificateWatch {
     }
     shown = own.certificate();
     try {
-      return Optional.of(new NewCertificate(shown.getEncoded(), PeerCertificate.proofOf(own)));
+      return Optional.of(
+          new NewCertificate(shown.getEncoded(), PeerCertificate.proofOf(own, bindings.own())));
     } catch (CertificateEncodingException e) {
       throw new IllegalStateException("a certificate that was parsed cannot be encoded", e);
     }

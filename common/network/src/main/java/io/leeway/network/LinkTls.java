@@ -1,14 +1,18 @@
 package io.leeway.network;
 
+import io.leeway.network.CertificateWatch.Bindings;
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.internal.tcnative.SSL;
 import io.netty.util.AttributeKey;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -50,7 +54,23 @@ final class LinkTls {
 
   /** Call it once the handshake is done. */
   CertificateWatch watch(Channel channel) {
-    return new CertificateWatch(credentials, channel.attr(OWN_CERTIFICATE).get(), peersOn(channel));
+    return new CertificateWatch(
+        credentials, channel.attr(OWN_CERTIFICATE).get(), peersOn(channel), bindingsOf(channel));
+  }
+
+  /** Both ends of one connection, and nobody else, know its secret. Only BoringSSL tells it. */
+  private static Bindings bindingsOf(Channel channel) {
+    if (!(channel.pipeline().get(SslHandler.class).engine()
+        instanceof ReferenceCountedOpenSslEngine engine)) {
+      return Bindings.NONE;
+    }
+    byte[] secret = SSL.getMasterKey(engine.sslPointer());
+    byte[] dialling = Arrays.copyOf(secret, secret.length + 1);
+    byte[] accepting = dialling.clone();
+    accepting[secret.length] = 1;
+    return engine.getUseClientMode()
+        ? new Bindings(dialling, accepting)
+        : new Bindings(accepting, dialling);
   }
 
   /** Returns the certificate that the other end showed in the handshake, which must be done. */

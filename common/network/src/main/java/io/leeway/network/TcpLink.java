@@ -122,6 +122,10 @@ final class TcpLink implements Link, TcpConnection.Listener {
       LinkTls tls = links.tls();
       if (tls != null) {
         certificates = tls.watch(channel);
+        if (!certificates.isPeerTrusted()) {
+          onEnded("its certificate is no longer trusted");
+          return;
+        }
         reviewCertificatesLater();
       }
     }

@@ -6,17 +6,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
+import io.leeway.link.NewCertificate;
+import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.text.Notation;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.security.Credentials;
 import io.leeway.security.Identity.Pin;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
 import io.leeway.security.authority.Rotation;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(30)
 class OpenLinksTest {
   private static final String ZONE = "a";
+  private static final Frame PEER_HELLO = new PeerHello("c2");
 
   private final EventLoops loops = new EventLoops("test", 2);
   private final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
@@ -76,10 +86,7 @@ class OpenLinksTest {
 
   @Test
   void aRotationEndsAThiefsLinkAndNotTheRealRelays() throws Exception {
-    Path stolen = Files.createDirectory(dir.resolve("stolen"));
-    for (String file : List.of(Credentials.IDENTITY_FILE, Credentials.AUTHORITY_FILE)) {
-      Files.copy(keys.relay(ZONE).resolve(file), stolen.resolve(file));
-    }
+    Path stolen = stealTheRelaysFolder();
     Relay thief = new Relay(stolen);
     Relay real = new Relay(keys.relay(ZONE));
     authority.rotateCertificates(Rotation.ADD);
@@ -99,6 +106,90 @@ class OpenLinksTest {
     assertThat(closed.poll(15, SECONDS)).isSameAs(thief.link);
     assertThat(closed.poll(500, MILLISECONDS)).isNull();
     assertThat(real.admittedOf("new")).containsExactly("new");
+  }
+
+  @Test
+  void aProofThatWasSentOnOneLinkCountsOnNoOther() throws Exception {
+    Credentials coordinator = Credentials.open(keys.coordinator(), Role.COORDINATOR);
+    try (Socket listening = greet(coordinator.contextFor(Role.COORDINATOR), PEER_HELLO);
+        Socket speaking = greet(coordinator.contextFor(Role.COORDINATOR), PEER_HELLO)) {
+      received.take();
+      received.take();
+      authority.rotateCertificates(Rotation.ADD);
+      authority.rotateCertificates(Rotation.SWITCH);
+      NewCertificate offer = nextOfferOn(listening);
+
+      for (Socket thief : List.of(listening, speaking)) {
+        write(thief, offer);
+        thief.setSoTimeout(10_000);
+        awaitEnd(thief);
+      }
+    }
+  }
+
+  @Test
+  void aThiefIsNotHeardByResumingASessionFromBeforeTheRotation() throws Exception {
+    SSLContext stolen =
+        Credentials.open(stealTheRelaysFolder(), Role.RELAY).contextFor(Role.COORDINATOR);
+    RelayHello hello = new RelayHello(ZONE, "r", 0, 0);
+    try (Socket before = greet(stolen, hello)) {
+      received.take();
+      for (Rotation step : Rotation.values()) {
+        authority.rotateCertificates(step);
+      }
+      awaitEnd(before);
+    }
+
+    try (Socket after = greet(stolen, hello)) {
+      awaitEnd(after);
+    }
+    assertThat(received).isEmpty();
+  }
+
+  private Path stealTheRelaysFolder() throws IOException {
+    Path stolen = Files.createDirectory(dir.resolve("stolen"));
+    for (String file : List.of(Credentials.IDENTITY_FILE, Credentials.AUTHORITY_FILE)) {
+      Files.copy(keys.relay(ZONE).resolve(file), stolen.resolve(file));
+    }
+    return stolen;
+  }
+
+  private Socket greet(SSLContext tls, Frame hello) throws IOException {
+    InetSocketAddress port = Notation.address(address);
+    Socket socket = tls.getSocketFactory().createSocket(port.getHostString(), port.getPort());
+    write(socket, hello);
+    return socket;
+  }
+
+  private static void write(Socket socket, Frame frame) throws IOException {
+    byte[] bytes = Frame.relayCodec().encode(frame, Versions.V6);
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Integer.BYTES + bytes.length)
+                .putInt(bytes.length)
+                .put(bytes)
+                .array());
+  }
+
+  private static NewCertificate nextOfferOn(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    while (true) {
+      if (Frame.relayCodec().decode(ByteBuffer.wrap(in.readNBytes(in.readInt())))
+          instanceof NewCertificate offer) {
+        return offer;
+      }
+    }
+  }
+
+  private static void awaitEnd(Socket socket) throws SocketTimeoutException {
+    try {
+      socket.getInputStream().readAllBytes();
+    } catch (SocketTimeoutException stillOpen) {
+      throw stillOpen;
+    } catch (IOException reset) {
+      // That is an end too.
+    }
   }
 
   private TcpLinks linksOf(MachineRunner runner, Credentials credentials) {

@@ -3,10 +3,13 @@ package io.leeway.security;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -73,6 +76,11 @@ public final class Credentials {
     return own.get();
   }
 
+  /** Returns a value that stays equal until this end's certificate or the authority changes. */
+  public Object edition() {
+    return List.of(own.get().certificate(), authority.get());
+  }
+
   /** Follows a certificate that a handshake has accepted, for as long as its connection lasts. */
   public PeerCertificate follow(X509Certificate shown) {
     return new PeerCertificate(authority, shown);
@@ -88,9 +96,15 @@ public final class Credentials {
 
   /** For the JDK's sockets. One that listens must still be told to demand a certificate. */
   public SSLContext contextFor(Role... peers) {
+    return contextFor((socket, certificate) -> {}, peers);
+  }
+
+  /** The same, and it tells of each socket whose peer's certificate has been accepted. */
+  public SSLContext contextFor(BiConsumer<Socket, X509Certificate> onTrusted, Role... peers) {
+    TrustManager trust = new RoleTrust(authority, Set.of(peers), onTrusted);
     try {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
-      context.init(new KeyManager[] {keyManager()}, new TrustManager[] {trustIn(peers)}, null);
+      context.init(new KeyManager[] {keyManager()}, new TrustManager[] {trust}, null);
       context.getServerSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
       context.getClientSessionContext().setSessionTimeout(SESSION_TIMEOUT_S);
       return context;

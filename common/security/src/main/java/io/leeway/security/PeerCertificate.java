@@ -40,12 +40,17 @@ public final class PeerCertificate {
     this.identity = Identity.of(shown);
   }
 
-  /** Returns the signature with which the holder of a key offers its certificate. */
-  public static byte[] proofOf(CertifiedKey own) {
+  /**
+   * Returns the signature with which the holder of a key offers its certificate.
+   *
+   * @param binding is different for each end of each connection, so no peer can pass the proof on
+   */
+  public static byte[] proofOf(CertifiedKey own, byte[] binding) {
     try {
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initSign(own.key());
       signature.update(PURPOSE);
+      signature.update(binding);
       signature.update(own.certificate().getEncoded());
       return signature.sign();
     } catch (GeneralSecurityException e) {
@@ -58,7 +63,7 @@ public final class PeerCertificate {
   }
 
   /** Returns false unless the peer holds the certificate's key, and keeps its role and zone. */
-  public boolean offer(byte[] certificate, byte[] proof) {
+  public boolean offer(byte[] certificate, byte[] proof, byte[] binding) {
     try {
       X509Certificate next =
           (X509Certificate)
@@ -67,6 +72,7 @@ public final class PeerCertificate {
       Signature signature = Signature.getInstance(ALGORITHM);
       signature.initVerify(next.getPublicKey());
       signature.update(PURPOSE);
+      signature.update(binding);
       signature.update(certificate);
       Identity claimed = Identity.of(next);
       if (!signature.verify(proof)

@@ -7,6 +7,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
@@ -23,8 +24,17 @@ final class RoleTrust extends X509ExtendedTrustManager {
 
   private final Supplier<X509TrustManager> authority;
   private final Set<Role> roles;
+  private final BiConsumer<Socket, X509Certificate> onTrusted;
 
   RoleTrust(Supplier<X509TrustManager> authority, Set<Role> roles) {
+    this(authority, roles, (socket, certificate) -> {});
+  }
+
+  RoleTrust(
+      Supplier<X509TrustManager> authority,
+      Set<Role> roles,
+      BiConsumer<Socket, X509Certificate> onTrusted) {
+    this.onTrusted = onTrusted;
     this.authority = authority;
     this.roles = roles;
   }
@@ -61,12 +71,14 @@ final class RoleTrust extends X509ExtendedTrustManager {
   public void checkClientTrusted(X509Certificate[] chain, String type, Socket socket)
       throws CertificateException {
     checkClientTrusted(chain, type);
+    onTrusted.accept(socket, chain[0]);
   }
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
       throws CertificateException {
     checkServerTrusted(chain, type);
+    onTrusted.accept(socket, chain[0]);
   }
 
   @Override

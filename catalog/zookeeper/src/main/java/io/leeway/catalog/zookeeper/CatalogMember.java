@@ -114,7 +114,7 @@ public final class CatalogMember implements AutoCloseable {
   private void run() {
     try (statusServer) {
       peer.awaitEvidence();
-      PeerSettings.start(peer, config);
+      PeerSettings.start(peer, config, end);
       Thread placement = Threads.daemon("catalog-placement-" + config.id(), peer::watchPlacement);
       placement.start();
       end.thenRun(placement::interrupt);

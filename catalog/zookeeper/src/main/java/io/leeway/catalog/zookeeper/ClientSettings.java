@@ -34,6 +34,11 @@ final class ClientSettings {
     return tls;
   }
 
+  /** Returns a value that stays equal until a session's certificates are out of date. */
+  Object edition() {
+    return credentials == null ? this : credentials.edition();
+  }
+
   ZKClientConfig forSession() {
     ZKClientConfig config = new ZKClientConfig();
     // SASL starts with a reverse DNS lookup, which can take seconds, even when it is not set up.

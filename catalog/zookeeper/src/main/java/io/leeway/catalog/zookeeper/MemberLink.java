@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -56,6 +57,9 @@ final class MemberLink implements AutoCloseable {
   private volatile boolean closed;
   private boolean shunned;
 
+  /** Completing it ends the last session, which outlasts its certificates until the next opens. */
+  private CompletableFuture<Void> lastEnd = new CompletableFuture<>();
+
   MemberLink(
       InetSocketAddress member,
       String chroot,
@@ -87,13 +91,16 @@ final class MemberLink implements AutoCloseable {
       Retries retries = new Retries();
       while (!closed) {
         if (isServing() && holdSession()) {
-          LOG.info("Lost catalog member {}", connectString);
           retries = new Retries();
+        } else {
+          lastEnd.complete(null);
         }
         retries.rest();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } finally {
+      lastEnd.complete(null);
     }
   }
 
@@ -120,11 +127,14 @@ final class MemberLink implements AutoCloseable {
     }
   }
 
-  /** Returns once the session has broken, and says whether it ever worked. */
+  /** Returns once the session has broken or must be replaced, and says whether it ever worked. */
   private boolean holdSession() throws InterruptedException {
-    CountDownLatch broken = new CountDownLatch(1);
+    CompletableFuture<Void> earlierEnd = lastEnd;
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    lastEnd = end;
     try {
-      Session session = new Session(connect(broken), loop);
+      Object edition = settings.edition();
+      Session session = new Session(connect(end), loop);
       try {
         OptionalLong lastIndex = prepare(session);
         if (lastIndex.isEmpty()) {
@@ -134,18 +144,37 @@ final class MemberLink implements AutoCloseable {
         shunned = false;
         events.onOpened(session, lastIndex.getAsLong());
         LOG.info("Connected to catalog member {}", connectString);
-        broken.await();
+        earlierEnd.complete(null);
+        awaitEndOrNewCertificates(end, edition);
         return true;
       } finally {
-        events.onLost(session);
-        session.close();
+        end.thenRun(() -> discard(session));
       }
     } catch (KeeperException.ConnectionLossException e) {
       return false;
     } catch (IOException | KeeperException e) {
       LOG.warn("Cannot use catalog member {}: {}", connectString, e.getMessage());
       return false;
+    } finally {
+      earlierEnd.complete(null);
     }
+  }
+
+  private void awaitEndOrNewCertificates(CompletableFuture<Void> end, Object edition)
+      throws InterruptedException {
+    CountDownLatch broken = new CountDownLatch(1);
+    end.thenRun(broken::countDown);
+    while (edition.equals(settings.edition())) {
+      if (broken.await(OpenConnections.REVIEW_MS, TimeUnit.MILLISECONDS)) {
+        LOG.info("Lost catalog member {}", connectString);
+        return;
+      }
+    }
+  }
+
+  private void discard(Session session) {
+    events.onLost(session);
+    session.close();
   }
 
   private void shun() {
@@ -158,11 +187,11 @@ final class MemberLink implements AutoCloseable {
     events.onHistoryChanged();
   }
 
-  private ZooKeeper connect(CountDownLatch broken) throws IOException {
+  private ZooKeeper connect(CompletableFuture<Void> end) throws IOException {
     Watcher onStateChange =
         event -> {
           switch (event.getState()) {
-            case Disconnected, Expired, AuthFailed, Closed -> broken.countDown();
+            case Disconnected, Expired, AuthFailed, Closed -> end.complete(null);
             default -> {}
           }
         };

@@ -23,13 +23,17 @@ public final class MemberTls {
 
   private static volatile @Nullable Credentials ofProcess;
 
+  /** Every thread of a member's server descends from the one that started it. */
+  private static final InheritableThreadLocal<OpenConnections> OF_MEMBER =
+      new InheritableThreadLocal<>();
+
   private MemberTls() {}
 
   /** The replication and election ports admit only members. ZooKeeper makes this. */
   public static final class Quorum implements Supplier<SSLContext> {
     @Override
     public SSLContext get() {
-      return Objects.requireNonNull(ofProcess).contextFor(Role.CATALOG);
+      return Objects.requireNonNull(OF_MEMBER.get()).contextForMembers();
     }
   }
 
@@ -64,6 +68,13 @@ public final class MemberTls {
                 "zookeeper.authProvider.x509",
                 Clients.class.getName()));
     ProviderRegistry.addOrUpdateProvider("zookeeper.authProvider.x509");
+  }
+
+  /** Call it on the thread that is about to start the member's server. */
+  static OpenConnections watchConnections(MemberConfig config, Credentials credentials) {
+    OpenConnections connections = new OpenConnections(config, credentials);
+    OF_MEMBER.set(connections);
+    return connections;
   }
 
   /** For the port on which members ask each other's status; null without TLS. */

@@ -3,10 +3,12 @@ package io.leeway.catalog.zookeeper;
 import static java.util.Map.entry;
 
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -86,13 +88,22 @@ final class PeerSettings {
     return Math.round(us / (1_000f * TICK_MS));
   }
 
-  /** Opens the ports, and starts to take part in elections. */
-  static void start(QuorumPeer peer, MemberConfig config) throws IOException {
+  /** Opens the ports, and starts to take part in elections. It takes the member's end. */
+  static void start(QuorumPeer peer, MemberConfig config, CompletableFuture<?> end)
+      throws IOException {
     InetSocketAddress address = config.clientAddress(config.id());
-    if (config.credentials() == null) {
+    Credentials credentials = config.credentials();
+    if (credentials == null) {
       peer.setCnxnFactory(ServerCnxnFactory.createFactory(address, MAX_CONNECTIONS_PER_HOST));
     } else {
-      peer.setSecureCnxnFactory(MemberTls.clientPort(address, MAX_CONNECTIONS_PER_HOST));
+      OpenConnections connections = MemberTls.watchConnections(config, credentials);
+      ServerCnxnFactory clientPort = MemberTls.clientPort(address, MAX_CONNECTIONS_PER_HOST);
+      peer.setSecureCnxnFactory(clientPort);
+      Thread watch =
+          Threads.daemon(
+              "catalog-certificates-" + config.id(), () -> connections.watch(clientPort));
+      watch.start();
+      end.thenRun(watch::interrupt);
     }
     peer.start();
   }

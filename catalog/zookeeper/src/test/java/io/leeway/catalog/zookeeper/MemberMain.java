@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -38,7 +39,7 @@ final class MemberMain {
       File dir = config.dataDir().toFile();
       QuorumPeer peer = new QuorumPeer();
       PeerSettings.apply(peer, config, new FileTxnSnapLog(dir, dir));
-      PeerSettings.start(peer, config);
+      PeerSettings.start(peer, config, new CompletableFuture<>());
       peer.join();
     }
   }

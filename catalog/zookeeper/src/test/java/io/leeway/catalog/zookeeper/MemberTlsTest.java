@@ -1,14 +1,17 @@
 package io.leeway.catalog.zookeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.leeway.security.Credentials;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
 import io.leeway.security.authority.Rotation;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One test at a time, since the members in a process share their credentials. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -113,7 +115,6 @@ class MemberTlsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 513: the catalog does not check an open connection's certificate again")
   void aRotationEndsAThiefsOpenConnection() throws Exception {
     KeyFolder keys = new KeyFolder(dir.resolve("keys"));
     Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
@@ -135,6 +136,46 @@ class MemberTlsTest {
       Thread.sleep(2 * REREAD_MS);
 
       assertThat(thief.tryWrite("after", Duration.ofSeconds(20))).isFalse();
+    }
+  }
+
+  @Test
+  void aRotationEndsAThiefsConnectionToAMembersPortAndTheCatalogGoesOn() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    MemberConfig config = new MemberConfig(1, addresses, dir.resolve("member1"), true, member);
+    for (int id = 1; id <= 3; id++) {
+      members.add(
+          CatalogMember.start(
+              new MemberConfig(id, addresses, dir.resolve("member" + id), true, member)));
+    }
+    InetSocketAddress port = config.electionAddress(1);
+
+    try (Client honest =
+        new Client(
+            config.connectString(), Credentials.open(keys.coordinator(), Role.COORDINATOR))) {
+      honest.write("before");
+      try (Socket thief =
+          member
+              .contextFor(Role.CATALOG)
+              .getSocketFactory()
+              .createSocket(port.getAddress(), port.getPort())) {
+        // It greets as an observer, whose connection no real member's replaces.
+        new DataOutputStream(thief.getOutputStream()).writeLong(Long.MAX_VALUE);
+        for (Rotation step : Rotation.values()) {
+          authority.rotateCertificates(step);
+        }
+
+        thief.setSoTimeout((int) Client.PATIENCE.toMillis());
+        assertThat(catchThrowable(() -> thief.getInputStream().readAllBytes()))
+            .satisfiesAnyOf(
+                closed -> assertThat(closed).isNull(),
+                reset -> assertThat(reset).isNotInstanceOf(SocketTimeoutException.class));
+      }
+      honest.write("after");
+      assertThat(honest.read()).containsOnly("before", "after");
     }
   }
 
