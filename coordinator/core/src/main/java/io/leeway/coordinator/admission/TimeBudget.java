@@ -19,6 +19,10 @@ import java.util.Set;
  */
 public final class TimeBudget {
   private static final long ORDINARY_STEPS = 300;
+
+  /** A token's share has room for 10,000 queries of so many steps, and they are served first. */
+  private static final long MODEST_STEPS = 2_300;
+
   private static final long STEPS_PER_QUERY = 1_000_000;
 
   /** A token's 10,000 queries of series take up to 16 million while their servers warm up. */
@@ -47,7 +51,8 @@ public final class TimeBudget {
   /** In every 32 beats, which is about a minute, each token has one suspended query tried again. */
   private static final int BEATS_PER_RETRY = 32;
 
-  private final TimeShares shares = new TimeShares(chargeFor(STEPS_PER_QUERY), STEPS_PER_TOKEN);
+  private final TimeShares shares =
+      new TimeShares(chargeFor(MODEST_STEPS), chargeFor(STEPS_PER_QUERY), STEPS_PER_TOKEN);
   private final Map<String, Long> predicted = new HashMap<>();
 
   /** Of one evaluation. */
@@ -56,7 +61,10 @@ public final class TimeBudget {
   /** Of the queries that had more firing groups than the ordinary. */
   private final Map<String, Long> extraFiringGroups = new HashMap<>();
 
-  /** Once a token has spent its share, its queries may take no more than they lately did. */
+  /**
+   * Once a token has spent its share, its queries may take no more than they lately did, or than is
+   * modest.
+   */
   public WorkMeter meterFor(StandingQuery standing) {
     long forOne = STEPS_PER_QUERY / instantsOf(standing.query());
     long steps = stepsMeasured(standing.id());
@@ -64,7 +72,7 @@ public final class TimeBudget {
       return new WorkMeter(0);
     }
     boolean hasRoom = shares.hasRoomFor(standing.owner(), 0);
-    return new WorkMeter(hasRoom ? forOne : Math.max(steps, ORDINARY_STEPS));
+    return new WorkMeter(hasRoom ? forOne : Math.max(steps, MODEST_STEPS));
   }
 
   /** Takes in the steps of an evaluation, whether it was completed or cut off. */

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
  * Shares a number of steps among queries. Each token's queries are served from the oldest, until
  * one does not fit: that one and all that are newer are suspended. So a query that is running never
  * gives way to a newer one, and the steps of the newer ones need not be known.
+ *
+ * <p>The exception is a modest query, for which its token's room is set aside first. Otherwise one
+ * server that made the older queries costly would stop all the newer ones, whatever they select.
  */
 final class TimeShares {
   /** As with memory, a token may use half of what there is, and administrators all of it. */
@@ -26,6 +29,7 @@ final class TimeShares {
       Comparator.comparingLong((Use use) -> use.standing().sinceUs())
           .thenComparing(use -> use.standing().id());
 
+  private final long modestSteps;
   private final long stepsPerQuery;
   private final long stepsPerToken;
 
@@ -36,7 +40,13 @@ final class TimeShares {
   private final Set<String> suspended = new HashSet<>();
   private long servedInAll;
 
+  /** Takes no query for modest. */
   TimeShares(long stepsPerQuery, long stepsPerToken) {
+    this(0, stepsPerQuery, stepsPerToken);
+  }
+
+  TimeShares(long modestSteps, long stepsPerQuery, long stepsPerToken) {
+    this.modestSteps = modestSteps;
     this.stepsPerQuery = stepsPerQuery;
     this.stepsPerToken = stepsPerToken;
   }
@@ -93,11 +103,23 @@ final class TimeShares {
     servedByOwner.clear();
     servedInAll = 0;
     Set<String> fullOwners = new HashSet<>();
+    Map<String, Long> setAside =
+        uses.values().stream()
+            .filter(use -> use.steps() <= modestSteps)
+            .collect(
+                Collectors.toMap(
+                    use -> use.standing().owner(), Use::steps, Long::sum, HashMap::new));
     for (Use use : uses.values().stream().sorted(OLDEST_FIRST).toList()) {
       String owner = use.standing().owner();
+      boolean isModest = use.steps() <= modestSteps;
+      long forNewerModest = setAside.merge(owner, isModest ? -use.steps() : 0, Long::sum);
+      boolean fits =
+          isModest
+              ? hasRoomFor(owner, use.steps())
+              : !fullOwners.contains(owner) && hasRoomFor(owner, use.steps() + forNewerModest);
       if (use.steps() > stepsPerQuery) {
         suspended.add(use.standing().id());
-      } else if (fullOwners.contains(owner) || !hasRoomFor(owner, use.steps())) {
+      } else if (!fits) {
         fullOwners.add(owner);
         suspended.add(use.standing().id());
       } else {

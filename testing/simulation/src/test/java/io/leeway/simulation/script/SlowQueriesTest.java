@@ -137,6 +137,28 @@ class SlowQueriesTest {
     assertThat(states("ofB")).containsOnly(BOUNDED);
   }
 
+  @Test
+  void aServersKeysCostNoModestQueryThatDoesNotSelectIt() {
+    setKeys(1);
+    cluster.setPage(
+        "b", IntStream.range(0, 150).mapToObj(n -> new Page.Line("n", "k", "b-" + n, 1)).toList());
+    cluster.enrol("b", Map.of("site", "y"));
+    Query ofA = Query.parse("sum by (k) (m{site='x'}) > 0");
+    IntStream.range(100, 170)
+        .forEach(n -> cluster.submit(new Command.PutQuery("q" + n, ofA, "team")));
+    cluster.runBeats(1);
+    put("ofB", "max(sum by (k) (n{site='y'}))", "team");
+    cluster.runBeats(4);
+
+    setKeys(500);
+
+    for (int beat = 0; beat < 6; beat++) {
+      cluster.runBeats(1);
+      assertThat(states("ofB")).containsOnly(BOUNDED);
+    }
+    assertThat(states("q169")).containsOnly(SLOW);
+  }
+
   private void setKeys(int keys) {
     cluster.setPage(
         "a",
