@@ -162,8 +162,8 @@ class MemberTlsTest {
               .contextFor(Role.CATALOG)
               .getSocketFactory()
               .createSocket(port.getAddress(), port.getPort())) {
-        // It greets as an observer, whose connection no real member's replaces.
-        new DataOutputStream(thief.getOutputStream()).writeLong(Long.MAX_VALUE);
+        // It greets under a number that no member has, so no real connection replaces its own.
+        new DataOutputStream(thief.getOutputStream()).writeLong(99);
         for (Rotation step : Rotation.values()) {
           authority.rotateCertificates(step);
         }
