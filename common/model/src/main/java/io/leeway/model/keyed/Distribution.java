@@ -32,7 +32,8 @@ public final class Distribution {
   public Distribution(KeyedSummary summary) {
     for (KeyedValue count : summary.listed()) {
       long surely = count.surely() == 0 ? 0 : countOf(Math.ceil(count.lo()));
-      bins.add(new Bin(Bins.rangeOf(count.key()), surely, countOf(count.hi())));
+      // A relay made the count, so it may hold no whole number.
+      bins.add(new Bin(Bins.rangeOf(count.key()), surely, Math.max(surely, countOf(count.hi()))));
     }
     if (summary.unlisted() != null) {
       addUnknown(Range.ALL);
