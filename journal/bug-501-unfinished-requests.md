@@ -10,3 +10,8 @@ Each connection is charged to the token that it last showed, or to the strangers
 **Test.** `StrangerTest`, in which an older request with a token must outlast the strangers, and `SharedLimitTest`.
 
 **Cost.** Each byte that a client sends is scanned twice for line ends. At 20,000 connections an old one is now closed, where the new one was refused.
+
+**Attack.** A review reran the script, which is clean, and then stopped before HTTP. 15,000 connections that each sent half a TLS hello took 0.5 GB outside a coordinator's heap of 512 MB at the API, and as much again
+at the port for links. 15,000 whole hellos at once held the coordinator's thread, and a healthy zone was `zone_silent`. Nothing counted a connection before its handshake.
+`Newcomers` now allows 2,000 at each port, and closes the oldest of the host that has most (`StrangerTest.ofUnfinishedHandshakesTheBusiestHostsOldestIsCutOff`).
+If over 2,000 honest handshakes are under way at once, the oldest must dial again.

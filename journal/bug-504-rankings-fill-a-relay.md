@@ -11,3 +11,10 @@ the sources have equal shares of the rest.
 **Test.** `TrueTalliesTest.aRankingKeepsItsLeadersAndBoundsTheRestTogether` and `beyondTheZonesMemoryTheNewestLargeSubjectsAreLeftOutAndASmallOneIsNot`.
 
 **Cost.** A relay of 256 MB combines at most 335,000 keys in one digest. Give it more heap for more.
+
+**Attack.** The script is clean up to 40 rankings. But the budget left out the dictionaries, which were limited only for each server, and kept decoded at ten times their size. With the relay's own decoder and a heap of 256 MB,
+between 500 and 600 honest servers of 4,000 keys each ran out of memory. Reports, and pieces of reports, had no limit for the zone either.
+
+Dictionaries are now kept as they were sent (`SpeltKeys`), and only the `KeyPool` of 16 MB holds decoded keys. `ReportMemory` limits dictionaries and reports to a quarter of the heap, and pieces to a sixteenth.
+A server whose report does not fit is `over_limit` for series, and returns by itself. `KeyPoolTest` and `RelayMemoryTest` show this. A zone with over about 140,000 distinct keys has them decoded again for each digest.
+A zone of 200 servers with the largest reports keeps about 30 MB, by arithmetic, so it is not refused.

@@ -10,3 +10,5 @@ terms with many keys are `over_limit`. A link may have up to 64 MiB unsent for 3
 **Test.** `PartialSizeTest`, `ZoneLimitTest.aPlanOfManyLargeSelectionsIsSmall`, and `TcpLinksTest.aBurstOverTheBacklogDoesNotBreakALinkWhosePeerReads`.
 
 **Cost.** `Plan` and `Partial` have a new encoding in version 6. Peers of version 5 are sent the old one. A peer that stops reading is dropped up to 3 s later than before.
+
+**Attack.** Its four scripts are clean. By reading, a digest's lists of members with no value are counted by `Update.fitting`, so they cannot pass the receiver's limit. Frames are still not split: a sender relies on the limits on members and keys to keep them under 64 MiB.

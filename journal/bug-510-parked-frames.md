@@ -9,3 +9,5 @@
 **Test.** `RelayQuotaTest.theFramesThatAZoneParksOnAllItsLinksAreLimitedTogether`.
 
 **Cost.** None.
+
+**Attack.** The script is clean. A review followed each way in which a link can end, also in the middle of a frame, and found none that leaves the zone charged. A relay's links that never send a frame now count as [newcomers](bug-501-unfinished-requests.md).

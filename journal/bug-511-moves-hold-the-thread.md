@@ -9,3 +9,5 @@
 **Test.** `ZoneMovesTest`.
 
 **Cost.** Beyond that budget, the zone's estimates of sums lack some moves until the next beat, and those of maxes wait for a later frame. No answer and no notice depends on them.
+
+**Attack.** The script is clean. By arithmetic, a zone of 200 servers that are each in 5,000 subjects can pass on two moves a second for each, where their usual budget is 3.3 a minute.

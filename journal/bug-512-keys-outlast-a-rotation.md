@@ -14,3 +14,7 @@ This bug is mended in part.
 
 **What is left.** A token for any id still fetches the key of a server that is yet to be added, since a key depends only on its zone and its id. To end that, each first key needs a salt, which every packet
 carries and the roster records at enrolment. `aKeyThatAThiefFetchedEarlyIsNotTheOneThatTheServerGets` shows it.
+
+**Attack.** The script is clean, and a review found no way to renew a key that is not enrolled. It weighed two cheaper remedies for the rest, and neither holds. If a key were given only once its id is enrolled, the thief could retire that id and keep the key.
+If a relay refused a second first key, it would forget that at a restart, and would lock out a server whose reply was lost. So the salt must be in the roster, in backups and in assignments. Tokens of the old kind must also end,
+since a thief could otherwise pose as an old agent. That has not been built.

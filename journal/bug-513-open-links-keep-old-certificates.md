@@ -1,7 +1,5 @@
 # Bug 513: new pins and dropped keys did not apply to open links
 
-This bug is mended for links, and open for the catalog.
-
 **How it showed.** After `leeway keys zone` changed a zone's pins, its coordinator went on admitting and refusing by the old ones until the relay reconnected. A thief's link outlived `rotate drop`.
 
 **Cause.** A link took its peer's identity from the handshake, once.
@@ -13,5 +11,13 @@ Each end checks its peer again whenever the authority changes, and breaks the li
 
 **Cost.** A new frame in version 6. The link of a version 5 peer is broken once at `drop`, and dialled again.
 
-**What is left.** ZooKeeper's connections are not checked again (`MemberTlsTest.aRotationEndsAThiefsOpenConnection`). And whoever has a coordinator's old key is sent the signatures during the rotation, and could replay them.
-So after a theft of those folders the processes must still be restarted.
+**Attack.** A review found three ways past that fix, and each has a test that fails without its remedy.
+
+- The proof was the same on every link, so a thief with a coordinator's old key could record it and send it back. It now covers the connection's TLS secret and which end signs (`OpenLinksTest.aProofThatWasSentOnOneLinkCountsOnNoOther`).
+  Only BoringSSL tells that secret. On a platform without it, a link is broken at `switch` and dialled again.
+- A thief could resume a TLS session after `drop`, and was heard for two seconds each time. The certificate is now checked before the first frame (`aThiefIsNotHeardByResumingASessionFromBeforeTheRotation`).
+- The catalog checked no open connection again. `OpenConnections` now hangs up on clients and members whose certificates are no longer trusted (`MemberTlsTest.aRotationEnds...`).
+  So that honest ones are not cut off, a coordinator opens a new session before it closes the old one, and members connect to each other again in turn, 3 s apart.
+
+In a rotation of three real members and two coordinators, all 412 reads were bounded. Each follower leaves its quorum for a moment, and its leader logs an error for that. If two members get their files
+about 3 s apart their turns can meet, which costs an election.

@@ -9,3 +9,5 @@
 **Test.** `ForeignSiteTest`.
 
 **Cost.** A proxy in front of such an API must rewrite those headers.
+
+**Attack.** The script is clean. A review read the check against the origin `null`, repeated headers, names that only begin with `localhost`, and IPv6, and found no way past it. No browser was tried.

@@ -9,3 +9,5 @@
 **Test.** `SharedSuspensionTest`.
 
 **Cost.** Summarising such a query still takes time. A coordinator that is asked for more than a token's share of time answers that token's newest queries `too_slow` for as long as it is asked, while others may not.
+
+**Attack.** The script is clean, and a review of the change found nothing.

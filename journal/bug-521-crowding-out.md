@@ -13,5 +13,11 @@ The command line spells out control characters (`TerminalText`).
 
 **Cost.** None that was measured.
 
-**What is left.** One server's keys can use up the time of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the other ways that remain,
+**Attack.** One server that made a token's older queries costly stopped all its newer ones, even those of a few hundred steps. `TimeShares` now sets room aside for a token's queries of up to 2,300 steps, of which 10,000 fit
+(`SlowQueriesTest.aServersKeysCostNoModestQueryThatDoesNotSelectIt`). The cost is that a token's new modest queries can displace its own newest large one.
+
+No rule that looks only at present costs can do the same for large queries. Let a query over server a and one over server b be one step over the share together. That state is reached when a has grown, and also when b has,
+and each time the other's query must stay. So the coordinators would have to agree on who grew last, through the catalog. That has not been tried.
+
+**What is left.** One server's keys can still stop the larger queries of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the other ways that remain,
 which have no tests: the rate of requests and handshakes with no token, a relay's budget for series, one long search, the shared history, and a zone that is made to resend.

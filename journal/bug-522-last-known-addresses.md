@@ -9,3 +9,5 @@
 **Test.** `RelayAddressesTest`, and `TcpLinksTest.dialsTheLastKnownAddressOfANameThatIsNotFound` and `datagramsAreOfferedOnceTheirPortCanBeHad`.
 
 **Cost.** A name that was removed from DNS on purpose is still dialled at its old address.
+
+**Attack.** A review of the change found nothing. No real failure of DNS was tried.
