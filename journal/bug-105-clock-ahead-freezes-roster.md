@@ -33,7 +33,8 @@ were in force, and every window that ends after the far start ends sooner by the
 - A query that was dated ahead was given a timestamp in the future by the width of the clock's error.
 
 Trials with `WRONG_CLOCKS` then found the same lasting damage in [relays](bug-720-lapse-by-a-wrong-clock.md) and [agents](bug-721-agent-remembers-a-wrong-time.md).
-Placement, episodes and recorded reads already ignore a time that is far ahead.
+Placement, episodes and recorded reads already ignore a time that is far ahead. Real processes of bbc28c73 were given this bug, 101 and 102 in one catalog.
+Eight seconds after the upgrade every query was bounded at its true value.
 
 **What no design can mend.** A coordinator that is alone cannot tell its own wrong clock from an earlier one. If its clock is ahead, or is behind in a cluster of one,
 maintenance windows end early, and their servers count as missing. If it has answered for the future it must be restarted, since it gives no answer that is older than its last.

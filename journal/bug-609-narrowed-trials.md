@@ -24,4 +24,4 @@ fix of [105](bug-105-clock-ahead-freezes-roster.md) gave. Three checks were wron
 **Not kept.** The review's trials with impossible bounds or extreme values, which cannot recover by construction, and its second model of keyed series.
 `DRIFTING_SERIES` has the usual series drift instead, under the usual checks.
 
-**Cost.** Under a minute of CI.
+**Cost.** About a minute of CI.
