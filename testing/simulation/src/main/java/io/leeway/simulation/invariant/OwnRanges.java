@@ -110,7 +110,12 @@ final class OwnRanges implements Invariant {
     return enrolment.roster().zones().stream()
         .flatMap(zone -> zone.members().stream())
         .filter(member -> member.id().equals(id))
-        .map(member -> member.assumedRange(declaredIn(enrolment, metric)).hi())
+        .map(
+            member ->
+                member
+                    .limits()
+                    .byMetric()
+                    .getOrDefault(metric.name(), declaredIn(enrolment, metric).max()))
         .anyMatch(
             limit ->
                 truth.reached(
