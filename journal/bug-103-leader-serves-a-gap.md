@@ -26,6 +26,6 @@ A member that is more than 500 transactions behind always fetches the whole stat
 
 ## What an attack found
 
-The first case no longer shows with three members or with five. Real members, three and five, went through 77 rounds of random kills and pauses, with and without clients,
-and with old, empty, torn, holed and rotten files on a minority. Each run began by upgrading from the last release one member at a time. No write was lost, and no sound member stopped.
+The first case no longer shows with three members or with five. Real members, three and five, went through 159 rounds of random kills and pauses, with and without clients,
+and with old, empty, torn, holed and rotten files on a minority. Two of the three runs began by upgrading from the last release one member at a time. No write was lost, and no sound member stopped.
 ZooKeeper's other way of bringing a follower into line, truncation, [was unsound](bug-703-dropped-write-comes-back.md).

@@ -25,4 +25,5 @@ takes to reconnect, which [audit.md](../docs/audit.md) describes.
 
 ## What an attack found
 
-Two members that ask a far one at once are now answered together, at round trips of 80 and 300 ms. The audit over lossy links has not been repeated for this.
+Two members that ask a far one at once are now answered together, at round trips of 80 and 300 ms. Three real members with TLS, one of them 300 ms away, were restarted together.
+A majority was up to date after 3.5 to 5.2 s in 16 restarts, where the last release took 5.3 to 29.8 s in 7. The audit over lossy links has not been repeated for this.
