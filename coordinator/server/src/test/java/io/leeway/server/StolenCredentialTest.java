@@ -13,6 +13,7 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.client.Answer;
+import io.leeway.client.Interval;
 import io.leeway.client.Inventory;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.alerting.AlertingOptions;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -100,8 +102,15 @@ class StolenCredentialTest {
     }
   }
 
+  /** The two that are refused are missing where they claim to be, and their values are unheard. */
   private static boolean isOfOwnTwo(Answer answer) {
-    return answer.members() == 2 && answer.bounded().filter(sum -> sum.hi() < 100).isPresent();
+    Interval reported = answer.reported();
+    List<String> standIns =
+        Stream.of("lon-1", "lon-2").map(id -> id + "@" + ZONE + "~duplicate").toList();
+    return answer.members() == 4
+        && answer.missingSources().equals(standIns)
+        && reported != null
+        && reported.hi() < 100;
   }
 
   private Agent join(SecureCluster cluster, String id, double load) throws IOException {
