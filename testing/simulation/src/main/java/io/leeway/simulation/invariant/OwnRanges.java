@@ -59,14 +59,16 @@ final class OwnRanges implements Invariant {
                         part, member, sum.metric(), limitOf(part.id(member), sum, instantUs)));
   }
 
-  /** Between beats, a higher limit that is about to count is allowed for too. */
+  /** Between beats, a higher limit that counts from the next beat is allowed for too. */
   private double limitOf(String id, MemberValues sum, long instantUs) {
     CatalogHistory history = truth.catalogHistory();
     if (history.timetablesSince(instantUs).stream().allMatch(one -> one.isBeat(instantUs))) {
       return sum.maxOf(id);
     }
+    long nextBeatByUs = instantUs + history.slowestTimetableSince(instantUs).beatUs();
     return history.enrolments().stream()
         .filter(enrolment -> Math.max(enrolment.proposedUs(), enrolment.startUs()) > instantUs)
+        .filter(enrolment -> Math.min(enrolment.proposedUs(), enrolment.startUs()) <= nextBeatByUs)
         .flatMap(enrolment -> enrolment.roster().zones().stream())
         .flatMap(zone -> zone.members().stream())
         .filter(member -> member.id().equals(id))
