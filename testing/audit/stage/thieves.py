@@ -70,16 +70,18 @@ class Thieves(Drill):
         stolen_id, foreign_id = victim(), foreigner()
         # It has no metric that the clients ask about. Without it the refusals would show nothing.
         control = {"allowed": {"key": True, "enrolled": True}, "gauge": "loot", "seconds": 12}
+        # These have valid keys, so they are rightly missing from any query of their own gauge.
+        refused = {"allowed": unheard, "gauge": "loot"}
         _at_once(
             theft("token, new id", "loot-new", token=token, **control),
             theft("token, enrolled id", victim(), no_key, token=token),
             theft("token, another zone", "loot-abroad", no_key, token=token, **elsewhere),
-            theft("token, another zone's id", foreigner(), unheard, token=token),
-            theft("token, unpinned site", "loot-pin", unheard, token=token, site=self._other_zone),
+            theft("token, another zone's id", foreigner(), token=token, **refused),
+            theft("token, unpinned site", "loot-pin", token=token, site=self._other_zone, **refused),
             theft("expired token", "loot-late", no_key, token=expired),
             theft("token for another id", "loot-two", no_key, token=for_one),
             theft("key of another id", victim(), unheard, key=self._key_of(stolen_id)),
-            theft("zone's key, foreign id", foreign_id, unheard, key=self._key_of(foreign_id)),
+            theft("zone's key, foreign id", foreign_id, key=self._key_of(foreign_id), **refused),
             theft("zone's key, abroad", foreign_id, unheard, self._key_of(foreign_id), **elsewhere),
         )
 
@@ -139,10 +141,10 @@ class Thieves(Drill):
         self.api.insist(self.dice, "PUT", "/v1/inventory", inventory, timeout_s=8)
         for id in spares:
             self.journal.note("expected", id=id, sent_us=sent_us)
-        unheard, key = {"enrolled": False}, self._key_of(spares[1])
+        refused, key = {"allowed": {"enrolled": False}, "gauge": "loot"}, self._key_of(spares[1])
         _at_once(
-            self._theft("token, expected elsewhere", spares[0], unheard, token=self._token),
-            self._theft("zone's key, expected elsewhere", spares[1], unheard, key=key),
+            self._theft("token, expected elsewhere", spares[0], token=self._token, **refused),
+            self._theft("zone's key, expected elsewhere", spares[1], key=key, **refused),
         )
         for id in spares:
             self.cluster.tell("start", id)

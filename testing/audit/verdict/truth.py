@@ -108,6 +108,10 @@ class Truth:
             for metric in self.metrics:
                 self.series[id, metric].add(before_us, after_us, math.nan)
 
+    def may_be_pending(self, id, at_us):
+        """Whether it can have applied, and not have counted yet."""
+        return self._joined[id][0] <= at_us < self._joined[id][1]
+
     def possible_members(self, where, at_us):
         """Each set that the members can have been: one, unless some were joining or leaving."""
         return self._possible_members(tuple(map(tuple, where)), at_us)

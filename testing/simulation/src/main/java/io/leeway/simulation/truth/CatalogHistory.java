@@ -6,12 +6,15 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
@@ -20,10 +23,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -49,6 +55,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final Map<String, List<Revision>> revisions = new HashMap<>();
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
   private final List<Consumer<Command>> followers = new ArrayList<>();
+  private final Map<List<Roster>, Roster> withApplicants = new HashMap<>();
   private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
@@ -69,10 +76,52 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   /**
+   * Who was a member at an instant: those on the roster that counted, and those whose enrolment was
+   * pending. An answer must have each that was committed by the instant, and may have those that
+   * were committed before it expired.
+   */
+  public List<Roster> rostersAt(long instantUs) {
+    long expiryUs = slowestTimetableSince(instantUs).expiryOf(instantUs);
+    Set<Roster> rosters = new LinkedHashSet<>();
+    for (Roster counting : countingAt(instantUs)) {
+      for (int index = 0; index < enrolments.size(); index++) {
+        Enrolment later = enrolments.get(index);
+        boolean wasReplaced =
+            index + 1 < enrolments.size() && enrolments.get(index + 1).committedUs() <= instantUs;
+        boolean isKnown = later.committedUs() <= expiryUs || later.roster() == counting;
+        if (!wasReplaced && isKnown && later.roster().version() >= counting.version()) {
+          rosters.add(
+              withApplicants.computeIfAbsent(
+                  List.of(counting, later.roster()),
+                  both -> addApplicants(counting, later.roster())));
+        }
+      }
+    }
+    return List.copyOf(rosters);
+  }
+
+  private static Roster addApplicants(Roster counting, Roster later) {
+    Set<String> known = new HashSet<>();
+    counting.zones().forEach(zone -> zone.members().forEach(member -> known.add(member.id())));
+    List<Member> applicants = new ArrayList<>();
+    Map<String, Long> maintenance = new HashMap<>();
+    for (Zone zone : later.zones()) {
+      if (!zone.isOfUnenrolled()) {
+        zone.members().stream().filter(one -> !known.contains(one.id())).forEach(applicants::add);
+        maintenance.putAll(zone.maintenance());
+      }
+    }
+    int number = counting.zones().size();
+    return applicants.isEmpty()
+        ? counting
+        : counting.withZone(counting.version(), number, Zone.NOT_ENROLLED, applicants, maintenance);
+  }
+
+  /**
    * The roster that counted at an instant, by all that had been committed then. If a change was
    * committed after its own beat, each version is listed until the change has been settled.
    */
-  public List<Roster> rostersAt(long instantUs) {
+  private List<Roster> countingAt(long instantUs) {
     List<Roster> rosters = new ArrayList<>();
     for (Enrolment enrolment : enrolments) {
       if (enrolment.startUs() <= instantUs) {
@@ -115,8 +164,8 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   /**
-   * When anything but a query or the marks of outliers was last changed, such as the roster or who
-   * owns a zone.
+   * When anything but a query, its episodes or the marks of outliers was last changed, such as the
+   * roster or who owns a zone.
    */
   public long clusterChangedUs() {
     return clusterChangedUs;
@@ -124,7 +173,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /** Every roster that counted at some instant from one to another. */
   public List<Roster> rostersBetween(long fromUs, long untilUs) {
-    List<Roster> rosters = rostersAt(fromUs);
+    List<Roster> rosters = countingAt(fromUs);
     enrolments.stream()
         .filter(enrolment -> fromUs < enrolment.startUs() && enrolment.startUs() <= untilUs)
         .forEach(enrolment -> rosters.add(enrolment.roster()));
@@ -168,6 +217,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     }
     if (!(command instanceof Command.PutQuery
         || command instanceof Command.DeleteQuery
+        || command instanceof RecordEpisodes
         || command instanceof FleetChange.MarkOutliers)) {
       clusterChangedUs = timeline.nowUs();
     }

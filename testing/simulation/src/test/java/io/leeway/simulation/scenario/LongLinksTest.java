@@ -299,13 +299,18 @@ class LongLinksTest {
   }
 
   @Test
-  void aChangeOfTheRosterWidensNothing() {
+  void aChangeOfTheRosterMakesNobodyMissingButTheNewcomer() {
     ScenarioCluster scene = farApart(340);
 
     for (long afterBeatUs = 0; afterBeatUs < BEAT_US; afterBeatUs += 200 * MS) {
       assertAllBounded(scene.runPastBeat(afterBeatUs));
-      scene.startRun("new" + afterBeatUs, "a", 1);
-      assertAllBounded(scene.run(2 * BEAT_US));
+      String id = "new" + afterBeatUs;
+      scene.startRun(id, "a", 1);
+      assertThat(scene.run(2 * BEAT_US))
+          .filteredOn(told -> !isBounded(told))
+          .allMatch(told -> isOf(told, "a") || isOf(told, "all"))
+          .allMatch(told -> told.answer().reason() == Reason.NOT_ENROLLED)
+          .allMatch(told -> told.answer().missingSources().equals(List.of(id)));
     }
     assertThat(scene.catalog().rosters().latest().sources()).isEqualTo(17);
   }
