@@ -17,3 +17,12 @@ each report is confirmed, until a later round trip agrees. The relay extends the
 and a second report, and its source is missing if those come too late. A notice's span is longer, and ends when the relay received the news.
 
 **What stays an assumption.** An error that is smaller than the round trips cannot be told from a delay. [guarantees.md](../docs/guarantees.md#what-is-assumed) gives the sizes.
+
+**Attacks.** A review broke the first fix in two ways, with wrong bounded answers or notices in 11 of the 12 cases that it added to `WrongRateTest`.
+
+- *Behind a far relay,* a pause of 200 ms or a slew went unseen, since the two intervals of time still overlapped. The agent even took their intersection, and stayed wrong. But an agent has all its time from its relay,
+  so it cannot know better. Both now compare like ends of the intervals, and a difference of over 15 ms is a contradiction. An agent that declares its clock keeps the old rule.
+- *A paused relay* asked the time only after its next digest, and meanwhile corrected its agents to its own wrong time. An owner's heartbeats now say when they were sent. A relay forgets the time if one seems to come from the future,
+  and asks again if one seems slow. An agent allows for both readings of an instant that had passed by either.
+
+That adds about 12 bytes to each heartbeat, and a round trip for each agent whose relay becomes less sure of the time, as after a failover. A relay that is paused for under 250 ms, between two heartbeats, is wrong until the second.

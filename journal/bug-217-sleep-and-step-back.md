@@ -12,3 +12,5 @@ if its round trip began after the step, since heartbeats from before the sleep w
 **Cost.** After a small step a coordinator has no current answers for up to two beats. It keeps its zones.
 
 **What stays an assumption.** A coordinator that hears no peer trusts its clock again after 1.5 s, and a lone one at once.
+
+**Attacks.** A review looked for steps that a healthy coordinator could see, which would now cost it answers. A delay between two readings is allowed for, and a slew moves both clocks, so it found none.

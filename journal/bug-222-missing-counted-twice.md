@@ -11,3 +11,5 @@ were only counted, so nothing could tell whether two terms lacked the same ones.
 **Test.** `UncountedServersTest.theMembersOfAZoneWithoutASummaryAreNamedAndCountedOnce`.
 
 **Cost.** A summary that is out of date is not used for `reported` until its amendment arrives.
+
+**Attacks.** The fix throws if the counted and the absent do not add up to the members. A review found no way to that by reading, and a trial fails if a coordinator throws.

@@ -137,6 +137,10 @@ final class CoordinatorLink {
     }
   }
 
+  long roundTripUs() {
+    return roundTrip.leastUs();
+  }
+
   /** Has the next poll send a heartbeat. */
   void wantHeartbeat() {
     heartbeatWanted = true;

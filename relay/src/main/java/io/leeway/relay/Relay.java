@@ -30,6 +30,7 @@ import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.DigestChecker;
@@ -256,6 +257,9 @@ public final class Relay implements StateMachine, Link.Listener {
         || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
+    if (collected && source.isTrusted(report.incarnation(), nowUs)) {
+      source.lastHeard().onReport(said);
+    }
     if (!credible) {
       collectors.askToDateAgain(source, report.instantUs());
     }
@@ -302,8 +306,9 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     List<String> gauges = requireNonNull(source.incarnation()).gauges();
-    if (session != null && move.gauge() < gauges.size()) {
-      session.checker().onMove(source.position(), gauges.get(move.gauge()), move);
+    if (move.gauge() < gauges.size()) {
+      source.lastHeard().onMove(gauges, move);
+      recall(source);
     }
     // Agents keep their rules through a failover, when moves are of no use until a plan comes.
     if (!move.isAlarm() && (moves == null || !moves.isPlanned())) {
@@ -312,6 +317,13 @@ public final class Relay implements StateMachine, Link.Listener {
       moves
           .onMove(source.tracked(), gauges, move, now)
           .forEach(position -> pause(sourceTable.roster().get(position)));
+    }
+  }
+
+  /** Has the session compare what a source last told with the ranges that are assumed of it. */
+  private void recall(SourceState source) {
+    if (session != null) {
+      session.checker().onHeard(source.position(), source.lastHeard());
     }
   }
 
@@ -329,6 +341,7 @@ public final class Relay implements StateMachine, Link.Listener {
     sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
+      sourceTable.all().forEach(source -> source.lastHeard().forget());
     }
     session =
         next.active()
@@ -336,6 +349,7 @@ public final class Relay implements StateMachine, Link.Listener {
                 next, sourceTable.roster(), slots(next), new DigestChecker(next, keys, budget))
             : null;
     List<SourceState> roster = sourceTable.roster();
+    roster.forEach(this::recall);
     expressions =
         next.active()
             ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
@@ -409,6 +423,11 @@ public final class Relay implements StateMachine, Link.Listener {
     @Override
     public void onEcho(Echo echo) {
       time.onEcho(echo);
+    }
+
+    @Override
+    public boolean onStamp(TimeInterval sent, long roundTripUs) {
+      return time.onStamp(sent, roundTripUs);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.estimate.TrackedSource;
+import io.leeway.relay.evidence.LastHeard;
 import io.leeway.relay.evidence.Lease;
 import io.leeway.relay.expression.AgentExpressions;
 import io.leeway.relay.expression.Reassembler;
@@ -56,6 +57,7 @@ final class SourceState {
   private final Reassembler reassembler = new Reassembler();
   private final TrackedSource tracked = new TrackedSource();
   private final TwinDetector twins = new TwinDetector();
+  private final LastHeard lastHeard = new LastHeard();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -202,6 +204,10 @@ final class SourceState {
 
   SourceLimits limits() {
     return limits;
+  }
+
+  LastHeard lastHeard() {
+    return lastHeard;
   }
 
   Lease lease() {

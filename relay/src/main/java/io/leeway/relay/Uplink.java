@@ -12,6 +12,7 @@ import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.relay.CoordinatorLink.State;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,6 +33,9 @@ final class Uplink {
   interface Listener {
     /** From any link: the nearest coordinator tells the time best. */
     void onEcho(Echo echo);
+
+    /** Takes a heartbeat's time of sending, and returns whether to ask the time. */
+    boolean onStamp(TimeInterval sent, long roundTripUs);
 
     void onAssignment(Assignment assignment);
 
@@ -205,6 +209,9 @@ final class Uplink {
     if (heartbeat.echo() != null) {
       link.onEcho(heartbeat.echo(), nowUs);
       listener.onEcho(heartbeat.echo());
+    } else if (heartbeat.sent() != null && listener.onStamp(heartbeat.sent(), link.roundTripUs())) {
+      link.wantHeartbeat();
+      reviewAtUs = Long.MIN_VALUE;
     }
   }
 

@@ -50,6 +50,11 @@ class UplinkTest {
 
   private final class Relay implements Uplink.Listener {
     @Override
+    public boolean onStamp(TimeInterval sent, long roundTripUs) {
+      return false;
+    }
+
+    @Override
     public void onEcho(Echo echo) {
       echoes++;
     }

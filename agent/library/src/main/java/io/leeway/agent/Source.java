@@ -258,7 +258,7 @@ public final class Source implements StateMachine {
   }
 
   private void obey(Order order) {
-    time.onEcho(order.echo());
+    time.onEchoOfRelay(order.echo());
     // A request that follows may be for the same report, dated anew.
     reportedForUs = NEVER;
     TimeFix now = time.read();

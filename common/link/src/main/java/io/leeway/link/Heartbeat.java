@@ -1,6 +1,8 @@
 package io.leeway.link;
 
 import io.leeway.protocol.time.Echo;
+import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -10,14 +12,25 @@ import org.jspecify.annotations.Nullable;
  * owner sends them steadily, and any coordinator sends one in reply to the relay's.
  *
  * @param echo answers the last heartbeat or digest, if the coordinator trusts its own clock
+ * @param sent the time of its sending, if the coordinator trusts its clock and there is no echo. It
+ *     shows a relay that its own clocks have stood still or been slewed
  */
-public record Heartbeat(@Nullable Echo echo) implements Frame {
+public record Heartbeat(@Nullable Echo echo, @Nullable TimeInterval sent) implements Frame {
+  public Heartbeat(@Nullable Echo echo) {
+    this(echo, null);
+  }
+
   @Override
   public void write(WireWriter out) {
     out.optional(echo, Echo::write);
+    if (out.version() >= Versions.V6) {
+      out.optional(sent, (time, o) -> o.bracket(time));
+    }
   }
 
   static Heartbeat read(WireReader in) {
-    return new Heartbeat(in.optional(Echo::read));
+    return new Heartbeat(
+        in.optional(Echo::read),
+        in.version() >= Versions.V6 ? in.optional(WireReader::bracket) : null);
   }
 }

@@ -13,7 +13,6 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.Listing;
-import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.keyed.KeyPool;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,9 +62,12 @@ public final class DigestChecker {
     return columns;
   }
 
-  /** A move is no evidence of a value, but it can show that a range is not to be assumed. */
-  public void onMove(int source, String gauge, Move move) {
-    moved.onMove(source, gauge, move);
+  /**
+   * A move, or a report to an earlier session, is no evidence of a value. But it can show that a
+   * range is not to be assumed.
+   */
+  public void onHeard(int source, LastHeard heard) {
+    moved.compare(source, heard);
   }
 
   public void follow(Plan plan) {

@@ -3,7 +3,6 @@ package io.leeway.relay.evidence;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Metric;
-import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -11,8 +10,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Remembers the sources that have told of a value outside their range between beats, until a report
- * of a later instant gives that gauge. A server may well die between its spike and its next report.
+ * Remembers the sources that have told of a value outside their range between beats or before this
+ * session, until a report of a later instant gives that gauge. A server may well die between its
+ * spike and its next report.
  */
 final class MovedOutliers {
   private final Assignment assignment;
@@ -26,16 +26,19 @@ final class MovedOutliers {
     this.heldAtUs = new long[assignment.sources().size()];
   }
 
-  void onMove(int source, String gauge, Move move) {
+  void compare(int source, LastHeard heard) {
     List<Metric> metrics = assignment.metrics();
     for (int metric = 0; metric < metrics.size(); metric++) {
-      if (metrics.get(metric).name().equals(gauge)) {
+      LastHeard.Held held = heard.byGauge().get(metrics.get(metric).name());
+      if (held != null) {
         Range assumed = metrics.get(metric).assumedRange(assignment.sources().get(source).limits());
-        boolean isAbove = move.value() > assumed.hi();
-        if (isAbove || move.value() < assumed.lo()) {
+        boolean isAbove = held.range().hi() > assumed.hi();
+        boolean isBelow = held.range().lo() < assumed.lo();
+        if (isAbove || isBelow) {
           Outliers outliers = byMetric.computeIfAbsent(metric, Outliers::none);
-          (isAbove ? outliers.above() : outliers.below()).set(source);
-          heldAtUs[source] = Math.max(heldAtUs[source], move.when().latestUs());
+          outliers.above().set(source, isAbove);
+          outliers.below().set(source, isBelow);
+          heldAtUs[source] = Math.max(heldAtUs[source], held.untilUs());
         }
       }
     }

@@ -27,7 +27,14 @@ public final class ClockSync {
   private static final int CORRECTIONS_KEPT = 32;
 
   /** A round trip gave {@code fresh}, which ruled out what was known until then. */
-  private record Correction(TimeFix refuted, TimeFix fresh) {}
+  private record Correction(TimeFix refuted, TimeFix fresh) {
+    /** The refuted time may be the right one, since a relay can lag until it hears its owner. */
+    long latestUs() {
+      long freshUs = fresh.time().latestUs();
+      long mostLagUs = 2 * LivenessTimes.OWNER_HEARTBEAT_US;
+      return Math.max(freshUs, Math.min(refuted.time().latestUs(), freshUs + mostLagUs));
+    }
+  }
 
   private final Deque<Correction> corrections = new ArrayDeque<>(0);
   private final Clock clock;
@@ -36,6 +43,9 @@ public final class ClockSync {
 
   /** What the latest round trip alone gave. */
   private @Nullable TimeFix latestEcho;
+
+  /** When that came, its sender took the time to be at least this, or something earlier. */
+  private long earliestOfTeller;
 
   private long latestAskedAtUs;
   private boolean doubted;
@@ -64,9 +74,8 @@ public final class ClockSync {
     }
     TimeInterval byRoundTrip = measured.at(own.monotonicUs());
     wallRefuted |= wall.isErrorKnown() && !byRoundTrip.overlaps(own.time());
-    boolean believeWall = wall.isErrorKnown() && !wallRefuted;
     return new TimeFix(
-        own.monotonicUs(), believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip);
+        own.monotonicUs(), believesWall() ? byRoundTrip.intersect(own.time()) : byRoundTrip);
   }
 
   /**
@@ -82,7 +91,38 @@ public final class ClockSync {
     return readAtUs + ClockTimes.READING_INTERVAL_US;
   }
 
+  /** Takes an echo from one of several that tell the time, some of them better than others. */
   public void onEcho(Echo echo) {
+    onEcho(echo, false);
+  }
+
+  /**
+   * Takes an echo from the only one that tells the time, as a relay is to its agents. To know the
+   * time better than that one does is then a contradiction too, however unsure of it both are.
+   */
+  public void onEchoOfRelay(Echo echo) {
+    onEcho(echo, true);
+  }
+
+  /**
+   * Takes the time at which a message that has just arrived was sent, and forgets the time if that
+   * shows the clocks to lag. Returns whether to ask the time, as is also worth doing if the message
+   * seems to have been slow, since the clocks may be ahead.
+   */
+  public boolean onStamp(TimeInterval sent, long roundTripUs) {
+    TimeFix now = read();
+    if (now == null || !isPlausible(sent)) {
+      return false;
+    }
+    if (sent.earliestUs() - now.time().latestUs() > ReportTimes.SITE_ROUND_TRIP_US) {
+      awakeSinceUs = now.monotonicUs();
+      measured = null;
+      return true;
+    }
+    return now.time().earliestUs() - sent.latestUs() > roundTripUs + ReportTimes.SITE_ROUND_TRIP_US;
+  }
+
+  private void onEcho(Echo echo, boolean isOfRelay) {
     readWall();
     long nowUs = clock.monotonicUs();
     if (echo.askedAtUs() < awakeSinceUs || echo.askedAtUs() > nowUs || !isPlausible(echo.time())) {
@@ -92,7 +132,15 @@ public final class ClockSync {
     TimeInterval known = measured == null ? fresh : measured.at(nowUs);
     latestEcho = new TimeFix(nowUs, fresh);
     latestAskedAtUs = echo.askedAtUs();
-    if (known.overlaps(fresh)) {
+    earliestOfTeller = echo.time().earliestUs() + fresh.latestUs() - echo.time().latestUs();
+    boolean knowsTooMuch =
+        isOfRelay
+            && !believesWall()
+            && Math.max(
+                    known.earliestUs() - earliestOfTeller,
+                    echo.time().latestUs() - known.latestUs())
+                > ReportTimes.SITE_ROUND_TRIP_US;
+    if (known.overlaps(fresh) && !knowsTooMuch) {
       measured = new TimeFix(nowUs, known.intersect(fresh));
       doubted =
           doubted
@@ -126,7 +174,7 @@ public final class ClockSync {
     // Once one came before the instant so did all earlier ones, whatever times they were told.
     for (Iterator<Correction> newest = corrections.descendingIterator(); newest.hasNext(); ) {
       Correction correction = newest.next();
-      if (correction.fresh().time().latestUs() < instantUs) {
+      if (correction.latestUs() < instantUs) {
         break;
       }
       time = time.hull(correction.refuted().at(now.monotonicUs()));
@@ -137,19 +185,27 @@ public final class ClockSync {
   /**
    * Dates a report of an instant that is sent at this moment. The latest time is that of the latest
    * round trip, which includes the delay of a message to the relay, so a slow path is not taken for
-   * a lag.
+   * a lag. Nor is the earliest time later than the relay's own can be.
    *
    * @param now as {@link #read} last returned it
    */
   public Dating date(long instantUs, TimeFix now) {
     long sentAtUs = clock.monotonicUs();
+    TimeFix echo = requireNonNull(latestEcho);
+    TimeInterval told =
+        new TimeFix(echo.monotonicUs(), new TimeInterval(earliestOfTeller, echo.time().latestUs()))
+            .at(sentAtUs);
     TimeInterval sent =
         new TimeInterval(
-            now.at(sentAtUs).earliestUs(), requireNonNull(latestEcho).at(sentAtUs).latestUs());
+            Math.min(now.at(sentAtUs).earliestUs(), told.earliestUs()), told.latestUs());
     if (latestAskedAtUs >= now.monotonicAfter(instantUs)) {
       return new Dating(sent, Dating.Basis.CONFIRMED);
     }
     return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);
+  }
+
+  private boolean believesWall() {
+    return wall.isErrorKnown() && !wallRefuted;
   }
 
   private static boolean isPlausible(TimeInterval time) {

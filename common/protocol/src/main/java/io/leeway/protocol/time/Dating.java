@@ -29,7 +29,8 @@ public record Dating(TimeInterval sent, Basis basis) {
 
   /**
    * Returns whether the report may count. One that seems to have been slow may instead come from a
-   * clock that lags, and only another round trip can tell which.
+   * clock that lags, and only another round trip can tell which. The agent has its time from the
+   * relay, so like ends are compared, and the relay's own uncertainty hides no error.
    */
   public boolean isCredible(TimeInterval arrival) {
     return switch (basis) {
@@ -37,7 +38,8 @@ public record Dating(TimeInterval sent, Basis basis) {
       case DOUBTED -> false;
       case EARLIER_ROUND_TRIPS ->
           sent.earliestUs() <= arrival.latestUs()
-              && !isLateBy(ReportTimes.SITE_ROUND_TRIP_US, arrival);
+              && sent.earliestUs() <= arrival.earliestUs() + ReportTimes.SITE_ROUND_TRIP_US
+              && sent.latestUs() >= arrival.latestUs() - ReportTimes.SITE_ROUND_TRIP_US;
     };
   }
 

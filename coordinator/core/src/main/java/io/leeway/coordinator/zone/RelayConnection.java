@@ -107,6 +107,6 @@ final class RelayConnection {
       echo = new Echo(relayClockUs.getAsLong(), now.monotonicUs() - heardAtUs, now.time());
       relayClockUs = OptionalLong.empty();
     }
-    link.send(new Heartbeat(echo));
+    link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null));
   }
 }

@@ -14,6 +14,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
@@ -176,6 +177,50 @@ class OutlierTest {
     scene.run(2 * BEAT_US);
     source.kill();
     assertThat(upperEnds("a", 3)).allMatch(Double::isFinite);
+  }
+
+  @Test
+  void aSilentServerIsNotAssumedToBeInsideARangeThatIsNarrowedBelowItsValue() {
+    SourceHost source = scene.startRun("a3", "a", 1, 900);
+    scene.run(4 * BEAT_US);
+    source.kill();
+    scene.source("b1").kill();
+    scene.run(2 * BEAT_US);
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 500, 0.1)));
+    scene.run(SECOND_US);
+
+    assertThat(upperEnds("a", 4)).allMatch(hi -> hi >= 900);
+    assertThat(upperEnds("b", 1)).containsOnly(500.0);
+  }
+
+  @Test
+  void aSpikeBetweenBeatsIsRememberedThroughAChangeOfTheZonesOwner() {
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(SECOND_US);
+    scene.set("a3", 60_000);
+    scene.run(100_000);
+    source.kill();
+    scene.ownerOf("a").kill();
+    scene.run(3 * BEAT_US);
+
+    assertThat(upperEnds("a", 3)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void aValueInAReportThatCameTooLateToCountIsRemembered() {
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.put("site", "sum(load{site=\"a\"}) within 1%");
+    scene.submit(new Command.DeleteQuery("a"));
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 1_000);
+    scene.world.network().impair((from, to) -> from == source, Conditions.delayed(700_000, 0));
+    scene.set("a3", 60_000);
+    scene.run(200_000);
+    source.kill();
+    scene.run(2 * BEAT_US);
+
+    assertThat(upperEnds("site", 3)).containsOnly(Double.POSITIVE_INFINITY);
   }
 
   private void restartEverything() {

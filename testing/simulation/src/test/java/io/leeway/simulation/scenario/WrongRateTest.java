@@ -8,7 +8,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,22 +24,52 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WrongRateTest {
   private static final long SAMPLE_EVERY_US = 30_000;
 
-  private final ScenarioCluster scene = new ScenarioCluster();
+  private ScenarioCluster scene = new ScenarioCluster();
   private boolean isPaused;
 
   @ParameterizedTest
   @CsvSource({"40, false", "150, false", "150, true", "1500, false", "20000, false"})
   void aPausedVirtualMachineGivesNoWrongAnswer(long pauseMs, boolean declaresItsClock) {
-    SourceHost source = startChangingSource(declaresItsClock);
-    isPaused = true;
-    Runnable resume = source.pause();
-    Runnable thaw = source.clock().freeze();
-    scene.run(pauseMs * 1_000);
-    thaw.run();
-    isPaused = false;
-    resume.run();
+    freeze(List.of(startChangingSource(declaresItsClock)), pauseMs);
 
     scene.run(3 * BEAT_US);
+    assertIsBounded(scene.run(5 * BEAT_US));
+  }
+
+  /** The relay is unsure of the time by more than the error, and still sees it by its own clock. */
+  @ParameterizedTest
+  @ValueSource(longs = {120, 200, 260})
+  void aPauseBehindAFarRelayGivesNoWrongAnswer(long pauseMs) {
+    moveRelaysFarAway();
+    freeze(List.of(startChangingSource(false)), pauseMs);
+
+    scene.run(3 * BEAT_US);
+    assertIsCounted(scene.run(5 * BEAT_US));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-83_333, -10_000, 10_000, 83_333})
+  void aSlewBehindAFarRelayGivesNoWrongAnswer(long ppm) {
+    moveRelaysFarAway();
+    Runnable endSlew = startChangingSource(false).clock().slew(ppm);
+    scene.run(20 * BEAT_US);
+    endSlew.run();
+
+    scene.run(2 * BEAT_US);
+    assertIsCounted(scene.run(5 * BEAT_US));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, false", "150, true", "700, false", "700, true", "2500, true"})
+  void aPausedRelayGivesNoWrongAnswer(long pauseMs, boolean withItsServer) {
+    SourceHost source = startChangingSource(false);
+    List<Host> hosts = new ArrayList<>(scene.world.relaysOf("a"));
+    if (withItsServer) {
+      hosts.add(source);
+    }
+    freeze(hosts, pauseMs);
+
+    scene.run(4 * BEAT_US);
     assertIsBounded(scene.run(5 * BEAT_US));
   }
 
@@ -58,6 +90,26 @@ class WrongRateTest {
     SourceHost source = startChangingSource(false);
     scene.world.network().impair((from, to) -> from == source, Conditions.delayed(60_000, 0));
     assertIsBounded(scene.run(5 * BEAT_US));
+  }
+
+  private void moveRelaysFarAway() {
+    scene = new ScenarioCluster(world -> world.network().lengthenUplinks(300_000));
+  }
+
+  private void freeze(List<Host> hosts, long pauseMs) {
+    isPaused = hosts.stream().anyMatch(SourceHost.class::isInstance);
+    List<Runnable> resumes = hosts.stream().map(Host::pause).toList();
+    List<Runnable> thaws = hosts.stream().map(host -> host.clock().freeze()).toList();
+    scene.run(pauseMs * 1_000);
+    thaws.forEach(Runnable::run);
+    isPaused = false;
+    resumes.forEach(Runnable::run);
+  }
+
+  private static void assertIsCounted(List<Told> told) {
+    assertThat(answersTo("own", told))
+        .isNotEmpty()
+        .allMatch(answer -> answer.range() != null && answer.missing() == 0);
   }
 
   /** Its samples are as far from each beat as they can be. */
