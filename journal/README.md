@@ -200,6 +200,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-608-untrue-examples-and-figures](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.* |
 | [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. *Open for other seeds.* |
 | [bug-611-false-offences](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.* |
+| [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
+| [603](bug-603-bystanders-on-long-links.md) | Open: answers are widened with no fault on long, lossy links. |
 | [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. |
 | [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
 | [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
@@ -262,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
 | [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
+| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.* |
 | [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |
 | [222](bug-222-missing-counted-twice.md) | `missing` could be too high, or name too few. |
 | [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |

@@ -19,3 +19,6 @@ catalog is at version 6.
 
 **What remains.** A twin that is cut off cannot be told from one that was stopped, and is forgotten. Twins are found only once they have alternated, so a new relay can count one of them for a beat. With keys, a clone repeats its
 original's packet numbers, and is refused as a replay until its own numbers get ahead. That happens when its next request for the time goes unanswered.
+
+**Attacks.** A stand-in was left out of answers until its own enrolment counted, which [212](bug-212-pending-and-refused-servers.md) mends. It also kept the labels of the first application, so a claimant that was
+relabelled was not missed where it now belonged. It now follows the claimant (`SharedIdTest.aStandInFollowsItsServersLabels`).

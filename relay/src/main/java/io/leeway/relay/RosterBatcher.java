@@ -11,6 +11,7 @@ final class RosterBatcher {
   private final SourceTable sourceTable;
   private final Uplink uplink;
   private long dueAtUs = Long.MAX_VALUE;
+  private long sentAtUs = Long.MIN_VALUE;
 
   /** The batch is of the agents that were heard since it was begun. */
   private long begunAtUs;
@@ -32,6 +33,10 @@ final class RosterBatcher {
     if (!sourceTable.isSettled() || !source.agreesWith(assignment.sources())) {
       beginIfNone(nowUs);
     }
+    // Answers leave a new server out until the catalog has its application.
+    if (source.isJoining()) {
+      dueAtUs = Math.min(dueAtUs, Math.max(nowUs, sentAtUs + ReportTimes.ROSTER_BATCH_US));
+    }
   }
 
   /** Sends the batch if it is due, and returns when to be called again. */
@@ -46,6 +51,7 @@ final class RosterBatcher {
         uplink.send(new AgentAddresses(listings));
       }
       sourceTable.forgetUnenrolled(nowUs, assignment.timetable());
+      sentAtUs = nowUs;
       dueAtUs = Long.MAX_VALUE;
     }
     return dueAtUs;

@@ -44,7 +44,7 @@ final class UnclaimedStandIns {
         .forEach(standIns::add);
     for (SourceState source : sources.all()) {
       if (source.position() < 0 && source.heardAtUs() >= lookedAtUs) {
-        standIns.remove(StandIns.idOf(source.id(), zone));
+        StandIns.idsOf(source.id(), zone).forEach(standIns::remove);
       }
     }
     return standIns;

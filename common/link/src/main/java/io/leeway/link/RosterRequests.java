@@ -13,14 +13,17 @@ import java.util.Set;
  *
  * @param pins the values that the relay's certificate allows each pinned label. They are never
  *     sent: the receiving end of the link adds them
+ * @param refused the applicants that it took out for their labels, each with allowed values in
+ *     place of the others
  */
 public record RosterRequests(
-    List<Member> joining, List<String> leaving, Map<String, Set<String>> pins) implements Frame {
+    List<Member> joining, List<String> leaving, Map<String, Set<String>> pins, List<Member> refused)
+    implements Frame {
   /** The most members in one frame, so that reading it holds the coordinator only briefly. */
   public static final int MAX_JOINING = 600;
 
   public RosterRequests(List<Member> joining, List<String> leaving) {
-    this(joining, leaving, Map.of());
+    this(joining, leaving, Map.of(), List.of());
   }
 
   /** The same requests in frames that a coordinator accepts; none if there are no requests. */

@@ -23,6 +23,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -120,9 +121,37 @@ final class LinkAuthorization {
     } else if (frame instanceof RosterRequests requests) {
       Map<String, Set<String>> pins =
           sender.pins().stream().collect(groupingBy(Pin::label, mapping(Pin::value, toSet())));
-      return new RosterRequests(permitted(requests.joining(), sender), requests.leaving(), pins);
+      return new RosterRequests(
+          permitted(requests.joining(), sender),
+          requests.leaving(),
+          pins,
+          refused(requests.joining(), sender));
     }
     return frame;
+  }
+
+  /** Returns the others, with the first allowed value in place of each that is forbidden. */
+  private List<Member> refused(List<Member> joining, Identity relay) {
+    List<Member> refused = new ArrayList<>();
+    for (Member member : joining) {
+      if (!relay.mayVouchFor(member.labels())) {
+        try {
+          refused.add(member.withLabels(allowedValues(member, relay.pins())));
+        } catch (IllegalArgumentException e) {
+          links.loops().malformedInput().note(relay, new MalformedMessageException(e.toString()));
+        }
+      }
+    }
+    return refused;
+  }
+
+  private static Map<String, String> allowedValues(Member member, List<Pin> pins) {
+    Map<String, String> allowed = new HashMap<>();
+    for (Pin pin : pins) {
+      Pin own = new Pin(pin.label(), member.labels().getOrDefault(pin.label(), ""));
+      allowed.putIfAbsent(pin.label(), pins.contains(own) ? own.value() : pin.value());
+    }
+    return allowed;
   }
 
   /** Drops members with forbidden labels. Closing the link instead would cut off the whole zone. */

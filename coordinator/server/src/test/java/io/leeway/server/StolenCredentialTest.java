@@ -102,6 +102,30 @@ class StolenCredentialTest {
     }
   }
 
+  @Test
+  void aServerWithForbiddenLabelsIsMissedOnlyUnderAllowedOnes() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      cluster.admin.putQuery("lon", "sum(load{site=\"lon\"}) within 1");
+      join(cluster, "own", 1);
+      Agent stray = startWithKey(cluster, "stray", "lon");
+      String standIn = "stray@" + ZONE + "~refused";
+
+      await(
+          () -> cluster.admin.answer("all"),
+          all -> all.members() == 2 && all.missingSources().equals(List.of(standIn)));
+      assertThat(cluster.admin.answer("all").reason()).isEqualTo("not_enrolled");
+      assertThat(cluster.admin.answer("lon").members()).isZero();
+      assertThat(cluster.admin.status().warnings()).anyMatch(line -> line.startsWith(standIn));
+
+      stray.close();
+      startWithKey(cluster, "stray", ZONE);
+      await(
+          () -> cluster.admin.answer("all"),
+          all -> all.members() == 2 && all.bounded().filter(sum -> sum.hi() >= 101).isPresent());
+    }
+  }
+
   /** The two that are refused are missing where they claim to be, and their values are unheard. */
   private static boolean isOfOwnTwo(Answer answer) {
     Interval reported = answer.reported();
@@ -111,6 +135,19 @@ class StolenCredentialTest {
         && answer.missingSources().equals(standIns)
         && reported != null
         && reported.hi() < 100;
+  }
+
+  private static Agent startWithKey(SecureCluster cluster, String id, String site)
+      throws IOException {
+    SourceConfig.Builder config =
+        SourceConfig.builder(id)
+            .keyFile(cluster.authority.issueSource(ZONE, id))
+            .label("site", site)
+            .relay(cluster.relay.address())
+            .gauges(LOAD.name());
+    Agent agent = cluster.own(Agent.start(config.build()));
+    agent.gauge(LOAD.name()).set(100);
+    return agent;
   }
 
   private Agent join(SecureCluster cluster, String id, double load) throws IOException {

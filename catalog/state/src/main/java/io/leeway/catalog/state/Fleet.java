@@ -122,10 +122,9 @@ public final class Fleet {
   }
 
   private void removeStandIn(String source, String zone, RosterEdit edit, Effect effect) {
-    String standIn = StandIns.idOf(source, zone);
-    if (effect.version() >= Versions.V6 && !inventory.containsKey(standIn)) {
-      edit.remove(standIn);
-    }
+    StandIns.idsOf(source, zone).stream()
+        .filter(standIn -> effect.version() >= Versions.V6 && !inventory.containsKey(standIn))
+        .forEach(edit::remove);
   }
 
   Outcome retire(List<String> sources, Effect effect) {

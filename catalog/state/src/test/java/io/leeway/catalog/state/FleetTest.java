@@ -309,7 +309,7 @@ class FleetTest {
   @Test
   void anEnrolmentRemovesAStandInOnlyOnceEveryCoordinatorWould() {
     Member server = agent("new", "z0", "load");
-    Member standIn = StandIns.of(server, "z0");
+    Member standIn = StandIns.of(server, "z0", StandIns.Cause.DUPLICATE);
     apply(new Enrol("z0", List.of(standIn)));
 
     apply(new Enrol("z0", List.of(server)));

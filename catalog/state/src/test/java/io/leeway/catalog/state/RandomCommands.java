@@ -131,7 +131,9 @@ public final class RandomCommands {
         () ->
             new FleetChange.MarkOutliers(
                 some(() -> new OutlierMarks.Change(name("s"), marks(), marks()))),
-        () -> new Command.Enrol(zone(), some(() -> StandIns.of(member(), zone()))));
+        () ->
+            new Command.Enrol(
+                zone(), some(() -> StandIns.of(member(), zone(), StandIns.Cause.DUPLICATE))));
   }
 
   /** Begins, narrows or ends an episode of one of a catalog's queries. */

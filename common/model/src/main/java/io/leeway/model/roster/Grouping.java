@@ -25,7 +25,8 @@ public final class Grouping {
   /** Each group is a term at every coordinator, and a line in every answer. */
   public static final int MAX_GROUPS = 1_000;
 
-  private static final Comparator<SortedMap<String, String>> BY_VALUES =
+  /** The order of an answer's groups. */
+  public static final Comparator<SortedMap<String, String>> BY_VALUES =
       Comparator.comparing(labels -> labels.values().toArray(String[]::new), Arrays::compare);
 
   private final Expression expression;
@@ -54,7 +55,9 @@ public final class Grouping {
         groups.addAll(
             bySlice.computeIfAbsent(
                 slice,
-                first -> Objects.requireNonNullElseGet(known.get(slice), () -> groupsIn(slice))));
+                first ->
+                    Objects.requireNonNullElseGet(
+                        known.get(slice), () -> groupsIn(slice, expression))));
 
         if (groups.size() > MAX_GROUPS) {
           return Optional.empty();
@@ -64,7 +67,7 @@ public final class Grouping {
     return Optional.of(groups.stream().sorted(BY_VALUES).toList());
   }
 
-  private Set<SortedMap<String, String>> groupsIn(Slice slice) {
+  static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {
       Member member = slice.zone().members().get(slice.positions().get(i));

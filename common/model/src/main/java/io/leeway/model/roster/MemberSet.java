@@ -88,7 +88,11 @@ public final class MemberSet {
 
   /** Those that are members of a term. Any source may have any series. */
   public MemberSet countingFor(Term term) {
-    return countingFor(term.isOfGauge() ? term.metric() : MemberMetrics.SERIES);
+    return countingFor(metricOf(term));
+  }
+
+  static String metricOf(Term term) {
+    return term.isOfGauge() ? term.metric() : MemberMetrics.SERIES;
   }
 
   /** Those that have a metric, and are not in maintenance. */

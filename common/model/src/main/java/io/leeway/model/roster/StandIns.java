@@ -2,31 +2,66 @@ package io.leeway.model.roster;
 
 import io.leeway.protocol.datagram.Names;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A server whose id belongs to another zone cannot be enrolled, and must not be overlooked. So its
- * own zone gets a stand-in: a member with the server's labels and another id, for which no agent
- * reports. The queries that would include the server miss it, and no others are affected.
+ * A server that is refused for its id or its labels must not be overlooked. So its own zone gets a
+ * stand-in: a member with the server's labels, as far as they are allowed, and another id, for
+ * which no agent reports. The queries that would include the server miss it, and no others are
+ * affected.
  */
 public final class StandIns {
-  private static final String SUFFIX = "~duplicate";
+  /** Why a server is refused. */
+  public enum Cause {
+    /** Its id belongs to another zone. */
+    DUPLICATE("~duplicate"),
+    /** Its zone's pins rule out one of its labels. */
+    LABELS("~refused");
+
+    private final String suffix;
+
+    Cause(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
+  private static final List<Cause> CAUSES = List.of(Cause.values());
 
   private StandIns() {}
 
-  public static Member of(Member applicant, String zone) {
+  public static Member of(Member applicant, String zone, Cause cause) {
     return new Member(
-        idOf(applicant.id(), zone), applicant.labels(), applicant.limits(), applicant.metrics());
+        idOf(applicant.id(), zone, cause),
+        applicant.labels(),
+        applicant.limits(),
+        applicant.metrics());
   }
 
-  /** Names the server and its zone, or is a hash of both if they are too long for an id. */
-  public static String idOf(String source, String zone) {
-    String id = source + "@" + zone + SUFFIX;
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    return bytes.length <= Names.MAX_LENGTH ? id : UUID.nameUUIDFromBytes(bytes) + SUFFIX;
+  /** Returns the ids that a server's stand-ins can have. */
+  public static List<String> idsOf(String source, String zone) {
+    return CAUSES.stream().map(cause -> idOf(source, zone, cause)).toList();
   }
 
   public static boolean isStandIn(String id) {
-    return id.endsWith(SUFFIX);
+    return causeOf(id) != null;
+  }
+
+  /** Returns null unless the id is a stand-in's. */
+  public static @Nullable Cause causeOf(String id) {
+    for (Cause cause : CAUSES) {
+      if (id.endsWith(cause.suffix)) {
+        return cause;
+      }
+    }
+    return null;
+  }
+
+  /** Names the server and its zone, or is a hash of both if they are too long for an id. */
+  private static String idOf(String source, String zone, Cause cause) {
+    String id = source + "@" + zone + cause.suffix;
+    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
+    return bytes.length <= Names.MAX_LENGTH ? id : UUID.nameUUIDFromBytes(bytes) + cause.suffix;
   }
 }

@@ -114,9 +114,9 @@ public final class Zone {
     return members.size();
   }
 
-  /** Whether the member at a position {@linkplain StandIns stands in} for a refused server. */
-  public boolean isStandIn(int position) {
-    return StandIns.isStandIn(members.get(position).id());
+  /** Returns null unless the member at a position {@linkplain StandIns stands in} for a server. */
+  public StandIns.@Nullable Cause causeOfRefusal(int position) {
+    return StandIns.causeOf(members.get(position).id());
   }
 
   /** Whether its members are known only from the inventory. Such a zone has no relays. */

@@ -35,7 +35,7 @@ public enum Reason {
   /** A member is alive, but its value is unset, too old, NaN or under labels not its own. */
   VALUE_UNKNOWN,
 
-  /** The inventory lists a member that no agent has enrolled. */
+  /** A member's enrolment is pending or refused, or only the inventory lists it. */
   NOT_ENROLLED,
   /** A member did not report. */
   SOURCE_SILENT,

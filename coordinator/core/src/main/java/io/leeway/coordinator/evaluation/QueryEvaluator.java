@@ -76,7 +76,8 @@ public final class QueryEvaluator {
     this.latestAnswers = latestAnswers;
     this.roster = own.roster();
     this.tuner = new TermTuner(queries, own, merger, context, registry);
-    this.certifier = new Certifier(instantUs, merger, context, context.outliers());
+    this.certifier =
+        new Certifier(instantUs, merger, context, context.outliers(), registry.scanner());
   }
 
   public boolean isConfirmed() {

@@ -16,16 +16,22 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.Applicants;
+import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,21 +60,40 @@ public final class Certifier {
     AlertDeciders alertDeciders();
   }
 
+  /** A group whose only members are applicants. It has no past, and nothing is planned for it. */
+  private record GroupOfApplicants(
+      SortedMap<String, String> labels, List<ResolvedTerm> terms, AlertDeciders alertDeciders)
+      implements Group {}
+
   /** For merging the partials of one term of one group. */
   private static final long STEPS_PER_TERM = 15;
+
+  /** A query with {@code by} is unavailable while more servers are joining it, or more groups. */
+  private static final int MOST_GROUPED_APPLICANTS = 1_000;
+
+  private static final int MOST_GROUPS_OF_APPLICANTS = 20;
 
   private final long instantUs;
   private final PartialMerger merger;
   private final CatalogView view;
   private final OutlierRegistry outliers;
+  private final RosterScanner scanner;
 
   /** Null until the catalog has been confirmed. */
   private @Nullable Roster roster;
 
   private Timetable timetable;
 
+  /** As the catalog had them when it was confirmed, so that all the instant's answers agree. */
+  private Applicants applicants = Applicants.NONE;
+
   public Certifier(
-      long instantUs, PartialMerger merger, CatalogView view, OutlierRegistry outliers) {
+      long instantUs,
+      PartialMerger merger,
+      CatalogView view,
+      OutlierRegistry outliers,
+      RosterScanner scanner) {
+    this.scanner = scanner;
     this.instantUs = instantUs;
     this.merger = merger;
     this.view = view;
@@ -106,6 +131,7 @@ public final class Certifier {
     boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
     if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
+      applicants = Applicants.between(confirmed, view.catalog().rosters().latest());
       timetable = view.catalog().settings().timetable();
       done.accept(confirmed);
     }
@@ -120,6 +146,7 @@ public final class Certifier {
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
     private final boolean confirmed = Certifier.this.isConfirmed();
+    private final Applicants pending = applicants;
     private final Roster answeredBy;
     private final TermResults results;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
@@ -128,7 +155,13 @@ public final class Certifier {
       this.answeredBy = answeredBy;
       this.results =
           new TermResults(
-              instantUs, answeredBy, rosterOfSessions(answeredBy), merger, outliers, absentZones);
+              instantUs,
+              answeredBy,
+              rosterOfSessions(answeredBy),
+              pending,
+              merger,
+              outliers,
+              absentZones);
     }
 
     /** Between beats, relays may already have the roster of the next beat. */
@@ -153,7 +186,8 @@ public final class Certifier {
       }
       Expression expression = standing.query().expression();
       Catalog catalog = view.catalog();
-      if (!catalog.isExact(expression, answeredBy)) {
+      if (!catalog.isExact(expression, answeredBy)
+          || (pending != Applicants.NONE && !catalog.isExact(expression, pending.roster()))) {
         // Queries are corrected for the latest roster, which this instant may not have yet.
         boolean willPass = catalog.isExact(expression, catalog.rosters().latest());
         return Answer.unavailable(
@@ -162,12 +196,16 @@ public final class Certifier {
             expiresUs(),
             willPass ? Reason.WARMING_UP : Reason.AMBIGUOUS_SERIES);
       }
-      Reason unguarded = whyGuardsFail(expression, groups);
+      Collection<? extends Group> all = withGroupsOfApplicants(expression, groups);
+      if (all == null) {
+        return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
+      }
+      Reason unguarded = whyGuardsFail(expression, all);
       if (unguarded != null) {
         return Answer.unavailable(standing, instantUs, expiresUs(), unguarded);
       }
-      List<AnswerAssembler.Part> parts = new ArrayList<>(groups.size());
-      for (Group group : groups) {
+      List<AnswerAssembler.Part> parts = new ArrayList<>(all.size());
+      for (Group group : all) {
         int excluded = countExcluded(group);
         Evaluation measured = evaluationOf(standing.query(), group, meter);
         Evaluation evaluation =
@@ -208,7 +246,8 @@ public final class Certifier {
     }
 
     /** Returns null if no server can have series that belong in another group than its own. */
-    private @Nullable Reason whyGuardsFail(Expression expression, List<? extends Group> groups) {
+    private @Nullable Reason whyGuardsFail(
+        Expression expression, Collection<? extends Group> groups) {
       for (int index = expression.termsBeforeGuards(); index < expression.terms().size(); index++) {
         for (Group group : groups) {
           TermResult guard = resultOf(group.terms().get(index));
@@ -223,6 +262,30 @@ public final class Certifier {
         }
       }
       return null;
+    }
+
+    /** Returns null if that would be more work than an answer may take unplanned. */
+    private @Nullable Collection<? extends Group> withGroupsOfApplicants(
+        Expression expression, List<? extends Group> groups) {
+      int applying = expression.isGrouped() ? pending.countInAny(expression.terms()) : 0;
+      if (applying == 0 || applying > MOST_GROUPED_APPLICANTS) {
+        return applying == 0 ? groups : null;
+      }
+      SortedMap<SortedMap<String, String>, Group> all = new TreeMap<>(Grouping.BY_VALUES);
+      groups.forEach(group -> all.put(group.labels(), group));
+      Set<SortedMap<String, String>> added = pending.groupsOf(expression);
+      added.removeIf(all::containsKey);
+      if (added.size() > MOST_GROUPS_OF_APPLICANTS) {
+        return null;
+      }
+      for (SortedMap<String, String> labels : added) {
+        List<ResolvedTerm> terms =
+            expression.ofGroup(labels).terms().stream()
+                .map(term -> new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner)))
+                .toList();
+        all.put(labels, new GroupOfApplicants(labels, terms, new AlertDeciders()));
+      }
+      return all.values();
     }
 
     /** The round may have begun while the replica was still reading the log, as after a restart. */
@@ -274,7 +337,7 @@ public final class Certifier {
       return Evaluation.of(
           isDiluted ? query.withoutTolerance() : query,
           terms,
-          MemberSet.countInAny(members),
+          MemberSet.countInAny(members) + pending.countInAny(asked),
           termsAgree(query, group),
           meter);
     }

@@ -10,8 +10,10 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
@@ -35,6 +37,7 @@ final class TermResults {
   private final long instantUs;
   private final Roster roster;
   private final Roster next;
+  private final Applicants applicants;
   private final PartialMerger merger;
   private final OutlierRegistry outliers;
   private final AbsentZones absentZones;
@@ -45,6 +48,7 @@ final class TermResults {
       long instantUs,
       Roster roster,
       Roster next,
+      Applicants applicants,
       PartialMerger merger,
       OutlierRegistry outliers,
       AbsentZones absentZones) {
@@ -54,6 +58,7 @@ final class TermResults {
     this.instantUs = instantUs;
     this.roster = roster;
     this.next = next;
+    this.applicants = applicants;
     this.merger = merger;
     this.outliers = outliers;
     this.absentZones = absentZones;
@@ -77,30 +82,27 @@ final class TermResults {
   }
 
   /**
-   * Adds the members that the summary lists as absent, and those in zones that it does not cover.
+   * Adds the members that the summary lists as absent, those in zones that it does not cover, and
+   * the applicants.
    */
   private TermResult complete(ResolvedTerm term, TermSummary summary) {
     MemberSet scope = term.resolveMembers(roster);
-    int missing = scope.members() - summary.reporting();
+    Positions pending = applicants.of(term.term());
+    int members = scope.members() + pending.size();
+    int missing = members - summary.reporting();
     MissingValues values = new MissingValues(term);
     KeyedSummary overReported = values.with(summary.values());
     if (missing == 0) {
       return new TermResult(
-          instantUs,
-          scope.members(),
-          summary,
-          MissingMembers.NONE,
-          true,
-          overReported,
-          overReported);
+          instantUs, members, summary, MissingMembers.NONE, true, overReported, overReported);
     }
     AssumedRanges assumed =
         assumedByKind.computeIfAbsent(
             new Kind(term.declaredIn(roster), !term.term().isOfGauge()), this::assume);
     MissingMembers inSilentZones = addSilentZones(term, assumed, values);
     int elsewhere = missing - inSilentZones.count();
-    int unlisted = elsewhere;
-    int givenUp = absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count();
+    int unlisted = elsewhere - pending.size();
+    int givenUp = pending.size() + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
@@ -116,11 +118,14 @@ final class TermResults {
       throw new IllegalStateException(
           "the counted and the absent are not the members of " + term.term());
     }
+    if (pending.size() > 0) {
+      parts.add(addApplicants(term, pending, values));
+    }
     MissingMembers all =
         MissingMembers.ofDisjoint(List.of(new MissingMembers(elsewhere, parts), inSilentZones));
     return new TermResult(
         instantUs,
-        scope.members(),
+        members,
         summary,
         all,
         givenUp == missing,
@@ -131,6 +136,23 @@ final class TermResults {
   private AssumedRanges assume(Kind kind) {
     return new AssumedRanges(
         new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, outliers);
+  }
+
+  /** Adds the term's applicants to the missing values, and returns them. */
+  private Part addApplicants(ResolvedTerm term, Positions pending, MissingValues values) {
+    List<Metric> metrics = term.declaredIn(roster);
+    Zone zone = applicants.zone();
+    List<List<Range>> byMetric = metrics.stream().map(zone::assumedRanges).toList();
+    IntFunction<Range> ranges =
+        member ->
+            term.assumedRange(
+                metrics, byMetric.stream().map(own -> own.get(pending.get(member))).toList());
+    if (metrics.stream().allMatch(metric -> zone.commonAssumedRange(metric) != null)) {
+      values.add(ranges.apply(0), pending.size());
+    } else {
+      IntStream.range(0, pending.size()).forEach(member -> values.add(ranges.apply(member), 1));
+    }
+    return new Part(zone, pending, Reason.NOT_ENROLLED, new Assumption(term.name(), ranges));
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */

@@ -13,6 +13,7 @@ import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -89,7 +90,9 @@ public final class ZoneEvidence {
     if (presence.complete()) {
       silent.set(0, relaySession.zone().size());
       silent.andNot(presence.present());
-      Arrays.stream(silent.stream().toArray()).filter(this::isDuplicate).forEach(silent::clear);
+      Arrays.stream(silent.stream().toArray())
+          .filter(source -> !isSilent(source))
+          .forEach(silent::clear);
     }
     return silent;
   }
@@ -217,20 +220,30 @@ public final class ZoneEvidence {
   private List<Absence> explain(Positions absent) {
     Presence presence = latest.presence();
     int zone = relaySession.zone().number();
-    Positions silent = absent.where(source -> !isDuplicate(source));
+    Positions silent = absent.where(this::isSilent);
     boolean awaited = !presence.complete() || silent.anyIn(presence.unasked());
     List<Absence> absences =
         new ArrayList<>(
             List.of(
                 new Absence(zone, silent, Reason.SOURCE_SILENT, awaited),
+                new Absence(zone, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
                 new Absence(
                     zone, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
     return absences;
   }
 
+  private boolean isSilent(int absent) {
+    return !isDuplicate(absent) && !hasRefusedLabels(absent);
+  }
+
+  private boolean hasRefusedLabels(int source) {
+    return !isDuplicate(source) && relaySession.zone().causeOfRefusal(source) == Cause.LABELS;
+  }
+
   private boolean isDuplicate(int source) {
-    return latest.presence().twins().get(source) || relaySession.zone().isStandIn(source);
+    return latest.presence().twins().get(source)
+        || relaySession.zone().causeOfRefusal(source) == Cause.DUPLICATE;
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {

@@ -58,6 +58,10 @@ public final class TermRegistry {
     this.budget = budget;
   }
 
+  public RosterScanner scanner() {
+    return scanner;
+  }
+
   /** The oldest first. */
   public Collection<LiveTerm> terms() {
     return terms.values();

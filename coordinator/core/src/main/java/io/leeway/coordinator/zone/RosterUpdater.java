@@ -11,6 +11,7 @@ import io.leeway.catalog.state.RosterHistory;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
+import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
@@ -92,10 +93,18 @@ public final class RosterUpdater {
 
   void onApplications(String zone, RosterRequests applications, long nowUs) {
     Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
-    List<Member> joining =
+    Stream<Member> permitted =
         applications.joining().stream()
             .filter(member -> RosterLimits.fitsAHello(member) && hasRoom(zone, nowUs))
-            .flatMap(member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)))
+            .flatMap(
+                member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)));
+    Stream<Member> forRefused =
+        applications.refused().stream()
+            .filter(member -> !isIn(member.id(), zone))
+            .filter(member -> RosterLimits.fitsAHello(member) && hasRoom(zone, nowUs))
+            .flatMap(member -> Stream.ofNullable(standInFor(member, zone, Cause.LABELS)));
+    List<Member> joining =
+        Stream.concat(permitted, forRefused)
             .filter(member -> !proposed.contains(member.id()))
             .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
             .toList();
@@ -149,9 +158,17 @@ public final class RosterUpdater {
           applicant.id(),
           elsewhere);
     }
+    return standInFor(applicant, zone, Cause.DUPLICATE);
+  }
+
+  /** Returns null if the roster has the stand-in, as its server now describes itself. */
+  private @Nullable Member standInFor(Member applicant, String zone, Cause cause) {
+    Catalog catalog = replica.catalog();
+    Member standIn = StandIns.of(applicant, zone, cause);
     // An older coordinator would not remove the stand-in when its server enrols.
-    Member standIn = StandIns.of(applicant, zone);
-    return catalog.version() < Versions.V6 || rosters().isEnrolled(standIn.id()) ? null : standIn;
+    return catalog.version() < Versions.V6 || catalog.fleet().afterEnrolment(standIn, zone) == null
+        ? null
+        : standIn;
   }
 
   /** Where the roster has a source, if that is beyond what a zone may speak for; otherwise null. */

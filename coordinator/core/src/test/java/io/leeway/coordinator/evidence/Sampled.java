@@ -15,6 +15,7 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Positions;
@@ -137,7 +138,8 @@ final class Sampled {
       merger.add("c" + sender, WireReader.decode(ByteBuffer.wrap(out.toBytes()), Partial::read));
     }
     merger.choose(roster.version(), (coordinator, zone) -> true, null);
-    return new TermResults(0, roster, roster, merger, outliers, Certifier.AbsentZones.SILENT)
+    return new TermResults(
+            0, roster, roster, Applicants.NONE, merger, outliers, Certifier.AbsentZones.SILENT)
         .of(term);
   }
 

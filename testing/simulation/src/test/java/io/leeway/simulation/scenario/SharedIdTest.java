@@ -139,6 +139,23 @@ class SharedIdTest {
     assertIsBounded("all", scene.run(2 * BEAT_US));
   }
 
+  @Test
+  void aStandInFollowsItsServersLabels() {
+    scene.startRun("b3", "b", 2);
+    SourceHost claimant = scene.startRun("a1", "b", 1);
+    scene.run(3 * BEAT_US);
+    scene.put("second", "sum(load{run=\"r2\"}) within 1%");
+    scene.run(3 * BEAT_US);
+    assertIsBounded("second", scene.run(BEAT_US));
+
+    claimant.kill();
+    scene.startRun("a1", "b", 2);
+    scene.run(3 * BEAT_US);
+    assertThat(answersTo("second", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingSources().equals(List.of("a1@b~duplicate")));
+  }
+
   private static void assertIsDuplicate(String id, List<Told> told) {
     assertThat(answersTo("all", told))
         .isNotEmpty()

@@ -4,16 +4,22 @@ import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever should count and does not is named as missing, with the true reason, and nobody else. */
@@ -59,13 +65,58 @@ class UncountedServersTest {
             });
   }
 
-  @Test
-  @ExpectedToFail("Bug 212: a server counts only from a beat at least a second after it applies")
-  void aServerWhoseEnrolmentIsPendingIsNotLeftOutOfABoundedAnswer() {
-    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 500_000, 1_500_000})
+  void aServerWhoseEnrolmentIsPendingIsNotLeftOutOfABoundedAnswer(long beforeBeatUs) {
+    scene.runPastBeat(BEAT_US - beforeBeatUs);
     scene.startRun("a3", "a", 1);
 
     assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .isNotEmpty()
+        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() < 9);
+  }
+
+  @Test
+  void aPendingServerWidensOnlyTheQueriesThatSelectItUntilItCounts() {
+    scene.put("tolerant", "avg(load) within 1% tolerate 1 missing");
+    scene.put("each", "sum by (id) (load) within 1%");
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+    scene.startRun("a3", "a", 1);
+
+    List<Told> told = scene.run(BEAT_US);
+    for (String query : List.of("all", "a", "tolerant", "each")) {
+      assertThat(answersTo(query, told))
+          .isNotEmpty()
+          .allSatisfy(
+              answer -> {
+                assertThat(answer.reason()).isEqualTo(Reason.NOT_ENROLLED);
+                assertThat(answer.missingSources()).containsExactly("a3");
+              });
+    }
+    assertThat(answersTo("tolerant", told)).allMatch(answer -> answer.result().actOn() != null);
+    assertThat(answersTo("each", told).get(0).groups())
+        .extracting(group -> group.labels().get("id"), group -> group.result().missing())
+        .startsWith(tuple("a1", 0), tuple("a2", 0), tuple("a3", 1), tuple("b1", 0));
+    assertThat(answersTo("b", told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
+
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: a server is known only once its application is in the catalog")
+  void aServerThatOnlyItsRelayHasHeardIsMissed() {
+    scene.world.coordinators().forEach(Host::kill);
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(4 * BEAT_US);
+    scene.world.network().impair((from, to) -> from == source, Conditions.CUT);
+    scene.world.relays().forEach(Host::kill);
+    scene.world.relays().forEach(Host::start);
+    scene.world.coordinators().forEach(Host::start);
+
+    assertThat(answersTo("all", scene.run(10 * BEAT_US)))
         .isNotEmpty()
         .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() < 9);
   }

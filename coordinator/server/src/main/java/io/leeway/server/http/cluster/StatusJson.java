@@ -138,10 +138,14 @@ record StatusJson(
         .map(Member::id)
         .filter(StandIns::isStandIn)
         .limit(MAX_STAND_INS)
-        .map(
-            id ->
-                id
-                    + " is missing, since its server has the id of one in another zone: rename the server, or retire the other if the server has moved");
+        .map(id -> id + " is missing, since " + whyRefused(id));
+  }
+
+  private static String whyRefused(String standIn) {
+    return StandIns.causeOf(standIn) == StandIns.Cause.LABELS
+        ? "its zone's pins rule out its server's labels: correct the labels or the pins"
+        : "its server has the id of one in another zone: rename the server, or retire the other if"
+            + " the server has moved";
   }
 
   private static Stream<String> slowedQueries(ClusterOverview overview) {
