@@ -63,6 +63,12 @@ final class Cluster implements AutoCloseable {
     return start(options(id, http, catalogConfig.connectString()));
   }
 
+  /** One whose thread the test can hold up. */
+  CoordinatorHost coordinator(String id, EventLoops loops) throws IOException {
+    return own(
+        CoordinatorHost.start(options(id, ANY_PORT, catalogConfig.connectString()), loops, meter));
+  }
+
   private CoordinatorHost start(CoordinatorOptions options) throws IOException {
     return own(CoordinatorHost.start(options, own(new EventLoops("coordinator", 1)), meter));
   }

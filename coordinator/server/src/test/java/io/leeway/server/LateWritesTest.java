@@ -11,6 +11,7 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Metric;
 import io.leeway.client.Settings;
+import io.leeway.network.EventLoops;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class LateWritesTest {
   private Cluster cluster;
+  private EventLoops loops;
   private CoordinatorHost host;
   private LeewayClient client;
   private Http http;
@@ -45,7 +47,8 @@ class LateWritesTest {
   @BeforeAll
   void start(@TempDir Path dir) throws Exception {
     cluster = new Cluster(dir);
-    host = cluster.coordinator("c1");
+    loops = cluster.own(new EventLoops("coordinator", 1));
+    host = cluster.coordinator("c1", loops);
     client = cluster.client(host);
     http = new Http(host.httpAddress());
     await(() -> http.get("/readyz").status(), status -> status == 200);
@@ -189,6 +192,7 @@ class LateWritesTest {
 
   @Test
   void aPlainRequestWhoseClientHasHungUpCannotUndoALaterOne() throws Exception {
+    CompletableFuture<Void> hungUp = new CompletableFuture<>();
     try (Socket abandoned = connect()) {
       abandoned
           .getOutputStream()
@@ -198,9 +202,13 @@ class LateWritesTest {
       String body = "{\"query\":\"sum(load) within 5%\"}";
       String put =
           "PUT /v1/queries/plain HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s";
+      // A coordinator that was quicker than this thread would rightly retry before the hang-up.
+      loops.newRunner().execute(hungUp::join);
       abandoned.getOutputStream().write(put.formatted(body.length(), body).getBytes(UTF_8));
       abandoned.shutdownOutput();
       abandoned.getInputStream().readAllBytes();
+    } finally {
+      hungUp.complete(null);
     }
     // Each of these follows a try of the abandoned write through the log.
     IntStream.range(0, 4).forEach(each -> client.deleteQuery("none"));
