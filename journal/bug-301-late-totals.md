@@ -20,3 +20,4 @@ and as deltas. A review had seen that a total which is found again, or whose sen
 for 100. Now a delta that follows a gap, and is no less than all before it, starts the windows again
 (`OtlpSendersTest.aTotalThatACallbackFindsAgainIsNotOneStepsDelta`). With that, no answer about the real SDK was wrong. The exact reference now has late totals
 from OTLP and StatsD.
+It passed 460 such histories, and failed within seven when any of five fixes of bugs 301, 305, 310 and 311 was taken out. The audit's five checks of inputs passed.
