@@ -37,7 +37,7 @@ class PlantedBugsTest {
         new Patch(
             "protocol.keyed.ReadingsDecoder",
             "edition = new Edition(encoded.edition());",
-            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old);")),
+            "var old = edition.keys; (edition = new Edition(encoded.edition())).keys.addAll(old.decodedIn(pool));")),
 
     /** A server that has no value of an expression is taken to have no such series. */
     UNKNOWN_IS_TAKEN_AS_NO_SERIES(
