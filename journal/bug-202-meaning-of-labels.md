@@ -47,4 +47,4 @@ The review also gave `PromqlFuzzTest` mixed fleets for one run, and put its quer
 Three rankings named a gauge's server by `instance` alone, as documented.
 
 The simulation had taken the product's word that a query was corrected, and then checked only its interval. It now requires a reason among the servers, and also judges `reported`, members, leaders, alerts and formulas.
-Its truth no longer asks the schema which labels are the roster's.
+Its truth no longer asks the schema which labels are the roster's. The planted bug of a member without the gauge had become right behaviour, and is replaced by its opposite.

@@ -435,9 +435,9 @@ reports[source] = new SourceReport(
         "ExpectedSources|RosterRetention",
         new Patch("catalog.state.Fleet", "&& !rosters.isEnrolled(source)", "")),
 
-    A_SOURCE_WITHOUT_THE_METRIC_IS_A_MEMBER(
+    A_SOURCE_WITHOUT_THE_GAUGE_IS_LEFT_OUT(
         "Membership|TrueGroups",
-        new Patch("model.roster.Zone", "member.metrics().includes(metric) &&", "")),
+        new Patch("model.roster.SchemaChecker", "objections.toGauges |= term.isOfGauge();", "")),
 
     A_RESTART_WITHOUT_A_GAUGE_SHRINKS_A_SUM(
         "MetricRetention",
