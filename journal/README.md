@@ -262,6 +262,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
 | [720](bug-720-lapse-by-a-wrong-clock.md) | A lease that lapsed while the time was ahead kept its server out until that time came. |
 | [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
+| [722](bug-722-notice-of-the-future.md) | A notice could be dated in the future. |
 | [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
 | [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.* |

@@ -14,7 +14,7 @@ The usual trials still put a lone coordinator's stepped clock right within its p
 
 **Tests.** `HardshipTest` runs a few seeds of each hardship.
 
-**What it found.** [Bug 720](bug-720-lapse-by-a-wrong-clock.md), [bug 721](bug-721-agent-remembers-a-wrong-time.md), and a timestamp in the future that the
+**What it found.** [Bug 720](bug-720-lapse-by-a-wrong-clock.md), [bug 721](bug-721-agent-remembers-a-wrong-time.md), [bug 722](bug-722-notice-of-the-future.md), and a timestamp in the future that the
 fix of [105](bug-105-clock-ahead-freezes-roster.md) gave. Three checks were wrong in cases that they had never met:
 
 - A missing member whose limit is below its metric's minimum was given a range that ended before it began.

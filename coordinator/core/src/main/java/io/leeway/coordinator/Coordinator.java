@@ -170,7 +170,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             confirmations,
             replica,
             health,
-            clock,
+            wallClock,
             failures);
     this.movePlanner = new MovePlanner(registry, plans, estimator::onPlanned);
     this.planner = new Planner(config.allocator(), registry, plans, movePlanner, failures);

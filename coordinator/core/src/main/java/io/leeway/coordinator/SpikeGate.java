@@ -12,7 +12,8 @@ import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Moves;
 import io.leeway.model.reduction.Extreme;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.WallClock;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,7 +27,7 @@ final class SpikeGate {
   private final CatalogConfirmations confirmations;
   private final CatalogReplica replica;
   private final Health health;
-  private final Clock clock;
+  private final WallClock clock;
   private final FailureListener failures;
 
   SpikeGate(
@@ -34,7 +35,7 @@ final class SpikeGate {
       CatalogConfirmations confirmations,
       CatalogReplica replica,
       Health health,
-      Clock clock,
+      WallClock clock,
       FailureListener failures) {
     this.notifier = notifier;
     this.confirmations = confirmations;
@@ -71,9 +72,15 @@ final class SpikeGate {
   }
 
   private List<Spike> notice(List<Spike> spikes) {
+    TimeFix now = clock.read();
+    // A relay may still have its time from a coordinator whose clock was ahead.
+    List<Spike> past =
+        spikes.stream()
+            .filter(spike -> spike.when().earliestUs() <= now.time().latestUs())
+            .toList();
     try {
       return health.isHealthy()
-          ? notifier.onSpikes(spikes, replica.catalog().rosters(), clock.monotonicUs())
+          ? notifier.onSpikes(past, replica.catalog().rosters(), now.monotonicUs())
           : List.of();
     } catch (RuntimeException e) {
       failures.onFailure("making notices", e);

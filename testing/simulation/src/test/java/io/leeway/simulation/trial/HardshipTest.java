@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
@@ -28,6 +29,15 @@ class HardshipTest {
         .as("replay one with ./leeway simulate --seed S --hardship %s --trace", hardship)
         .isEmpty();
     assertThat(findings.checked().bounded()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1262, 1264})
+  void aRelayThatWasToldATimeAheadCausesNoNoticeOfTheFuture(long seed) {
+    Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS);
+
+    assertThat(Trial.run(seed, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
   }
 
   private static int seedsFor(Hardship hardship) {

@@ -1,0 +1,11 @@
+# Bug 722: a notice could be dated in the future
+
+**How it showed.** In two of 280 trials with `WRONG_CLOCKS`, a coordinator with a right clock gave a notice of a spike that was dated many minutes ahead.
+
+**Cause.** The relay and its agent still had their time from a coordinator whose clock was ahead, and nothing compared a spike's time with the present.
+
+**Fix.** `SpikeGate` drops a spike that cannot have happened yet.
+
+**Test.** `HardshipTest.aRelayThatWasToldATimeAheadCausesNoNoticeOfTheFuture`.
+
+**Cost.** Such a spike gives no notice.
