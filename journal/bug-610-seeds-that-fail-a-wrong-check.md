@@ -13,3 +13,6 @@ A ranking is usable only if every leader fits the bound, and the check looked on
 **Test.** `ClockDoubtsTest`, which also shows that a jump outside that doubt excuses nothing. With this check on the code of `bbc28c73`, seeds 818, 886, 4100001553 and 4100008139 pass.
 
 **Still open.** There, seeds 878, 4100004803 and 4100006435 still fail, and have not been traced.
+
+**Since then.** A seed's run changes with the code, so those three no longer give the same runs. A later run of 1,000 seeds failed two, both by the checks' fault and both since mended:
+in 588 an outlier rightly stayed open through a wider range, and in 787 the truth went by an agent's labels and not the roster's. A review found this entry's checks no looser than the doubts of clocks require.

@@ -11,9 +11,25 @@ final class PositionMap {
   /** Negative for a source that the other version does not have. */
   private final int[] targets;
 
+  /** The sources that have other labels in the other version. */
+  private final BitSet relabelled = new BitSet();
+
   PositionMap(Zone from, Zone to) {
     this.fromVersion = from.version();
     this.targets = from.members().stream().mapToInt(member -> to.positionOf(member.id())).toArray();
+    for (int source = 0; source < targets.length; source++) {
+      relabelled.set(
+          source,
+          targets[source] >= 0
+              && !from.members()
+                  .get(source)
+                  .labels()
+                  .equals(to.members().get(targets[source]).labels()));
+    }
+  }
+
+  boolean relabelsAny(Positions positions) {
+    return positions.anyIn(relabelled);
   }
 
   boolean isFrom(Zone version) {

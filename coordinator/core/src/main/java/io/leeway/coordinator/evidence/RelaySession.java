@@ -80,13 +80,22 @@ public final class RelaySession {
 
   /** Where a slice's members are in this session. Those that it does not have are left out. */
   public Positions positionsOf(Slice slice) {
-    if (slice.zone().version() == zone.version()) {
-      return slice.positions();
+    return slice.zone().version() == zone.version()
+        ? slice.positions()
+        : translationFrom(slice.zone()).apply(slice.positions());
+  }
+
+  /** Whether this session has other labels for any of a slice's members. */
+  boolean relabelsAny(Slice slice) {
+    return slice.zone().version() != zone.version()
+        && translationFrom(slice.zone()).relabelsAny(slice.positions());
+  }
+
+  private PositionMap translationFrom(Zone version) {
+    if (translation == null || !translation.isFrom(version)) {
+      translation = new PositionMap(version, zone);
     }
-    if (translation == null || !translation.isFrom(slice.zone())) {
-      translation = new PositionMap(slice.zone(), zone);
-    }
-    return translation.apply(slice.positions());
+    return translation;
   }
 
   /** Returns the serial that the next plan must have. */

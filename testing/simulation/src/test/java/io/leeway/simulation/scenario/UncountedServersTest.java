@@ -6,16 +6,20 @@ import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +123,28 @@ class UncountedServersTest {
     assertThat(answersTo("all", scene.run(10 * BEAT_US)))
         .isNotEmpty()
         .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() < 9);
+  }
+
+  @Test
+  void aRelabelledServerDoesNotCountUnderItsOldLabelsBetweenBeats() {
+    ExporterFleet fleet = new ExporterFleet(1);
+    SourceHost before = fleet.addServer("s", "a", config -> config.label("pool", "old"));
+    fleet.show(before, "x", "disk", Map.of("sda", 1.0));
+    fleet.submit(new Command.Configure(new Settings(new Timetable(20 * SECOND_US), 0)));
+    fleet.runBeats(30);
+    fleet.put("old", "sum(x{pool=\"old\"}) within 1% every 1s");
+    fleet.runBeats(30);
+    before.kill();
+    SourceHost after = fleet.addServer("s", "a", config -> config.label("pool", "new"));
+    fleet.show(after, "x", "disk", Map.of("sda", 1.0));
+    fleet.runBeats(2);
+
+    assertThat(fleet.answers("old", 20))
+        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 1);
+
+    fleet.put("new", "sum(x{pool=\"new\"}) within 1% every 1s");
+    fleet.runBeats(30);
+    assertThat(fleet.latest("new").status()).isEqualTo(Status.BOUNDED);
   }
 
   @Test
