@@ -22,8 +22,7 @@ Nothing but a server's own report shows that it has no such series. So a server 
 A query that selects one is read as series: it has no estimates or notices, and a missing member leaves its sum open.
 In a ratio, a group in which no server has the metric is now left out, as in PromQL, where it was 0.
 
-This gives up an earlier statement: that a server which never had the gauge is no member, and is counted in `excluded`. That cannot hold together with the first promise, that a bounded answer is true,
-since nothing says of a silent server that it has no such series. To keep both, the roster would have to record which declared metrics each server has as series.
+That breaks an earlier promise, that a server which never had the gauge is no member. It is open as [bug 810](bug-810-member-without-the-gauge.md).
 
 ## The attack
 

@@ -63,6 +63,25 @@ class QueryScriptsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail("Bug 810: a server with neither the gauge nor series of its name is a member")
+  void aServerThatNeverHadAMetricDoesNotWidenItsQueries() {
+    run(
+        "rare gauge",
+        """
+        metric gpu 0 100 1
+        page b none=0
+        source a site=ams gpu=10
+        source b site=ams without=gpu
+        query total sum(gpu) within 1
+        beat 5
+        expect total: bounded, holds 10
+        cut b
+        beat 3
+        expect total: bounded, holds 10, members 1
+        """);
+  }
+
   private static void run(String name, String text) {
     Script script = new Script();
     List<String> lines = text.lines().toList();
