@@ -74,7 +74,7 @@ class PlantedBugsTest {
         "Containment",
         new Patch(
             "protocol.time.ClockSync",
-            "believeWall ? byRoundTrip.intersect(own.time()) : byRoundTrip",
+            "believesWall() ? byRoundTrip.intersect(own.time()) : byRoundTrip",
             "wall.isErrorKnown() ? own.time() : byRoundTrip")),
 
     A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP(
