@@ -4,6 +4,7 @@ import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -179,6 +180,10 @@ final class GuardedPeer extends QuorumPeer {
       Optional<StatusSurvey> survey = guard.approve((int) vote.getId());
       if (survey.isPresent()) {
         promiseAtLeast(survey.get().epochToPromise());
+        // A follower whose clock was ahead of its leader's would promise too much to follow it.
+        if (role == ServerState.LEADING && survey.get().isAtALoss()) {
+          promiseAtLeast(LossEpochs.at(Instant.now()));
+        }
         setCurrentVote(vote);
         setPeerState(role);
         discardNotifications(election);

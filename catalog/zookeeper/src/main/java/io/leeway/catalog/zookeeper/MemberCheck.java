@@ -40,8 +40,11 @@ final class MemberCheck {
     certificateDueUs = Long.MIN_VALUE;
   }
 
-  void onLost() {
-    session = null;
+  /** A session that is renewed is lost only after its successor has opened. */
+  void onLost(Session lost) {
+    if (lost.equals(session)) {
+      session = null;
+    }
   }
 
   /** Never fails. A member that has long left a request unanswered is not waited for again. */

@@ -203,7 +203,8 @@ final class MemberLink implements AutoCloseable {
    * far. The watch is set first, so that no entry is missed. A member handles a session's requests
    * in order, so they are all sent together, which saves round trips after an election.
    */
-  private OptionalLong prepare(Session session) throws KeeperException, InterruptedException {
+  private OptionalLong prepare(Session session)
+      throws KeeperException, InterruptedException, IOException {
     ZooKeeper zooKeeper = session.zooKeeper();
     Watcher watcher = event -> onLogEvent(session, event);
     CompletableFuture<String> watching = Request.watch(Nodes.LOG, watcher).sendTo(zooKeeper);

@@ -1,12 +1,15 @@
 package io.leeway.catalog.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import io.leeway.catalog.zookeeper.Nodes.Volume;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.regex.Pattern;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -18,6 +21,9 @@ import org.apache.zookeeper.data.Stat;
 
 /** A ZooKeeper operation as a value, so that it can be sent to more than one member. */
 interface Request<T> {
+  /** A line of ZooKeeper's configuration, as far as the server's first port. */
+  Pattern SERVER = Pattern.compile("(?m)^server\\.\\d+=((?:\\[.*?]|[^:]*):\\d+)");
+
   void send(ZooKeeper session, CompletableFuture<T> reply);
 
   record Content(byte[] data, Stat stat) {}
@@ -60,14 +66,18 @@ interface Request<T> {
             null);
   }
 
-  /** How many servers the member's own ensemble has, or zero if it does not say. */
-  static Request<Long> ensembleSize() {
+  /**
+   * Where each server of the member's own ensemble takes followers, as {@code host:port}. It is
+   * empty if the member does not say.
+   */
+  static Request<Set<String>> ensemble() {
     return (session, reply) ->
         session.getConfig(
             false,
             (code, at, context, config, stat) -> {
               String text = config == null ? "" : new String(config, UTF_8);
-              reply.complete(text.lines().filter(line -> line.startsWith("server.")).count());
+              reply.complete(
+                  SERVER.matcher(text).results().map(line -> line.group(1)).collect(toSet()));
             },
             null);
   }

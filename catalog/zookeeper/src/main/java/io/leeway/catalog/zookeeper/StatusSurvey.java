@@ -122,11 +122,14 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
             .mapToLong(one -> ZxidUtils.getEpochFromZxid(one.historyZxid()))
             .min()
             .orElse(0);
-    boolean atALoss =
-        (verdict() == Verdict.SOME_ABSENT || verdict() == Verdict.MOSTLY_EMPTY)
-            && !isMajority(one -> one.stage() != Stage.STARTING);
     boolean skipped = promised - oldest >= EPOCHS_SKIPPED_AFTER_LOSS;
-    return atALoss && !skipped ? promised + EPOCHS_SKIPPED_AFTER_LOSS : promised;
+    return isAtALoss() && !skipped ? promised + EPOCHS_SKIPPED_AFTER_LOSS : promised;
+  }
+
+  /** Whether acknowledged writes may be lost if those who answered go on. */
+  boolean isAtALoss() {
+    return (verdict() == Verdict.SOME_ABSENT || verdict() == Verdict.MOSTLY_EMPTY)
+        && !isMajority(one -> one.stage() != Stage.STARTING);
   }
 
   private boolean isMajority(Predicate<MemberStatus> condition) {

@@ -79,7 +79,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     }
     String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
     this.listenerThread = listenerThread;
-    this.historyCheck = new HistoryCheck(parsed.getServerAddresses().size());
+    this.historyCheck = new HistoryCheck(parsed.getServerAddresses());
     for (InetSocketAddress member : parsed.getServerAddresses()) {
       MemberCheck check = new MemberCheck(member, settings.tls());
       checks.add(check);
@@ -267,7 +267,7 @@ public final class ZooKeeperLog implements CatalogLog, AutoCloseable {
     public void onLost(Session session) {
       loop.execute(
           () -> {
-            check.onLost();
+            check.onLost(session);
             confirmations.remove(session);
             ensemble.remove(session);
           });

@@ -28,6 +28,7 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
   private final List<String> offences = new ArrayList<>();
   private HistoryId history = HistoryId.UNKNOWN;
   private int snapshots;
+  private int sessions;
   private long askedToken;
   private long currentToken;
 
@@ -93,6 +94,13 @@ final class Client implements CatalogLog.Listener, AutoCloseable {
   @Override
   public synchronized void onHistory(HistoryId history) {
     this.history = history;
+    sessions++;
+    notifyAll();
+  }
+
+  /** Waits until the log has opened so many sessions in all. */
+  synchronized void awaitSessions(int count) {
+    assertThat(await(() -> sessions >= count, PATIENCE)).as("the sessions were opened").isTrue();
   }
 
   /** Runs a task on the listener's thread, which hears nothing meanwhile. */

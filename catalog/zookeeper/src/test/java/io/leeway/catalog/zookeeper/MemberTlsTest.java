@@ -179,6 +179,31 @@ class MemberTlsTest {
     }
   }
 
+  @Test
+  void aMemberStillCountsAsServingAfterItsSessionWasRenewed() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    MemberConfig config =
+        new MemberConfig(1, Ports.forMembers(1), dir.resolve("member"), true, member);
+    members.add(CatalogMember.start(config));
+
+    try (Client client =
+        new Client(
+            config.connectString(), Credentials.open(keys.coordinator(), Role.COORDINATOR))) {
+      client.write("before");
+      authority.rotateCertificates(Rotation.ADD);
+      client.awaitSessions(2);
+      client.write("after");
+
+      long deadlineNs = System.nanoTime() + Client.PATIENCE.toNanos();
+      while (!client.log().checkMembers().join().get(0).serving()) {
+        assertThat(System.nanoTime()).as("time to find the member serving").isLessThan(deadlineNs);
+        Thread.sleep(100);
+      }
+    }
+  }
+
   /** In TLS 1.3 a caller learns that it was refused only when it reads. */
   private static boolean isKeptOn(Credentials caller, InetSocketAddress port) {
     SSLContext tls = caller.contextFor(Role.CATALOG);

@@ -7,11 +7,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whom a member that has just started waits for. */
 class RollCallTest {
@@ -62,6 +64,39 @@ class RollCallTest {
       members.start(3, 2, 1);
 
       members.assertAllHave("before", "after");
+    }
+  }
+
+  /** Both losses are accepted on the same old disks, so the second knows nothing of the first. */
+  @Test
+  void aMemberThatReturnsAfterASecondLossOnOlderDisksUndoesNoLaterWrite() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("before");
+      List<Path> old = List.of(members.copyFolder(1), members.copyFolder(2));
+      goOnWithoutTheThird(members, "lost");
+      members.runEpoch("lost too");
+      // Each election since the first loss has used up two seconds' worth of epochs.
+      long usedEpoch = Long.parseLong(Files.readString(members.files(3).resolve("acceptedEpoch")));
+      long deadlineNs = System.nanoTime() + Client.PATIENCE.toNanos();
+      while (LossEpochs.at(Instant.now()) <= usedEpoch && System.nanoTime() < deadlineNs) {
+        Thread.sleep(100);
+      }
+
+      assertASecondLossOutlastsTheThird(members, old);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 118: only clocks can put two losses in order if no disk knows of both")
+  void thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAhead() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("before");
+      List<Path> old = List.of(members.copyFolder(1), members.copyFolder(2));
+      long aheadEpoch = LossEpochs.at(Instant.now().plus(Duration.ofHours(1)));
+      Files.writeString(members.files(1).resolve("acceptedEpoch"), Long.toString(aheadEpoch));
+      members.runEpoch("lost");
+
+      assertASecondLossOutlastsTheThird(members, old);
     }
   }
 
@@ -155,6 +190,25 @@ class RollCallTest {
 
       members.assertHas(1, "before");
     }
+  }
+
+  private static void assertASecondLossOutlastsTheThird(LocalMembers members, List<Path> old)
+      throws IOException {
+    members.replaceFolder(1, old.get(0));
+    members.replaceFolder(2, old.get(1));
+    goOnWithoutTheThird(members, "after");
+    members.start(3, 2, 1);
+    members.assertAllHave("before", "after");
+  }
+
+  private static void goOnWithoutTheThird(LocalMembers members, String entry) throws IOException {
+    members.start(1, 2);
+    Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+    Files.createFile(members.folder(2).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+    try (Client writer = members.clientOf(1)) {
+      writer.write(entry);
+    }
+    members.close();
   }
 
   private MemberStatusServer answerFor(int id, MemberConfig asker, MemberStatusServer.Source source)

@@ -197,6 +197,56 @@ class ZooKeeperLogTest {
     }
   }
 
+  @Test
+  void aNewcomerWritesNothingToAnotherEnsembleThatHasOneMembersAddress() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(5);
+    startMembers(addresses.subList(0, 3), "data");
+    try (Client writer = new Client(connectString)) {
+      writer.write("before");
+    }
+    String ours = connectString;
+    members.forEach(CatalogMember::close);
+    startMembers(addresses.subList(2, 5), "other");
+    try (Client theirs = new Client(Addresses.format(addresses.get(2)))) {
+      theirs.write("theirs");
+    }
+
+    try (Client newcomer = new Client(ours)) {
+      assertThat(newcomer.tryWrite("astray", Duration.ofSeconds(1))).isFalse();
+
+      members.forEach(CatalogMember::close);
+      startMembers(addresses.subList(0, 3), "data");
+      assertThat(newcomer.read()).contains("before").doesNotContain("theirs");
+    }
+  }
+
+  @Test
+  void oneMemberIsBelievedAloneIfItsEnsembleIsTheOneThatWasGiven() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    startMembers(addresses, "data");
+
+    for (InetSocketAddress address : addresses) {
+      String member = Addresses.format(address);
+      try (Client client = new Client(member);
+          ZooKeeper session = new ZooKeeper(member, 30_000, event -> {})) {
+        client.read();
+        assertThat(new HistoryCheck(addresses).lastIndexIfUnchanged(member, session)).isPresent();
+      }
+    }
+  }
+
+  @Test
+  void aMajorityIsBelievedThoughItsMembersKnowEachOtherByOtherAddresses() throws Exception {
+    List<InetSocketAddress> addresses = Ports.forMembers(4);
+    startMembers(addresses.subList(0, 3), "data");
+    newClient().write("before");
+    MemberConfig given = new MemberConfig(1, addresses.subList(1, 4), dir, false);
+
+    try (Client newcomer = new Client(given.connectString())) {
+      assertThat(newcomer.read()).contains("before");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 10})
   void aRolledBackCatalogConfirmsNothingToThoseWhoReadTheLostWrites(int laterWrites)
