@@ -226,6 +226,9 @@ public final class Catalog {
     if (earlier != null) {
       return earlier.recalled();
     }
+    if (outcomes.size() == OUTCOMES_KEPT && writeOrder.mayRepeat(request.key())) {
+      return UndatedKeys.TOO_OLD;
+    }
     if (writeOrder.isStale(request) && !deletesNothing(request.command())) {
       return WriteOrder.STALE;
     }

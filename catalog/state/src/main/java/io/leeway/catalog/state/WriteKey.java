@@ -11,8 +11,10 @@ import io.leeway.protocol.wire.WireWriter;
  *     command
  * @param sequence a value that {@link Catalog#writeSequence} had before this try was sent
  * @param writer the name of the client's token, or empty for an administrator
+ * @param isUndated whether the client gave a key and no sequence. The sequence is then a
+ *     coordinator's guess, which is too high if something on the way has held the try
  */
-public record WriteKey(String id, Check check, long sequence, String writer) {
+public record WriteKey(String id, Check check, long sequence, String writer, boolean isUndated) {
   /** What happens if the thing to be written has been written since {@code sequence}. */
   public enum Check {
     /** The write is made all the same. */
@@ -25,6 +27,10 @@ public record WriteKey(String id, Check check, long sequence, String writer) {
     OWN,
     /** The command is refused. It is a part of the {@link Command.BeginWrite} of that sequence. */
     PART
+  }
+
+  public WriteKey(String id, Check check, long sequence, String writer) {
+    this(id, check, sequence, writer, false);
   }
 
   public WriteKey(String id, Check check, long sequence) {
@@ -42,14 +48,14 @@ public record WriteKey(String id, Check check, long sequence, String writer) {
   /** The id comes before the request's version, and so is written apart. */
   void writeCheck(WireWriter out) {
     if (out.version() >= Versions.V6) {
-      out.choice(check).unsigned(sequence).text(writer);
+      out.choice(check).unsigned(sequence).text(writer).flag(isUndated);
     }
   }
 
   /** A write of an older version follows none of those that the catalog has numbered. */
   static WriteKey readCheck(String id, WireReader in) {
     if (in.version() >= Versions.V6) {
-      return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text());
+      return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text(), in.flag());
     }
     return id.isEmpty() ? unchecked(id) : new WriteKey(id, Check.STRICT, 0);
   }

@@ -41,6 +41,7 @@ public final class WriteOrder {
   /** By a hash of the subject, or of a token and the subject, the oldest first. */
   private final LinkedHashMap<Long, Long> lastWrites = new LinkedHashMap<>();
 
+  private final UndatedKeys undatedKeys = new UndatedKeys();
   private long sequence;
 
   /** The number of the last write of any subject. */
@@ -64,9 +65,17 @@ public final class WriteOrder {
     };
   }
 
+  /** Whether an undated write may be a try of one that the catalog has had before. */
+  boolean mayRepeat(WriteKey key) {
+    return key.isUndated() && undatedKeys.mayHold(key);
+  }
+
   /** Numbers a client's write that is not stale. The parts of a write share its number. */
   void record(Request request, Outcome outcome) {
     sequence++;
+    if (request.key().isUndated()) {
+      undatedKeys.add(request.key());
+    }
     if (outcome.kind() != Kind.DONE || request.key().check() == WriteKey.Check.PART) {
       return;
     }
@@ -155,7 +164,7 @@ public final class WriteOrder {
   }
 
   /** Two subjects with one hash would only cost each other a retry. */
-  private static long hashOf(String subject) {
+  static long hashOf(String subject) {
     return ByteBuffer.wrap(Sha256.of(subject.getBytes(UTF_8))).getLong();
   }
 
@@ -163,6 +172,7 @@ public final class WriteOrder {
     out.unsigned(sequence).unsigned(lastOfAny).unsigned(lastOfAll);
     out.list(
         lastWrites.entrySet(), (last, o) -> o.fixed64(last.getKey()).unsigned(last.getValue()));
+    undatedKeys.write(out);
   }
 
   void read(WireReader in) {
@@ -172,5 +182,6 @@ public final class WriteOrder {
     for (int left = in.length(); left > 0; left--) {
       lastWrites.put(in.fixed64(), in.unsigned());
     }
+    undatedKeys.read(in);
   }
 }

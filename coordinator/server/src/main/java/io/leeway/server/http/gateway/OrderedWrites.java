@@ -44,7 +44,10 @@ final class OrderedWrites {
   }
 
   Future<Outcome> submit(ApiRequest request, Command command, Check check, long after) {
-    WriteKey key = new WriteKey(idOf(request, command), check, after, request.owner());
+    // The parts of a write are dated by its beginning.
+    boolean isUndated =
+        check != Check.PART && request.hasIdempotencyKey() && request.sequenceGiven().isEmpty();
+    WriteKey key = new WriteKey(idOf(request, command), check, after, request.owner(), isUndated);
     return catalog.apply(key, command);
   }
 

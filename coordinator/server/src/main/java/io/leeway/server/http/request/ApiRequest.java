@@ -114,6 +114,10 @@ public final class ApiRequest {
     return context.request().getHeader(name);
   }
 
+  public boolean hasIdempotencyKey() {
+    return header("Idempotency-Key") != null;
+  }
+
   /** The client's, so that its retries count once; or else a new one, so that ours do. */
   public String idempotencyKey() {
     if (idempotencyKey == null) {
