@@ -14,10 +14,10 @@ import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.wire.Versions;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteOrderTest {
   private static final long NOW_US = 1_800_000_000L;
@@ -115,18 +115,31 @@ class WriteOrderTest {
   }
 
   @Test
-  @ExpectedToFail("bug 106: a plain request that a proxy has held looks like a new one")
   void aPlainTryThatAProxyHeldCannotUndoALaterWriteOnceItsKeyIsForgotten() {
-    Request first = request(Check.STRICT, put("50%"));
-    apply(first);
+    apply(new Request(undated("first", ""), put("50%")));
     apply(request(Check.STRICT, put("1%")));
     for (int i = 0; i < Catalog.OUTCOMES_KEPT; i++) {
       apply(request(Check.STRICT, new DeleteQuery("none")));
     }
+    byte[] before = catalog.toSnapshot();
+    catalog = Catalog.fromSnapshot(before, scanner);
 
-    WriteKey inferred = new WriteKey(first.key().id(), Check.STRICT, catalog.writeSequence());
+    assertThat(apply(new Request(undated("first", ""), put("50%")))).isEqualTo(Kind.CONFLICT);
 
-    assertThat(apply(new Request(inferred, first.command()))).isEqualTo(Kind.STALE);
+    assertThat(catalog.toSnapshot()).isEqualTo(before);
+    assertThat(apply(new Request(undated("new", ""), put("2%")))).isEqualTo(Kind.DONE);
+    assertThat(apply(new Request(undated("new", ""), put("2%")))).isEqualTo(Kind.DONE);
+  }
+
+  @Test
+  void aTokensUndatedKeysAreAllKnownAndHoldUpFewOfItsNewOnesAndNoneOfAnothers() {
+    UndatedKeys known = new UndatedKeys();
+    IntStream.range(0, 100_000).forEach(i -> known.add(undated("old" + i, "ci")));
+
+    assertThat(IntStream.range(0, 100_000)).allMatch(i -> known.mayHold(undated("old" + i, "ci")));
+    assertThat(IntStream.range(0, 100_000).filter(i -> known.mayHold(undated("new" + i, "ci"))))
+        .hasSizeLessThan(10);
+    assertThat(IntStream.range(0, 100_000)).noneMatch(i -> known.mayHold(undated("old" + i, "")));
   }
 
   @Test
@@ -176,6 +189,10 @@ class WriteOrderTest {
 
   private Request request(Check check, Command command) {
     return new Request(new WriteKey("key" + keys++, check, catalog.writeSequence()), command);
+  }
+
+  private WriteKey undated(String id, String writer) {
+    return new WriteKey(id, Check.STRICT, catalog.writeSequence(), writer, true);
   }
 
   private Kind applyPart(long begun, Command command) {
