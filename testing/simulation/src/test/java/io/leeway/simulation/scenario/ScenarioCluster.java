@@ -17,6 +17,7 @@ import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.invariant.InvariantChecker;
 import io.leeway.simulation.trial.DeafListener;
+import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.Pages;
 import io.leeway.simulation.truth.Truth;
 import io.leeway.simulation.truth.Values;
@@ -98,6 +99,10 @@ final class ScenarioCluster {
 
   Catalog catalog() {
     return truth.catalogHistory().catalog();
+  }
+
+  CatalogHistory catalogHistory() {
+    return truth.catalogHistory();
   }
 
   CoordinatorHost ownerOf(String site) {

@@ -1,20 +1,24 @@
 package io.leeway.simulation.trial;
 
+import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.evidence.AnyProposal;
 import io.leeway.simulation.scenario.HiddenSleep;
 import io.leeway.simulation.scenario.LateReports;
+import io.leeway.simulation.scenario.RareCases;
 import io.leeway.simulation.scenario.SteppedClocks;
 import io.leeway.simulation.scenario.UnlistedOffender;
 import io.leeway.simulation.trial.Mutant.Patch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -478,25 +482,43 @@ reports[source] = new SourceReport(
     new Mutant(bug.patch, scratch).close();
   }
 
-  /** It needs a coincidence that is too rare to leave to the seeds. */
-  @Test
-  void aHiddenLapseIsCaughtByAScript(@TempDir Path scratch) throws Exception {
-    assertCaught(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, new LateReports(), scratch);
+  /** These need coincidences that are too rare to leave to the seeds. */
+  private static final Map<Bug, Runnable> SCRIPTS =
+      new EnumMap<>(
+          Map.ofEntries(
+              entry(Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE, new LateReports()),
+              entry(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender()),
+              entry(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks()),
+              entry(Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP, new HiddenSleep()),
+              entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
+              entry(
+                  Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
+                  new RareCases.HalfANumerator()),
+              entry(
+                  Bug.THE_DEATH_OF_THE_SERVER_AT_FAULT_ENDS_AN_ALERT, new RareCases.DeadOffender()),
+              entry(
+                  Bug.A_VALUE_HEARD_ABOVE_ITS_LIMIT_IS_ASSUMED_BELOW_IT_ONCE_MISSING,
+                  new RareCases.DeathAboveALimit()),
+              entry(Bug.A_SUM_WITH_A_HUGE_VALUE_IS_CLOSED, new RareCases.OverflowingSum()),
+              entry(
+                  Bug.RETIREMENTS_ARE_LIMITED_ONLY_AT_A_TIME,
+                  new RareCases.CreepingRetirements())));
+
+  @ParameterizedTest
+  @MethodSource("bugsWithScripts")
+  void isCaughtByAScript(Bug bug, @TempDir Path scratch) throws Exception {
+    Runnable script = requireNonNull(SCRIPTS.get(bug));
+    script.run();
+
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      assertThat(mutant.brokenBy(script.getClass()))
+          .as("what catches %s", bug)
+          .hasValueSatisfying(invariant -> assertThat(invariant).matches(bug.caughtBy));
+    }
   }
 
-  @Test
-  void anOffenderThatNobodyReportedIsCaughtByAScript(@TempDir Path scratch) throws Exception {
-    assertCaught(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender(), scratch);
-  }
-
-  @Test
-  void aClockThatStaysSteppedIsCaughtByAScript(@TempDir Path scratch) throws Exception {
-    assertCaught(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks(), scratch);
-  }
-
-  @Test
-  void aSleepThatAStepHidesIsCaughtByAScript(@TempDir Path scratch) throws Exception {
-    assertCaught(Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP, new HiddenSleep(), scratch);
+  static Set<Bug> bugsWithScripts() {
+    return SCRIPTS.keySet();
   }
 
   /**
@@ -519,22 +541,9 @@ reports[source] = new SourceReport(
   }
 
   static Stream<Bug> bugsForTheSeeds() {
-    Set<Bug> bugs =
-        EnumSet.complementOf(
-            EnumSet.of(
-                Bug.A_LATE_REPORT_HIDES_A_LAPSED_LEASE,
-                Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED,
-                Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP));
+    Set<Bug> bugs = EnumSet.complementOf(EnumSet.copyOf(bugsWithScripts()));
     bugsOfTheLink().forEach(bugs::remove);
     return bugs.stream();
-  }
-
-  private static void assertCaught(Bug bug, Runnable script, Path scratch) throws Exception {
-    script.run();
-
-    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
-      assertThat(mutant.brokenBy(script.getClass())).hasValue(bug.caughtBy);
-    }
   }
 
   @Tag("planted-bugs")

@@ -1,0 +1,161 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.evidence.Partial;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.invariant.RetirementLimits;
+import io.leeway.simulation.world.CoordinatorHost;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+
+/** Scripts of what few random trials have. Each catches a planted bug whatever the seeds do. */
+public final class RareCases {
+  private RareCases() {}
+
+  /**
+   * A coordinator speaks for another's site in place of its own. The sites are of one size, so the
+   * members would add up if both coordinators were believed.
+   */
+  public static final class TwoOwners implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      List<String> sites = List.of("a", "b", "c", "d");
+      sites.forEach(site -> scene.submit(new Command.DeleteQuery(site)));
+      List<CoordinatorHost> owners = sites.stream().map(scene::ownerOf).toList();
+      List<String> alone =
+          sites.stream()
+              .filter(site -> owners.stream().filter(scene.ownerOf(site)::equals).count() == 1)
+              .toList();
+      scene.startRun("high", alone.get(0), 1, 900);
+      scene.startRun("low", alone.get(1), 1, 100);
+      scene.run(5 * BEAT_US);
+
+      impersonate(scene, scene.ownerOf(alone.get(0)), scene.ownerOf(alone.get(1)));
+
+      assertThat(answersTo("all", scene.run(3 * BEAT_US)))
+          .anyMatch(answer -> answer.status() == Status.WIDENED);
+    }
+
+    private static void impersonate(
+        ScenarioCluster scene, CoordinatorHost impostor, CoordinatorHost owner) {
+      AtomicReference<Partial> latest = new AtomicReference<>();
+      scene
+          .world
+          .network()
+          .corrupt(
+              owner,
+              message -> {
+                if (message instanceof Partial partial && !partial.entries().isEmpty()) {
+                  latest.set(partial);
+                }
+                return List.of(message);
+              });
+      scene.run(BEAT_US);
+      Partial copied = requireNonNull(latest.get());
+      scene
+          .world
+          .network()
+          .corrupt(
+              impostor,
+              message ->
+                  List.of(
+                      message instanceof Partial own
+                          ? new Partial(
+                              own.instantUs(),
+                              own.rosterVersion(),
+                              own.first(),
+                              copied.zones(),
+                              copied.entries())
+                          : message));
+    }
+  }
+
+  /** Half of a ratio's numerator is missing, which is only an eighth of its denominator. */
+  public static final class HalfANumerator implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.put("share", "sum(load{site=\"a\"}) / sum(load) within 10% tolerate 25% missing");
+      scene.run(3 * BEAT_US);
+      scene.source("a1").kill();
+
+      assertThat(last(answersTo("share", scene.run(4 * BEAT_US))).result().actOn()).isNull();
+    }
+  }
+
+  /** The one server that makes an alert fire dies, and the alert tolerates that. */
+  public static final class DeadOffender implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.startRun("hot", "a", 1, 900);
+      scene.put("alert", "max(load) > 500 within 1 tolerate 1 missing");
+      assertThat(last(answersTo("alert", scene.run(6 * BEAT_US))).result().alert())
+          .isEqualTo(AlertState.FIRING);
+      scene.source("hot").kill();
+
+      assertThat(answersTo("alert", scene.run(4 * BEAT_US)))
+          .noneMatch(answer -> answer.result().alert() == AlertState.CLEAR);
+    }
+  }
+
+  /** A server dies above a limit of its own, though inside its metric's range. */
+  public static final class DeathAboveALimit implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.startWithLimit("small", "a", 200, 100);
+      scene.run(6 * BEAT_US);
+      scene.set("small", 300);
+      scene.run(3 * BEAT_US);
+      scene.source("small").kill();
+
+      assertThat(last(answersTo("all", scene.run(4 * BEAT_US))).range())
+          .matches(range -> range.hi() == Double.POSITIVE_INFINITY);
+    }
+  }
+
+  /** Two values add up to more than a double holds. */
+  public static final class OverflowingSum implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      Stream.of("a", "b").forEach(site -> scene.startRun(site + 9, site, 1, Double.MAX_VALUE));
+
+      assertThat(last(answersTo("all", scene.run(6 * BEAT_US))).range())
+          .matches(range -> range.hi() == Double.POSITIVE_INFINITY);
+    }
+  }
+
+  /** Servers die one at a time, and only the first may be retired automatically. */
+  public static final class CreepingRetirements implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      new RetirementLimits().follow(scene.catalogHistory());
+      long silenceUs = 2 * Timetable.DEFAULT.leaseUs();
+      scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, silenceUs, 0)));
+      for (String source : List.of("a1", "b1")) {
+        scene.source(source).kill();
+        scene.run(4 * silenceUs);
+      }
+
+      assertThat(last(answersTo("all", scene.run(4 * BEAT_US))).members()).isEqualTo(7);
+    }
+  }
+
+  private static Answer last(List<Answer> answers) {
+    return answers.get(answers.size() - 1);
+  }
+}
