@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Alert;
+import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.GaugeFormula;
@@ -25,6 +27,9 @@ import java.util.stream.Stream;
 final class TrueFormulas implements Invariant {
   /** The truth here is rounded to floating point. */
   private static final double ROUNDING = 1e-9;
+
+  /** The most that a metric can declare. */
+  private static final double WIDEST = 1e30;
 
   private final Truth truth;
 
@@ -97,7 +102,19 @@ final class TrueFormulas implements Invariant {
     UnaryOperator<MemberValues> counted =
         claim.query().expression().isOfGauges() ? UnaryOperator.identity() : MemberValues::known;
     return rosters.stream()
+        .map(roster -> withUndeclared(claim.query().expression(), roster))
         .flatMap(roster -> formula.spans(truth, roster, instantUs, counted, mayBeMissing).stream());
+  }
+
+  /** As series, a gauge has its values before it is declared, and they may be anything. */
+  private static Roster withUndeclared(Expression expression, Roster roster) {
+    Roster whole = roster;
+    for (String name : expression.metrics()) {
+      if (!expression.isOfGauges() && whole.metricIndex(name) < 0) {
+        whole = whole.withMetric(roster.version(), new Metric(name, "", -WIDEST, WIDEST, WIDEST));
+      }
+    }
+    return whole;
   }
 
   private static double slackOf(double value) {
