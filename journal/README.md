@@ -221,7 +221,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [bug-402-silence-resolves-a-page.md](bug-402-silence-resolves-a-page.md) | 402: silence resolved a page |
 | [bug-403-page-lost-with-its-server.md](bug-403-page-lost-with-its-server.md) | 403: a page was lost with its server |
 | [bug-404-for-fires-on-spikes.md](bug-404-for-fires-on-spikes.md) | 404: `for` fired on single spikes |
-| [bug-405-expired-verdicts.md](bug-405-expired-verdicts.md) | 405: a coordinator posted verdicts that had expired |
+| [bug-405-expired-verdicts.md](bug-405-expired-verdicts.md) | 405: a coordinator posted verdicts that had expired. *Partly open.* |
 | [bug-406-clusters-resolve-each-other.md](bug-406-clusters-resolve-each-other.md) | 406: two clusters resolved each other's pages |
 | [bug-408-all-clear-without-a-catalog.md](bug-408-all-clear-without-a-catalog.md) | 408: a coordinator without a catalog said that nothing was firing |
 | [bug-409-former-ranking.md](bug-409-former-ranking.md) | 409: a page blamed servers by its former expression |

@@ -11,3 +11,7 @@
 **The cost.** One more look at the answers for each send. Alertmanager has no conditional write, so a request that is itself delayed on its way can still arrive late. The next send corrects it, within 15 s.
 
 **The attack.** The reported case no longer shows the bug on real processes. But stopping at an answer's expiry could starve the last pages of a long list: see [bug 403](bug-403-page-lost-with-its-server.md).
+
+**Still open.** In a later run of the reported case, an end that a proxy had held for some seconds closed the next page for 0.4 s. `anEndThatArrivesLateLeavesTheNextPageOpen` shows it, and is expected to fail.
+A sender cannot call back a request that has left it, and Alertmanager lets the last request to arrive win, whatever its dates. Only a label that differs for each episode would keep an old end from a new page,
+but silences and routes that match on all labels would then break, and an old post could still restart its own page.

@@ -44,6 +44,14 @@ final class FakeAlertmanager implements AutoCloseable {
     return posted.stream().filter(alert -> isActive(alert, name)).count();
   }
 
+  /** Takes each end of the alert again, as if delayed on its way, and says what is then active. */
+  synchronized List<JsonNode> activeAfterLateEnds(String name) {
+    posted.stream()
+        .filter(alert -> alert.at("/labels/alertname").asText().equals(name) && !isActive(alert))
+        .forEach(this::take);
+    return active(name);
+  }
+
   @Override
   public void close() {
     readsResume.complete(null);
@@ -56,8 +64,7 @@ final class FakeAlertmanager implements AutoCloseable {
         exchange.sendResponseHeaders(503, -1);
       } else if (exchange.getRequestMethod().equals("POST")) {
         for (JsonNode alert : Http.JSON.readTree(exchange.getRequestBody())) {
-          byLabels.put(alert.get("labels"), alert);
-          posted.add(alert);
+          take(alert);
         }
         exchange.sendResponseHeaders(200, -1);
       } else {
@@ -69,6 +76,11 @@ final class FakeAlertmanager implements AutoCloseable {
         Http.JSON.writeValue(exchange.getResponseBody(), isUnreadable ? "nonsense" : active);
       }
     }
+  }
+
+  private synchronized void take(JsonNode alert) {
+    byLabels.put(alert.get("labels"), alert);
+    posted.add(alert);
   }
 
   private static boolean isActive(JsonNode alert, String name) {

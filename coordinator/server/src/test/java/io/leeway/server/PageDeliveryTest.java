@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pages go from real agents to an Alertmanager that is down, unreadable, slow or shared. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -88,6 +89,19 @@ class PageDeliveryTest {
 
     await(() -> alertmanager.active(HOT), List::isEmpty);
     assertThat(alertmanager.starts(HOT)).isEqualTo(starts);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 405: Alertmanager takes an end that was delayed on its way")
+  void anEndThatArrivesLateLeavesTheNextPageOpen() throws Exception {
+    Incident incident = fire(cluster);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    incident.setLoad(100, Alert.CLEAR);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
+    incident.setLoad(950, Alert.FIRING);
+    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+
+    assertThat(alertmanager.activeAfterLateEnds(HOT)).isNotEmpty();
   }
 
   @Test
