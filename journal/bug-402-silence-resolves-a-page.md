@@ -47,8 +47,16 @@ the coordinators that saw it begin have restarted. So does a page from before th
 
 `episodes-of-series.test` tried groups that no answer lists, through a restart and a retirement, and found no route. Nor did a reading of the paths of suspension and lost quorum.
 
-**What is left.** An episode for which the catalog has no room at all is known only to the coordinators that saw it fire. One that restarts may then answer `clear` over those that report,
-which `EpisodeRacesTest` shows as an expected failure. That does not end the page, but a later episode does, unless the page names its server. One mark for all of a query's unrecorded groups was
-considered and rejected: only an instant with no member missing could clear it, so on a large fleet it would hold all of that query's pages for good.
+**A second attack** took up the episodes for which the catalog has no room. A coordinator that restarted answered `clear` while their servers were silent, and a later episode excused those servers and ended the page.
+One mark for all such groups had been rejected, since only an instant with no member missing could clear it. But the mark can be an episode itself, with a list of the excused, and need hold no group that has its own.
+That is the query's overflow, which `Overflow` begins, narrows and ends. `EpisodeOverflowTest` fires 2,100 groups in the simulation and restarts every coordinator. `EpisodeRacesTest` runs its random histories
+with a full catalog too, and has the later episode.
 
-What only one coordinator has heard, and has not yet written, is lost if it crashes, as a report that never came would be. That includes a max's server which another coordinator has found innocent.
+Its cost is that groups which never fired are unknown meanwhile, if they lack a member that is not excused. It ends only when all are clear at one instant, which for a sum on a large fleet may take long.
+`RecordEpisodes` and the snapshot have one more field, and the catalog grows by at most 1 MB and a few bytes for each alert.
+
+**What is left.** What only one coordinator has heard, and has not yet written, is lost if it crashes. The others may then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
+A page that was sent stays open, unless it is of a max whose server another coordinator has found innocent. The second review looked for a fix. A coordinator could withhold `firing` until its write is committed, but the same crash would then lose
+the same report, and the others would still answer `clear`. The only difference is that nobody would have been paged, which is worse.
+
+The replaced checks of pages, notices and witnesses, and the model's test on its shared cluster, were reviewed. Each asserts what it did, or more.

@@ -15,3 +15,6 @@ An episode that starts and ends while Alertmanager is out of reach is still not 
 **The attack.** While Alertmanager could not be read, every send began with the same pages, and stopped when its answers expired. With thousands of pages the last were never sent.
 They now take turns, which `AlertmanagerClientTest` shows. A page was also lost if its episode was too large to keep, or began at the instant of an end: see [bug 402](bug-402-silence-resolves-a-page.md).
 A page for which the catalog has no room at all is still not sent again while it is unknown.
+
+**A second attack** found no further route, by reading the turns and the order of reads and posts. The page without room stays open as a bug, and `EpisodeRacesTest` shows it as an expected failure: a catalog of
+limited size cannot keep the labels of any number of pages. But the query's [overflow](bug-402-silence-resolves-a-page.md) now keeps its alert unknown through every restart, so `LeewayAlertUnknown` is sent in its place.

@@ -15,3 +15,5 @@ An alert on each series does not have that cost.
 
 **The attack.** A review followed drafts and late reports through `AlertHistory` in each order, and found no way to fire across a failure. `AlertHistoryTest` now has both of the reported orders.
 `EpisodeModelTest` demands that a `for` fires exactly when it has held for a window, while bystanders come and go. The replaced parts of `alerts-end.test` are as strict as before.
+
+**A second attack** read `AlertHistory` and `AlertDecider` for a wait that outlasts a failure, and found none. A failure that an overflow keeps from clearing an alert still starts the wait again.

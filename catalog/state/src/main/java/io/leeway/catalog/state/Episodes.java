@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,28 @@ public final class Episodes {
   private static final long MAX_OPEN_BYTES_PER_OWNER = 3_000_000;
   private static final long MAX_OPEN_BYTES = 8_000_000;
   private static final long MAX_ENDED_BYTES = 1_000_000;
+  private static final long MAX_OVERFLOW_LIST_BYTES = 1_000_000;
 
-  /** One query's episodes, by their labels. The maps are read on any thread, and never change. */
-  public record OfQuery(SortedMap<Labels, Episode> open, SortedMap<Labels, Episode> ended) {
+  /**
+   * One query's episodes, by their labels. The maps are read on any thread, and never change.
+   *
+   * @param overflow one episode, without labels, for all the groups that fired and found no room.
+   *     There is always room for it
+   */
+  public record OfQuery(
+      SortedMap<Labels, Episode> open,
+      SortedMap<Labels, Episode> ended,
+      @Nullable Episode overflow) {
     public static final OfQuery NONE =
         new OfQuery(Collections.emptySortedMap(), Collections.emptySortedMap());
+
+    public OfQuery(SortedMap<Labels, Episode> open, SortedMap<Labels, Episode> ended) {
+      this(open, ended, null);
+    }
+
+    public @Nullable Episode openOverflow() {
+      return overflow != null && overflow.isOpen() ? overflow : null;
+    }
 
     public @Nullable Episode get(Labels labels) {
       Episode episode = open.get(labels);
@@ -42,6 +60,7 @@ public final class Episodes {
     final SortedMap<Labels, Episode> open = new TreeMap<>();
     final SortedMap<Labels, Episode> ended = new TreeMap<>();
     long openBytes;
+    @Nullable Episode overflow;
 
     /** Null if it has changed since a copy was last asked for. */
     @Nullable OfQuery copy;
@@ -65,7 +84,8 @@ public final class Episodes {
     if (entry == null) {
       return OfQuery.NONE;
     } else if (entry.copy == null) {
-      entry.copy = new OfQuery(new TreeMap<>(entry.open), new TreeMap<>(entry.ended));
+      entry.copy =
+          new OfQuery(new TreeMap<>(entry.open), new TreeMap<>(entry.ended), entry.overflow);
     }
     return entry.copy;
   }
@@ -82,6 +102,27 @@ public final class Episodes {
     return hasRoomFor(query, episode, 2) ? episode : brief;
   }
 
+  /** Returns a query's new overflow as it would be kept, which may be without its excused. */
+  public Episode fitOverflow(Episode overflow) {
+    long listBytes = listBytesOf(overflow);
+    boolean fits =
+        listBytes <= MAX_BYTES_PER_EPISODE
+            && overflowListBytes(Episode::isOpen) + listBytes <= MAX_OVERFLOW_LIST_BYTES;
+    return fits ? overflow : briefOf(overflow);
+  }
+
+  private long overflowListBytes(Predicate<Episode> chosen) {
+    return byQuery.values().stream()
+        .flatMap(entry -> Stream.ofNullable(entry.overflow))
+        .filter(chosen)
+        .mapToLong(Episodes::listBytesOf)
+        .sum();
+  }
+
+  private static long listBytesOf(Episode episode) {
+    return episode.size() - briefOf(episode).size();
+  }
+
   private boolean hasRoomFor(StandingQuery query, Episode episode, int shares) {
     Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
     long size = episode.size();
@@ -96,7 +137,12 @@ public final class Episodes {
   void record(RecordEpisodes command, Map<String, StandingQuery> queries) {
     for (RecordEpisodes.Change change : command.changes()) {
       StandingQuery query = queries.get(change.query());
-      if (query != null && query.sinceUs() == change.sinceUs()) {
+      if (query == null || query.sinceUs() != change.sinceUs()) {
+        continue;
+      }
+      if (change.isOverflow()) {
+        recordOverflow(query, change.episode());
+      } else {
         record(query, change.episode());
       }
     }
@@ -119,7 +165,8 @@ public final class Episodes {
         (query, o) ->
             o.text(query.getKey())
                 .text(query.getValue().owner)
-                .list(query.getValue().all(), Episode::write));
+                .list(query.getValue().all(), Episode::write)
+                .list(Stream.ofNullable(query.getValue().overflow).toList(), Episode::write));
   }
 
   void read(WireReader in) {
@@ -128,6 +175,7 @@ public final class Episodes {
       Entry entry = new Entry(in.text());
       byQuery.put(query, entry);
       in.list(Episode::read).forEach(episode -> add(entry, episode));
+      in.list(Episode::read).forEach(overflow -> entry.overflow = overflow);
     }
   }
 
@@ -142,6 +190,25 @@ public final class Episodes {
         remove(entry, old);
       }
       add(entry, kept);
+    }
+  }
+
+  private void recordOverflow(StandingQuery query, Episode next) {
+    Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
+    Episode old = entry.overflow;
+    if (next.version() != (old == null ? 1 : old.version() + 1)) {
+      return;
+    }
+    byQuery.put(query.id(), entry);
+    entry.overflow = old != null && old.isOpen() ? next : fitOverflow(next);
+    entry.copy = null;
+    if (overflowListBytes(any -> true) > MAX_OVERFLOW_LIST_BYTES) {
+      for (Entry other : byQuery.values()) {
+        if (other.overflow != null && !other.overflow.isOpen()) {
+          other.overflow = briefOf(other.overflow);
+          other.copy = null;
+        }
+      }
     }
   }
 

@@ -12,10 +12,15 @@ public record RecordEpisodes(List<Change> changes) implements Command {
    * the catalog has. So whatever was decided on an older state is ignored.
    *
    * @param sinceUs the query's
+   * @param isOverflow whether the episode is the query's {@link Episodes.OfQuery#overflow}
    */
-  public record Change(String query, long sinceUs, Episode episode) {
+  public record Change(String query, long sinceUs, boolean isOverflow, Episode episode) {
     public static Change of(StandingQuery query, Episode episode) {
-      return new Change(query.id(), query.sinceUs(), episode);
+      return new Change(query.id(), query.sinceUs(), false, episode);
+    }
+
+    public static Change ofOverflow(StandingQuery query, Episode overflow) {
+      return new Change(query.id(), query.sinceUs(), true, overflow);
     }
   }
 
@@ -27,10 +32,14 @@ public record RecordEpisodes(List<Change> changes) implements Command {
   @Override
   public void write(WireWriter out) {
     out.list(
-        changes, (change, o) -> change.episode.write(o.text(change.query).signed(change.sinceUs)));
+        changes,
+        (change, o) ->
+            change.episode.write(
+                o.text(change.query).signed(change.sinceUs).flag(change.isOverflow)));
   }
 
   static RecordEpisodes read(WireReader in) {
-    return new RecordEpisodes(in.list(i -> new Change(i.text(), i.signed(), Episode.read(i))));
+    return new RecordEpisodes(
+        in.list(i -> new Change(i.text(), i.signed(), i.flag(), Episode.read(i))));
   }
 }

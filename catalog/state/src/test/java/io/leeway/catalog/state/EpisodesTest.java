@@ -101,6 +101,33 @@ class EpisodesTest {
         .isEqualTo(catalog.episodes().of("Hot"));
   }
 
+  @Test
+  void everyQueryHasRoomForItsOverflowThoughNotForEveryList() {
+    Set<String> dead =
+        IntStream.range(0, 2_000).mapToObj("cache-%05d.example.net"::formatted).collect(toSet());
+    Episode overflow = Episode.after(null, new TreeMap<>(), 100, Map.of("load", dead));
+    for (int query = 0; query < 20; query++) {
+      apply(new PutQuery("Q" + query, Query.parse("max(load) > 9")));
+      recordOverflow("Q" + query, overflow);
+    }
+    assertThat(catalog.episodes().of("Q0").openOverflow()).isEqualTo(overflow);
+    assertThat(catalog.episodes().of("Q19").openOverflow()).isEqualTo(overflow.omittingExcused());
+
+    recordOverflow("Q0", overflow.endedAt(200, overflow.excused()));
+    recordOverflow("Q0", overflow.excusing(Map.of()));
+    recordOverflow("Hot", overflow);
+    Catalog copy = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+
+    assertThat(copy.episodes().of("Hot").openOverflow()).isEqualTo(overflow);
+    assertThat(copy.episodes().of("Q0").overflow())
+        .isEqualTo(overflow.endedAt(200).omittingExcused());
+  }
+
+  private void recordOverflow(String id, Episode overflow) {
+    StandingQuery query = Objects.requireNonNull(catalog.queries().get(id));
+    apply(new RecordEpisodes(List.of(Change.ofOverflow(query, overflow))));
+  }
+
   private static Episode episode(String site) {
     Map<String, Set<String>> excused = Map.of("load", Set.of("dead"));
     return Episode.after(null, new TreeMap<>(Map.of("site", site)), 100, excused);

@@ -26,6 +26,9 @@ final class AlertDecider {
   private final EpisodeHolders holders = new EpisodeHolders();
   private @Nullable Episode episode;
 
+  /** The query's open overflow, which stands for an episode that this value may have had. */
+  private @Nullable Episode overflow;
+
   /** Whether the alert was clear when its condition last held, since its wait was running. */
   private boolean wasPending;
 
@@ -42,6 +45,7 @@ final class AlertDecider {
     this.overAll = other.overAll.copy();
     this.overTolerated = other.overTolerated.copy();
     this.latestFailure = other.latestFailure;
+    this.overflow = other.overflow;
   }
 
   boolean hasHeld() {
@@ -53,12 +57,13 @@ final class AlertDecider {
     return witnesses.latest().areAwaited() || episode != null;
   }
 
-  /** Takes the episode that is open in the catalog, or null if none is. */
-  void follow(@Nullable Episode open) {
-    if (open == null || episode == null || open.firedUs() != episode.firedUs()) {
+  /** Takes the episode and the overflow that are open in the catalog, or null if one is not. */
+  void follow(@Nullable Episode open, @Nullable Episode openOverflow) {
+    if (firedUsOf(open) != firedUsOf(episode) || firedUsOf(openOverflow) != firedUsOf(overflow)) {
       holders.forgetInnocence();
     }
     episode = open;
+    overflow = openOverflow;
   }
 
   AlertDecision decide(Query query, Value value, long instantUs, Timetable timetable) {
@@ -96,7 +101,8 @@ final class AlertDecider {
       return AlertDecision.of(tolerant, Basis.REPORTED);
     }
     // A failure earlier in the window says nothing of an episode that was not known then.
-    return episode == null || latestFailure.episodeVersion() == episode.version()
+    return (episode == null || latestFailure.episodeVersion() == episode.version())
+            && (overflow == null || latestFailure.overflowVersion() == overflow.version())
         ? new AlertDecision(tolerant, Basis.REPORTED, latestFailure)
         : AlertDecision.UNKNOWN;
   }
@@ -117,18 +123,28 @@ final class AlertDecider {
         (wasPending && !pauses) || instantUs - forUs > witnesses.asOf(instantUs).heldAtUs();
     witnesses.onFailed(query, instantUs, overlooked, endsAWait);
     Witnesses after = witnesses.asOf(instantUs);
+    Episode awaited = episode == null || witnessesStandInFor(episode) ? overflow : episode;
     OptionalLong endUs =
-        episode == null || witnessesStandInFor(episode)
+        awaited == null
             ? OptionalLong.of(instantUs)
             : holders.endAfterFailure(
-                episode, overlooked, query.isMetByOneMember(), instantUs, timetable);
+                awaited, overlooked, query.isMetByOneMember(), instantUs, timetable);
     boolean isHeld = endUs.isEmpty();
     if (condition.overAll() != Truth.FALSE && (after.areAwaited() || isHeld)) {
       return false;
     }
-    long version = episode == null ? 0 : episode.version();
-    latestFailure = new Failure(endUs.orElse(instantUs), firedFromUs, after.heldAtUs(), version);
+    latestFailure =
+        new Failure(
+            endUs.orElse(instantUs),
+            firedFromUs,
+            after.heldAtUs(),
+            episode == null ? 0 : episode.version(),
+            overflow == null ? 0 : overflow.version());
     return true;
+  }
+
+  private static long firedUsOf(@Nullable Episode open) {
+    return open == null ? Witnesses.NEVER : open.firedUs();
   }
 
   /** Whether the episode omits its excused, and this coordinator has seen it from its beginning. */

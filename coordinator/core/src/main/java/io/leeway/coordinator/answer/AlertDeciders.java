@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept
@@ -51,9 +52,15 @@ public final class AlertDeciders {
   /** The catalog's open episodes, by the labels of their series. */
   private Map<Labels, Episode> episodes = Map.of();
 
-  /** Takes the open episodes of these members. Each has a group in every evaluation from now on. */
-  void follow(Map<Labels, Episode> open) {
+  private @Nullable Episode overflow;
+
+  /**
+   * Takes the open episodes of these members, and their query's open overflow. Each episode has a
+   * group in every evaluation from now on.
+   */
+  void follow(Map<Labels, Episode> open, @Nullable Episode openOverflow) {
     episodes = open;
+    overflow = openOverflow;
   }
 
   /** The same evaluation, with its alerts decided. */
@@ -61,11 +68,12 @@ public final class AlertDeciders {
     BiFunction<AlertDecider, Value, Value> decide =
         (decider, value) -> value.withAlert(decider.decide(query, value, instantUs, timetable));
 
+    unlisted.follow(null, overflow);
     for (Labels labels : episodes.keySet()) {
       byLabels.computeIfAbsent(
           labels, absent -> new Remembered(labels, new AlertDecider(unlisted)));
     }
-    byLabels.forEach((labels, group) -> group.decider.follow(episodes.get(labels)));
+    byLabels.forEach((labels, group) -> group.decider.follow(episodes.get(labels), overflow));
     Map<Labels, Remembered> notListed = new LinkedHashMap<>(byLabels);
     List<Value> listed = new ArrayList<>();
     for (Value value : evaluation.values()) {
@@ -130,6 +138,7 @@ public final class AlertDeciders {
       }
     }
     unlisted = new AlertDecider();
+    unlisted.follow(null, overflow);
   }
 
   /** Whether each group is one server's, and the condition fails of all that reported. */

@@ -22,9 +22,15 @@ public record AlertDecision(AlertState state, @Nullable Basis basis, @Nullable F
    * @param firedFromUs when this coordinator had last seen the alert begin to fire, if it ever had
    * @param heldUntilUs when it had last seen the condition hold, if it ever had
    * @param episodeVersion that of the open episode which no missing member held, or else zero
+   * @param overflowVersion the same for the query's overflow
    */
-  public record Failure(long atUs, long firedFromUs, long heldUntilUs, long episodeVersion) {
+  public record Failure(
+      long atUs, long firedFromUs, long heldUntilUs, long episodeVersion, long overflowVersion) {
     static final Failure NONE = new Failure(Witnesses.NEVER, Witnesses.NEVER, Witnesses.NEVER, 0);
+
+    public Failure(long atUs, long firedFromUs, long heldUntilUs, long episodeVersion) {
+      this(atUs, firedFromUs, heldUntilUs, episodeVersion, 0);
+    }
 
     public boolean hasSeenFiring() {
       return firedFromUs != Witnesses.NEVER;

@@ -12,7 +12,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,7 @@ public final class AnswerAssembler {
     if (query.alert() == null) {
       return assemble(parts, Part::evaluation);
     }
-    shareOut(episodes.of(standing.id()).open().values(), parts);
+    shareOut(episodes.of(standing.id()), parts);
     if (hasData(parts)) {
       return assemble(
           parts,
@@ -70,10 +69,10 @@ public final class AnswerAssembler {
   }
 
   /** Tells each group of members of its open episodes. All groups have the same label names. */
-  private static void shareOut(Collection<Episode> open, List<Part> parts) {
+  private static void shareOut(Episodes.OfQuery recorded, List<Part> parts) {
     Map<Labels, Map<Labels, Episode>> byMembers = new TreeMap<>();
     Set<String> shared = parts.isEmpty() ? Set.of() : parts.get(0).labels().keySet();
-    for (Episode episode : open) {
+    for (Episode episode : recorded.open().values()) {
       SortedMap<String, String> ofServers = new TreeMap<>(episode.group());
       SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
       ofServers.keySet().retainAll(shared);
@@ -83,7 +82,10 @@ public final class AnswerAssembler {
           .put(Labels.of(ofSeries), episode);
     }
     for (Part part : parts) {
-      part.deciders().get().follow(byMembers.getOrDefault(Labels.of(part.labels()), Map.of()));
+      part.deciders()
+          .get()
+          .follow(
+              byMembers.getOrDefault(Labels.of(part.labels()), Map.of()), recorded.openOverflow());
     }
   }
 

@@ -104,11 +104,19 @@ public final class EpisodeRecorder implements AnswerListener {
     Episodes episodes = replica.catalog().episodes();
     Episodes.OfQuery recorded = episodes.of(query.id());
     List<Change> changes = new ArrayList<>();
+    List<Episode> refused = new ArrayList<>();
     for (Episode next : known.changes(query.query(), answer, recorded)) {
       Episode kept = recorded.open().containsKey(next.labels()) ? next : episodes.fit(query, next);
-      if (kept != null) {
+      if (kept == null) {
+        refused.add(next);
+      } else {
         changes.add(Change.of(query, kept));
       }
+    }
+    Episode overflow = Overflow.next(query.query(), answer, recorded, refused);
+    if (overflow != null) {
+      Episode kept = recorded.openOverflow() != null ? overflow : episodes.fitOverflow(overflow);
+      changes.add(0, Change.ofOverflow(query, kept));
     }
     return changes;
   }

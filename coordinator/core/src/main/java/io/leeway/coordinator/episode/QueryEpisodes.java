@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryEpisodes {
   /** With more missing than this, a list of them would be too large to keep. */
-  private static final int MAX_EXCUSED = 3_000;
+  static final int MAX_EXCUSED = 3_000;
 
   /**
    * This coordinator has seen a group fire, and not yet seen it clear. That is remembered because a
@@ -118,7 +118,7 @@ final class QueryEpisodes {
         next = end(episode, group == null ? null : group.result(), instantUs);
       } else {
         if (group != null) {
-          see(query, group, episode, instantUs);
+          see(query, group, episode, recorded.openOverflow(), instantUs);
         }
         next = keepOpen(episode, sightings.get(labels), group, instantUs);
       }
@@ -153,7 +153,12 @@ final class QueryEpisodes {
     return seen.recorded(firedUs);
   }
 
-  private void see(Query query, Answer.Group group, @Nullable Episode episode, long instantUs) {
+  private void see(
+      Query query,
+      Answer.Group group,
+      @Nullable Episode episode,
+      @Nullable Episode overflow,
+      long instantUs) {
     Labels labels = Labels.of(group.labels());
     Result result = group.result();
     Sighting seen = sightings.get(labels);
@@ -168,6 +173,10 @@ final class QueryEpisodes {
           query.tolerance().isNone() ? MissingMembers.NONE : result.coverage().missing();
       boolean omits = missing.count() > MAX_EXCUSED;
       Map<String, Set<String>> excused = omits ? Map.of() : missing.byValue();
+      if (overflow != null && (episode == null || !episode.isOpen())) {
+        // The group may have fired before, through a member that has been missing since.
+        excused = inBoth(excused, overflow.excused());
+      }
       sightings.put(
           labels,
           new Sighting(group.labels(), instantUs, excused, excused, omits, episode != null));
@@ -210,11 +219,11 @@ final class QueryEpisodes {
   }
 
   /** A time that a wrong clock has recorded must not stop an alert from starting or ending. */
-  private static boolean isBefore(long recordedUs, long instantUs, long nowUs) {
+  static boolean isBefore(long recordedUs, long instantUs, long nowUs) {
     return recordedUs < instantUs || recordedUs > nowUs + CatalogTimes.WRONG_EPISODE_US;
   }
 
-  private static Map<Labels, Answer.Group> groupsOf(Query query, Answer answer) {
+  static Map<Labels, Answer.Group> groupsOf(Query query, Answer answer) {
     Map<Labels, Answer.Group> groups = new TreeMap<>();
     if (!query.expression().hasLabels() && answer.members() > 0) {
       groups.put(Labels.NONE, new Answer.Group(Collections.emptySortedMap(), answer.result()));
@@ -224,12 +233,12 @@ final class QueryEpisodes {
     return groups;
   }
 
-  private static boolean hidesGroups(Answer answer) {
+  static boolean hidesGroups(Answer answer) {
     return answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED;
   }
 
   /** Of a group that the answer does not have. */
-  private static boolean hasNoMembers(Labels labels, Answer answer) {
+  static boolean hasNoMembers(Labels labels, Answer answer) {
     if (hidesGroups(answer)) {
       return answer.members() == 0
           && (answer.reason() == Reason.NO_MEMBERS || answer.reason() == Reason.NO_SERIES);
@@ -242,8 +251,7 @@ final class QueryEpisodes {
   }
 
   /** A result without members, as of a suspended query, says nothing of who has reported. */
-  private static Map<String, Set<String>> stillMissing(
-      Map<String, Set<String>> excused, Result result) {
+  static Map<String, Set<String>> stillMissing(Map<String, Set<String>> excused, Result result) {
     return excused.isEmpty() || result.members() == 0
         ? excused
         : inBoth(excused, result.coverage().missing().byValue());

@@ -93,10 +93,10 @@ class AlertDecidersTest {
     Episode episode = Episode.after(null, value.labels().toMap(), 0, Map.of());
     decide(0, List.of(value));
 
-    deciders.follow(Map.of(value.labels(), episode));
+    deciders.follow(Map.of(value.labels(), episode), null);
     assertThat(decide(1, List.of(value)).result().alert()).isEqualTo(AlertState.UNKNOWN);
 
-    deciders.follow(Map.of());
+    deciders.follow(Map.of(), null);
     assertThat(decide(2, List.of(value)).result().alert()).isEqualTo(AlertState.CLEAR);
   }
 

@@ -103,7 +103,7 @@ class EpisodeRacesTest {
 
   @Test
   void aPageForWhichTheCatalogHasNoRoomOutlastsSilenceAndARestart() {
-    ScriptedCluster cluster = fireWithoutRoomAndRestart();
+    ScriptedCluster cluster = fireWithoutRoomAndRestart(Set.of());
 
     beat(cluster, Set.of("b"), false);
     assertThat(cluster.openEpisodes()).isEmpty();
@@ -114,9 +114,72 @@ class EpisodeRacesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 402: only the coordinators that saw it fire know of such an episode")
   void anAlertForWhichTheCatalogHasNoRoomIsUnknownAfterARestart() {
-    assertThat(beat(fireWithoutRoomAndRestart(), Set.of("b"), false)).isEqualTo(UNKNOWN);
+    ScriptedCluster cluster = fireWithoutRoomAndRestart(Set.of("z"));
+
+    assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
+    assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
+
+    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+    cluster.restart(0);
+    assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(CLEAR);
+  }
+
+  /** With little room, the later episode is kept without its list of the excused. */
+  @ParameterizedTest
+  @CsvSource({"1, 'b, z'", "4, b"})
+  void aLaterEpisodeDoesNotExcuseTheServerOfOneThatHadNoRoom(int deleted, String awaited) {
+    ScriptedCluster cluster = fireWithoutRoomAndRestart(Set.of("z"));
+    cluster.deleteFloods(deleted);
+    beat(cluster, Set.of("b", "z"), true);
+    assertThat(cluster.openEpisodes()).isNotEmpty();
+
+    assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
+    assertThat(waitingFor(cluster)).isEqualTo(awaited);
+
+    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+    assertThat(cluster.page()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 403: the labels of a page for which the catalog has no room are not kept")
+  void aPageForWhichTheCatalogHasNoRoomOutlastsAlertmanagersRestart() {
+    ScriptedCluster cluster = fireWithoutRoomAndRestart(Set.of("z"));
+    cluster.restartAlertmanager();
+    beat(cluster, Set.of("b", "z"), false);
+
+    assertThat(cluster.page()).isNotNull();
+  }
+
+  @Test
+  void aPageOutlastsTheCrashOfTheOnlyCoordinatorThatHeardItsServer() {
+    ScriptedCluster cluster = fireAtOneCoordinatorThatThenCrashes();
+
+    beat(cluster, Set.of("b"), false);
+    assertThat(waitingFor(cluster)).isEqualTo("b");
+
+    beat(cluster, Set.of(), false);
+    assertThat(cluster.page()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 402: a firing is answered before its episode has been written")
+  void anAlertIsUnknownAfterTheCrashOfTheOnlyCoordinatorThatHeardItsServer() {
+    assertThat(beat(fireAtOneCoordinatorThatThenCrashes(), Set.of("b"), false)).isEqualTo(UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"max, ''", "sum, ''", "max, for 3s", "sum, for 3s"})
+  void withoutRoomNoAlertIsClearWhileAServerThatMadeItFireIsSilent(String aggregate, String wait) {
+    int owed = 0;
+    for (int seed = 0; seed < HISTORIES / 4; seed++) {
+      History history = new History(seed, aggregate, wait);
+      history.fillCatalog();
+      IntStream.rangeClosed(1, 60).forEach(history::play);
+      history.recover();
+      owed += history.beatsOwedToTheSilent;
+    }
+    assertThat(owed).as("beats at which only a silent server held it").isGreaterThan(HISTORIES / 4);
   }
 
   @ParameterizedTest
@@ -132,12 +195,21 @@ class EpisodeRacesTest {
     assertThat(owed).as("beats at which only a silent server held a page").isGreaterThan(HISTORIES);
   }
 
-  private static ScriptedCluster fireWithoutRoomAndRestart() {
+  private static ScriptedCluster fireWithoutRoomAndRestart(Set<String> dead) {
     ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
     cluster.fillCatalog();
-    beat(cluster, Set.of(), true);
+    beat(cluster, dead, true);
     cluster.restart(0);
     cluster.restart(1);
+    return cluster;
+  }
+
+  private static ScriptedCluster fireAtOneCoordinatorThatThenCrashes() {
+    ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
+    cluster.nextBeat();
+    cluster.node(0).answer(Set.of(), true);
+    cluster.node(0).send();
+    cluster.restart(0);
     return cluster;
   }
 
@@ -179,6 +251,7 @@ class EpisodeRacesTest {
     private final List<Set<String>> blamed = List.of(new TreeSet<>(), new TreeSet<>());
 
     private int beatsOwedToTheSilent;
+    private boolean hasRoom = true;
 
     History(int seed, String aggregate, String wait) {
       String text = "%s(load) > 500 %s tolerate 3 missing".formatted(aggregate, wait);
@@ -187,6 +260,11 @@ class EpisodeRacesTest {
       this.isMax = aggregate.equals("max");
       this.cluster = new ScriptedCluster(text, SERVERS.size() + 1);
       SERVERS.forEach(server -> values.put(server, 10));
+    }
+
+    void fillCatalog() {
+      cluster.fillCatalog();
+      hasRoom = false;
     }
 
     void play(int beat) {
@@ -211,8 +289,12 @@ class EpisodeRacesTest {
       cluster.node(1 - first).send();
       if (!culprits.isEmpty()) {
         String when = "%s, beat %d: %s at fault".formatted(name, beat, culprits);
-        assertThat(cluster.openEpisodes()).as(when).isNotEmpty();
-        assertThat(cluster.page()).as(when).isNotNull();
+        if (hasRoom) {
+          assertThat(cluster.openEpisodes()).as(when).isNotEmpty();
+          assertThat(cluster.page()).as(when).isNotNull();
+        } else {
+          assertThat(cluster.hasOverflowed()).as(when).isTrue();
+        }
         beatsOwedToTheSilent += silent.containsAll(culprits) ? 1 : 0;
       }
       if (happens(0.1)) {
@@ -229,6 +311,11 @@ class EpisodeRacesTest {
       }
       assertThat(cluster.node(0).state()).as(name).isEqualTo(CLEAR);
       assertThat(cluster.openEpisodes()).as(name).isEmpty();
+      assertThat(cluster.hasOverflowed()).as(name).isFalse();
+      if (!hasRoom) {
+        // A page without an episode does not know that the dead server was dead before it began.
+        beat(cluster, Set.of(), false);
+      }
       assertThat(cluster.page()).as(name).isNull();
     }
 

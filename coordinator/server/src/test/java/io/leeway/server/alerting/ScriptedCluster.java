@@ -102,19 +102,29 @@ final class ScriptedCluster {
     page = new AlertmanagerAlert(labels, annotations, now, now.plus(Reconciler.PAGE_VALIDITY));
   }
 
-  /** Other alerts of the same token take all of its room, with episodes of 500 bytes. */
+  /** Other alerts of the same token take all of its room, with episodes of 10,000 bytes. */
   void fillCatalog() {
-    for (int thousand = 0; thousand < 6; thousand++) {
-      String id = "Flood" + thousand;
+    for (int sixth = 0; sixth < 6; sixth++) {
+      String id = "Flood" + sixth;
       write(new Command.PutQuery(id, Query.parse("max(load) by (site) > 1")));
       StandingQuery flood = requireNonNull(node(0).replica.catalog().queries().get(id));
       write(
           new RecordEpisodes(
-              IntStream.range(0, 1_000)
-                  .mapToObj(site -> new TreeMap<>(Map.of("site", "%0264d".formatted(site))))
+              IntStream.range(0, 50)
+                  .mapToObj(
+                      site -> new TreeMap<>(Map.of("site", "%04d".formatted(site).repeat(2_441))))
                   .map(group -> Change.of(flood, Episode.after(null, group, nowUs, Map.of())))
                   .toList()));
     }
+  }
+
+  /** Each frees a sixth of the token's room. */
+  void deleteFloods(int count) {
+    IntStream.range(0, count).forEach(flood -> write(new Command.DeleteQuery("Flood" + flood)));
+  }
+
+  boolean hasOverflowed() {
+    return node(0).replica.catalog().episodes().of(ID).openOverflow() != null;
   }
 
   void restartAlertmanager() {

@@ -88,6 +88,12 @@ final class ExporterFleet {
     pages.put(server, page);
   }
 
+  /** Its input fails until it is shown another page. */
+  void stopShowing(SourceHost server) {
+    pages.remove(server);
+    server.failInput();
+  }
+
   void declare(Metric metric) {
     writes.submit(
         new Command.DeclareMetric(metric),

@@ -1,0 +1,73 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Episodes;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** More groups of one alert fire, and fall silent, than the catalog keeps episodes for. */
+class EpisodeOverflowTest {
+  private static final int VOLUMES = 100;
+  private static final int SERVERS_WITH_ROOM = 20;
+
+  private final ExporterFleet fleet = new ExporterFleet(2);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"used > 90", "max by (instance, volume) (used) > 90"})
+  void aGroupWithoutRoomIsAwaitedAfterARestart(String condition) {
+    List<SourceHost> servers =
+        IntStream.range(0, SERVERS_WITH_ROOM + 3)
+            .mapToObj(index -> fleet.addServer("s" + index, index % 2 == 0 ? "a" : "b"))
+            .toList();
+    servers.forEach(server -> fleet.show(server, "used", "volume", Map.of("root", 1.0)));
+    SourceHost last = servers.get(SERVERS_WITH_ROOM);
+    SourceHost dead = servers.get(SERVERS_WITH_ROOM + 1);
+    fleet.put("full", condition + " tolerate 22 missing");
+    fail(dead);
+    for (SourceHost server : servers.subList(0, SERVERS_WITH_ROOM + 1)) {
+      fleet.show(server, "used", "volume", fullVolumesOf(server));
+      fleet.runBeats(2);
+      fail(server);
+    }
+    assertThat(episodes().open()).hasSize(SERVERS_WITH_ROOM * VOLUMES);
+
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    servers.subList(0, SERVERS_WITH_ROOM).forEach(this::recover);
+    fleet.runBeats(10);
+    assertThat(episodes().open()).isEmpty();
+    assertThat(fleet.latest("full").result().alert()).isEqualTo(AlertState.UNKNOWN);
+
+    recover(last);
+    fleet.runBeats(3);
+    assertThat(fleet.latest("full").result().alert()).isEqualTo(AlertState.CLEAR);
+    assertThat(episodes().openOverflow()).isNull();
+  }
+
+  private static Map<String, Double> fullVolumesOf(SourceHost server) {
+    return IntStream.range(0, VOLUMES)
+        .boxed()
+        .collect(Collectors.toMap(volume -> server + "-" + volume, volume -> 95.0));
+  }
+
+  private void fail(SourceHost server) {
+    fleet.stopShowing(server);
+    fleet.runBeats(1);
+  }
+
+  private void recover(SourceHost server) {
+    fleet.show(server, "used", "volume", Map.of("root", 1.0));
+  }
+
+  private Episodes.OfQuery episodes() {
+    return fleet.world.coordinators().get(0).coordinatorApi().catalog().episodes().of("full");
+  }
+}
