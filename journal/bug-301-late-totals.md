@@ -21,3 +21,12 @@ for 100. Now a delta that follows a gap, and is no less than all before it, star
 (`OtlpSendersTest.aTotalThatACallbackFindsAgainIsNotOneStepsDelta`). With that, no answer about the real SDK was wrong. The exact reference now has late totals
 from OTLP and StatsD.
 It passed 460 such histories, and failed within seven when any of five fixes of bugs 301, 305, 310 and 311 was taken out. The audit's five checks of inputs passed.
+
+**A second attack** lost and found a total twice. The first whole total had been added to the deltas, so the second was less than their sum, and a true rate of 100 was bounded at 202,000.
+A delta after a gap is now compared with those since the last that may have been a whole total (`OtlpDeltasTest.aTotalIsNotOneStepsDeltaHoweverOftenItIsFoundAgain`).
+That alone would never bound equal deltas with gaps between them, as of rare events or of an SDK that dates a delta from its first event. So a delta that equals the one before is still compared with all of them,
+which `rareEventsAreNotTakenForATotalThatIsFoundAgain` and `steadyDeltasThatStartLateAreNotTakenForATotalThatIsFoundAgain` show.
+
+**One case is open.** An idle total that is sent in only one collection each time that it is found gives just such equal deltas. `anIdleTotalThatIsSentOnceAfterEachRestartIsNoRise` is expected to fail.
+
+The review also read the replacement of the exact reference. Its old seeds draw what they drew, and keep their limits. Their reliable sender now promises whole collections, and the new histories do not.

@@ -16,3 +16,5 @@ are being read (`FeedConfig.gainsMetricsUnread`).
 the metric unknown (`OtlpSendersTest.aGaugeThatCouldNotBeReadIsNotPassedOver`). The library's counters and histograms dropped amounts such as NaN, and now start
 their windows again (`InstrumentsTest.anAmountThatCannotBeCountedLeavesItsMetricUnknownForASample`). A callback of the real SDK for Java that threw left its
 metric unknown. NaN on an exporter's page still means what it does in Prometheus.
+
+**A second attack** read the paths of NaN through OTLP and the library, and found no wrong value. One NaN costs its whole metric on that server, and no other metric, for as long as it is sent. The changelog now says so.

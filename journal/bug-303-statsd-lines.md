@@ -20,3 +20,6 @@ test in `StatsdTotalsTest`.
 OTLP had the same fault as StatsD. A request that could not be read was refused and forgotten, a second request in one body was dropped, and a sum with no
 temporality was taken to be cumulative. Each is now unknown (`OtlpSendersTest.aRequestThatCannotBeReadMayHaveHadAnyMetric` and
 `aSumThatDoesNotSayWhetherItIsOfDeltasIsUnknown`).
+
+**A second attack** found that a POST with no body, as a check of the port's health may send, made all of a server's series unknown and emptied OTLP's windows. It can have had no metric, and now costs nothing
+(`OtlpSendersTest.aRequestWithoutABodyHadNoMetric`). Tags that alternate, sampled changes and negative counts held, by reading. The three tests whose inputs were replaced keep every assertion.

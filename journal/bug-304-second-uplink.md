@@ -17,5 +17,11 @@ tunnels and containers. Default routes on both an interface and one above it cou
 (`HostInputTest.aDefaultRouteOnAnInterfaceAndOnOneAboveItIsNotCountedTwice`). A further next hop on the card beneath a counted VLAN was not noticed, so a card beneath counts as another way out if it has
 routes of its own (`aCardWithRoutesOfItsOwnMayBeAnUplinkBesideTheVlanAboveIt`).
 
-**One case is open.** A further next hop on a veth, beside a counted card, looks in `/proc` and `/sys` just like the interface of a container. Asking every host of containers for
+**A second attack** took up the case that had been given up: a further next hop on a veth, beside a counted card, which looks in `/proc` and `/sys` just like the interface of a container.
+But the kernel gives a connected socket the address of the next hop that it chooses. So on a host with such interfaces, `NextHops` connects 64 UDP sockets to unused addresses at each sample, sends nothing, and sees which
+interfaces they are given (`aVirtualUplinkIsNoticedByTheAddressesThatTheKernelSendsFrom`). A real kernel with two next hops gave both.
+
+**One case is open.** A route that fixes its source address gives every socket the same one. Asking every host of containers for
 `interfaces` would cost far more than so rare a layout does. `aVirtualUplinkBesideACardIsNotLeftOut` is expected to fail.
+
+The test's bond member that was given a link to its master is as strict as before: every real member has one.

@@ -22,3 +22,6 @@ mark a collection's end. Holding every collection back would make every answer o
 **Attack.** The exact reference now requires every delta that is sent to count, however late. The real SDK for Java sent deltas every 2 s, with one series that
 rose only every 7 s. That metric was never bounded without `whole_collections`, and was bounded and right at all 45 beats with it. Busy deltas, and cumulative
 metrics, were always bounded without it.
+
+**A second review** agrees that the open case cannot be mended. Until the late part arrives, the agent has heard exactly what a sender without that series would have sent, for which it must answer.
+No wait is long enough for every delay. With default settings, busy deltas stay bounded, also when their SDK starts each at its first event, and deltas that are often idle do not, as the cost says.

@@ -21,3 +21,5 @@ with a `window` of 5 s. A slower exporter needs a longer window or a looser boun
 Micrometer, and the library's sampler, where one slow gauge bounded a rate at two thirds of the truth
 (`HostTroubleTest.aSlowInstrumentMayHaveBeenReadAtAnyTimeWhileItLasted`). A page that said `Error 503 Service Unavailable` passed for a sample. All are mended.
 The exact reference now has slow, stale and foreign pages. The tutorial, the nginx example and the comparison with Prometheus still pass.
+
+**A second attack** read `Rate`'s doubt and the means of `Moments`, and found no wrong value. With the default `window`, a gauge's rate from an exporter that takes over 50 ms is never known. The log and the changelog say so.

@@ -15,3 +15,5 @@ as after a restart.
 
 **Attack.** A later change of tests had switched this fix off by mistake, so that its test failed. It is restored. A review of a reload that fails at each of
 its steps found nothing, and real daemons kept their windows.
+
+**A second review** checked that the restored code is exactly what had been switched off. No other commit of this round that replaced a check changed a file outside the tests, the test tools and the journal.

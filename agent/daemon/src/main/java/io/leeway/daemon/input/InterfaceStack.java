@@ -55,6 +55,12 @@ final class InterfaceStack {
     return others.stream().sorted().toList();
   }
 
+  /** Returns those of some interfaces that are neither counted nor above a counted one. */
+  List<String> besides(Collection<String> counted, Collection<String> names) throws IOException {
+    Set<String> covered = andAllAbove(counted);
+    return names.stream().filter(name -> !covered.contains(name)).toList();
+  }
+
   /** Leaves out each interface whose traffic also crosses another of them, beneath it. */
   List<String> lowest(List<String> names) throws IOException {
     Set<String> lowest = new LinkedHashSet<>(names);

@@ -53,8 +53,10 @@ final class Arrivals {
       heardAtUs = arrival.atUs();
     }
     Outcome outcome = judge(data);
-    if (outcome == Outcome.NEW && !(kind == Kind.DELTA && data.hasStart())) {
-      outcome = judgeByConnection(data, arrival);
+    if ((outcome == Outcome.NEW || outcome == Outcome.MISSED)
+        && !(kind == Kind.DELTA && data.hasStart())
+        && showsTwoByConnection(data, arrival)) {
+      outcome = Outcome.CONFLICT;
     }
     if (outcome != Outcome.OLD) {
       if (data.timeNs() > latestNs()) {
@@ -103,23 +105,23 @@ final class Arrivals {
   }
 
   /**
-   * Tells senders apart unless they give both a start time and their process, since workers that
-   * were forked share either. One sender never goes back to an older connection. A new connection
-   * may be a second sender's, unless it gives one of the two and has long used a new connection for
-   * each request.
+   * Workers that were forked may share both their start time and the name of their process. One
+   * sender never goes back to an older connection, though a collector that passes on both may do so
+   * now and then. A new connection may be a second sender's, unless it gives one of the two and has
+   * long used a new connection for each request.
    */
-  private Outcome judgeByConnection(DataPoint data, Arrival arrival) {
+  private boolean showsTwoByConnection(DataPoint data, Arrival arrival) {
     long before = connection;
+    boolean mayGoBack = keepsConnection && data.hasStart() && arrival.namesItsProcess();
     connection = arrival.connection();
     if (before == 0 || keepsConnection) {
       distrustsConnectionsUntilUs = arrival.atUs() + maxSilenceUs;
     }
     keepsConnection = connection == before;
-    boolean isInQuestion =
-        before != 0 && !keepsConnection && !(data.hasStart() && arrival.namesItsProcess());
+    boolean isInQuestion = before != 0 && !keepsConnection;
     boolean isNameless = !data.hasStart() && !arrival.namesItsProcess();
     mayBeOfAnotherSender = isInQuestion && arrival.atUs() <= distrustsConnectionsUntilUs;
-    return isInQuestion && (connection < before || isNameless) ? Outcome.CONFLICT : Outcome.NEW;
+    return isInQuestion && ((connection < before && !mayGoBack) || isNameless);
   }
 
   private Outcome judge(DataPoint data) {

@@ -69,7 +69,9 @@ final class OtlpServer implements AutoCloseable {
       if (!exchange.getRequestMethod().equals("POST")) {
         reply(exchange, HTTP_BAD_METHOD, TEXT, "use POST");
       } else if (!type.equals(PROTOBUF) && !type.equals(JSON)) {
-        streams.onRequestUnread(Unknown.MALFORMED, Clock.SYSTEM.monotonicUs());
+        if (mayHaveBody(exchange)) {
+          streams.onRequestUnread(Unknown.MALFORMED, Clock.SYSTEM.monotonicUs());
+        }
         reply(exchange, HTTP_UNSUPPORTED_TYPE, TEXT, "send " + PROTOBUF + " or " + JSON);
       } else {
         handleMetrics(exchange, type);
@@ -116,6 +118,14 @@ final class OtlpServer implements AutoCloseable {
   private static MetricsData parseProtobuf(byte[] body) throws IOException {
     new RequestSize().countEncoded(body, MetricsData.getDescriptor());
     return DiscardUnknownFieldsParser.wrap(MetricsData.parser()).parseFrom(body);
+  }
+
+  private static boolean mayHaveBody(HttpExchange exchange) {
+    try {
+      return bodyOf(exchange).read() >= 0;
+    } catch (IOException e) {
+      return true;
+    }
   }
 
   private static InputStream bodyOf(HttpExchange exchange) throws IOException {

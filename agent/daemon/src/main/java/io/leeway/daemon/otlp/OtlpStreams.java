@@ -136,7 +136,8 @@ final class OtlpStreams {
   synchronized List<String> problems(long nowUs) {
     List<String> problems = new ArrayList<>(refusals);
     if (refusals.stream().anyMatch(refusal -> refusal.endsWith(Unknown.AMBIGUOUS.explanation()))) {
-      problems.add("senders may share a resource: give each process its own service.instance.id");
+      problems.add(
+          "senders may share a resource: give each process its own service.instance.id, and have it send by one connection");
     }
     if (refusals.stream()
         .anyMatch(refusal -> refusal.endsWith(Unknown.INPUT_FAILED.explanation()))) {
@@ -276,15 +277,14 @@ final class OtlpStreams {
       return null;
     }
     stream.onNewData(data, requestTimeNs, arrival.atUs());
-    if (outcome == Arrivals.Outcome.NEW && data.hasValue()) {
-      point.take(data);
+    boolean isTaken = outcome == Arrivals.Outcome.NEW && data.hasValue();
+    if (isTaken) {
+      point.take(data, followsGap);
       points.reweigh(stream.name(), id);
     }
     boolean hidesReset = followsRestart && point.seemsToGoOn();
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;
-    // An SDK that has lost sight of a callback's total sends all of it as the next delta.
-    boolean mayRepeatTotal = followsGap && point.mayBeWholeTotal();
-    if (hidesReset || losesSample || mayRepeatTotal) {
+    if (hidesReset || losesSample || (isTaken && point.mayBeWholeTotal())) {
       stream.restartWindows();
     }
     boolean isOfTwoTotals = followsNoRestart && point.hasFallen();

@@ -45,6 +45,9 @@ final class Point {
   /** More than OpenTelemetry's 160 buckets for each sign, with some changes of scale. */
   private static final int MAX_PARTS = 1_000;
 
+  /** The share of a total by which the sum of its rounded deltas may exceed it. */
+  private static final double ROUNDING = 1e-9;
+
   private static final int BYTES = 500;
   private static final int BYTES_PER_PART = 300;
   private static final String QUANTILE = "quantile";
@@ -58,8 +61,14 @@ final class Point {
   private @Nullable Unknown problem;
   private boolean seemsToGoOn;
   private boolean hasFallen;
+  private boolean followsGap;
   private boolean mayBeWholeTotal;
   private boolean isNew = true;
+
+  /** The sum of a sum's deltas, from the last that may have been a whole total. */
+  private double sinceWholeTotal;
+
+  private double lastDelta;
 
   Point(MetricStream stream, Labels labels, long maxSilenceUs) {
     this.stream = stream;
@@ -72,7 +81,8 @@ final class Point {
     return problem;
   }
 
-  void take(DataPoint data) {
+  void take(DataPoint data, boolean afterGap) {
+    followsGap = afterGap;
     seemsToGoOn = false;
     hasFallen = false;
     mayBeWholeTotal = false;
@@ -89,7 +99,10 @@ final class Point {
     return hasFallen;
   }
 
-  /** Whether the latest data point is a sum's delta that is no less than all before it together. */
+  /**
+   * Whether the latest data point is a sum's delta that follows a gap, and is no less than all
+   * those since the last such. An SDK that has lost sight of a callback's total sends all of it.
+   */
   boolean mayBeWholeTotal() {
     return mayBeWholeTotal;
   }
@@ -98,7 +111,13 @@ final class Point {
     double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
     boolean isRise = number >= 0 && Double.isFinite(number);
     expect((data.hasAsInt() || data.hasAsDouble()) && (isRise || !isOfDeltas()));
-    mayBeWholeTotal = isOfDeltas() && number > 0 && number >= valueOf(Part.NUMBER).number;
+    if (isOfDeltas()) {
+      // Equal deltas, as of rare events, would otherwise each pass for the total before.
+      double least = number == lastDelta ? valueOf(Part.NUMBER).number : sinceWholeTotal;
+      mayBeWholeTotal = followsGap && number > 0 && number >= least * (1 - ROUNDING);
+      sinceWholeTotal = mayBeWholeTotal ? number : sinceWholeTotal + number;
+      lastDelta = number;
+    }
     put(Part.NUMBER, number);
   }
 

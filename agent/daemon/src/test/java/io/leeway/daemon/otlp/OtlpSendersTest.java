@@ -14,6 +14,7 @@ import io.opentelemetry.proto.metrics.v1.NumberDataPoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -254,7 +255,8 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  @ExpectedToFail("Bug 305: workers that give one process and one start time pass for one sender")
+  @ExpectedToFail(
+      "Bug 305: workers that give one process and keep no connection pass for one sender")
   void workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender() throws IOException {
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 160; timeS += 2) {
@@ -281,6 +283,59 @@ class OtlpSendersTest extends OtlpFixture {
     assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
     pushAfter(5, "a", startedAt(timeS, counter(DELTA, timeS + 5, 500)));
     assertThat(probe.read(rate)).isEqualTo("100.0");
+  }
+
+  /** Workers that are forked together collect within moments of each other, in either order. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workersThatInheritTheirIdAndTheirStartTimeAreToldApartByConnectionsThatTheyKeep(
+      boolean collectTogether) throws IOException {
+    probe.want(DEPTH);
+    publishAfter(10);
+    for (int timeS = 100; timeS < 160; timeS += 4) {
+      String first = startedAt(1, gauge(timeS, "x", 500));
+      String second = startedAt(1, gauge(timeS + 2, "x", 10));
+      if (collectTogether) {
+        second = second.replace(timeS + 2 + "000000000", timeS + "001000000");
+      }
+      for (int worker : collectTogether && timeS % 8 == 0 ? List.of(2, 1) : List.of(1, 2)) {
+        connection = worker;
+        take(parse("a", worker == 1 ? first : second), probe.nowUs);
+        publishAfter(collectTogether ? 0 : 2);
+        assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
+      }
+      publishAfter(collectTogether ? 4 : 0);
+      assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
+    }
+    for (int timeS = 160; timeS < 190; timeS += 2) {
+      pushAfter(2, "a", startedAt(1, gauge(timeS, "x", 10)));
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("10.0");
+  }
+
+  /** A collector's pool of connections does this now and then. */
+  @Test
+  void aNamedSenderThatChangesItsConnectionLosesOneCollection() throws IOException {
+    probe.want(DEPTH);
+    for (int timeS = 100; timeS < 220; timeS += 5) {
+      connection = 1 + timeS / 30 % 2;
+      pushAfter(5, "a", startedAt(1, gauge(timeS, "x", 10)));
+      if (timeS > 120) {
+        assertThat(probe.read(DEPTH)).isEqualTo(timeS % 30 == 0 ? "INPUT_FAILED" : "10.0");
+      }
+    }
+  }
+
+  /** A check of the port's health sends this. */
+  @Test
+  void aRequestWithoutABodyHadNoMetric() throws IOException {
+    probe.want(DEPTH);
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+      assertThat(post(server, "text/plain", new byte[0])).isEqualTo(415);
+    }
+    probe.nowUs = Clock.SYSTEM.monotonicUs();
+    begin(2, "a", gauge(100, "x", 1));
+    assertThat(probe.read(DEPTH)).isEqualTo("1.0");
   }
 
   @Test

@@ -1,0 +1,65 @@
+package io.leeway.daemon.otlp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.expression.ServerExpression;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Deltas that follow a gap, which may be rises or a callback's whole total. */
+class OtlpDeltasTest extends OtlpFixture {
+  @Test
+  void aTotalIsNotOneStepsDeltaHoweverOftenItIsFoundAgain() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    int total = 1_000_000;
+    for (int timeS = 100; timeS < 300; timeS += 5, total += 500) {
+      boolean followsRestart = timeS % 50 == 0;
+      int startS = timeS - (followsRestart ? 3 : 5);
+      pushAfter(5, "a", startedAt(startS, counter(DELTA, timeS, followsRestart ? total : 500)));
+      if (timeS >= 150) {
+        assertThat(probe.read(rate)).isEqualTo(followsRestart ? "WINDOW_FILLING" : "100.0");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 301: an idle total that is found again and again looks like equal deltas")
+  void anIdleTotalThatIsSentOnceAfterEachRestartIsNoRise() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    for (int timeS = 100; timeS < 150; timeS += 5) {
+      pushAfter(5, "a", startedAt(timeS - 3, counter(DELTA, timeS, 1_000_000)));
+    }
+    assertThat(probe.read(rate)).isNotEqualTo("200000.0");
+  }
+
+  /** Some SDKs date a delta from its first event, which leaves a gap before every one. */
+  @Test
+  void steadyDeltasThatStartLateAreNotTakenForATotalThatIsFoundAgain() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 5);
+    probe.want(rate);
+    for (int timeS = 100; timeS < 150; timeS += 5) {
+      pushAfter(5, "a", startedAt(timeS - 4, counter(DELTA, timeS, 5)));
+    }
+    assertThat(probe.read(rate)).isEqualTo("1.0");
+  }
+
+  @Test
+  void rareEventsAreNotTakenForATotalThatIsFoundAgain() throws IOException {
+    startAgainWith(new Senders(true, timeNs -> true));
+    ServerExpression rate = rateOf("hits_total", 20);
+    probe.want(rate);
+    for (int timeS = 100; timeS < 300; timeS += 5) {
+      if (timeS % 20 == 0) {
+        pushAfter(5, "a", startedAt(timeS - 5, counter(DELTA, timeS, 1)), gauge(timeS, "x", 1));
+      } else {
+        pushAfter(5, "a", gauge(timeS, "x", 1));
+      }
+      if (timeS >= 150) {
+        assertThat(probe.read(rate)).endsWith("0.05");
+      }
+    }
+  }
+}
