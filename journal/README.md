@@ -282,3 +282,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
 | [740](bug-740-relabelled-between-beats.md) | A relabelled server counted under its old labels between beats. |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
+| [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |

@@ -38,3 +38,6 @@ Eight seconds after the upgrade every query was bounded at its true value.
 
 **What no design can mend.** A coordinator that is alone cannot tell its own wrong clock from an earlier one. If its clock is ahead, or is behind in a cluster of one,
 maintenance windows end early, and their servers count as missing. If it has answered for the future it must be restarted, since it gives no answer that is older than its last.
+
+**A second attack** looked for a healthy cluster that would now pass for frozen. A change of the lease is complete only after any start that the old lease gave. After a whole outage, one real coordinator of two
+returned alone, and within eight seconds it had enrolled a new server and bounded its sum. It found nothing.

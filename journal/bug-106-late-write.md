@@ -25,11 +25,18 @@ A deadline in each write was the alternative. It trusts two clocks, and a client
 Seven kinds of plain write were then held by each of two real coordinators in turn, both with a retry under the same key and with none, and none undid a later write.
 Beside a coordinator of bbc28c73, keys still protected all but loads of the inventory, which need version 6.
 
-**What is left.** A plain request without `Leeway-After-Sequence` does not say when it was sent. If a proxy holds it, or its client gives it up and the coordinator does not see the connection close, only its key
-protects later writes, for 100,000 writes. No design can do better: such a request is the same, byte for byte, as an honest new one, and only a list of every key ever used could tell them apart.
+**A second attack** checked the claim that nothing could stop a plain try that a proxy delivers once its key is forgotten. The claim was wrong. It would take a list of every key to accept
+all new writes too, but to refuse all late ones takes only a Bloom filter. `UndatedKeys` keeps one for each token, of the writes that had a key and no `Leeway-After-Sequence`. A write that is in it, and
+whose outcome is forgotten, gets a 409. The attack also removed the check for a closed connection, and the test of an abandoned write failed as it should.
+
+**What is left.** If no try of a plain write was ever made, or it has no key, the catalog has never heard of it. When a proxy delivers it, it is the same, byte for byte, as an honest new write, and arrives in the same state.
+Only refusing every write without the header could stop it, and that would end plain HTTP. `ProxiedWritesTest` shows it. Keys from before version 6 are not in the filter.
 
 **Cost.** Version 6 of the log and the snapshot, with up to 480 KB more in a snapshot. A write takes a second round trip and two more log entries if its subject was written since the client's last reply, as for
 a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and more under contention. It gets a 503 if 16 retries all lose to writes of its own token. With 4, 8 and 32 clients
 that wrote one query without a break, that was 0%, 2% and 49% of writes. It also gets one if its connection was idle through 50,000 writes, or its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
 
-**Tests.** `LateWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.
+A filter takes up to 2 MB of a snapshot and 11 MB of heap. It never empties, so it refuses some of its token's new plain writes by mistake: 1 in 50,000 after 100,000 of them, 3% after a million, and 83% after five million.
+The header or a new token avoids that, and the libraries are not affected.
+
+**Tests.** `LateWritesTest`, `ProxiedWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.

@@ -13,3 +13,7 @@ An overtaken load was also told `conflict`, which promises that nothing has chan
 **Cost.** One more entry in the log for each load, even one that changes nothing, and a second comparison with the catalog. Of two loads that overlap, the earlier stops.
 
 **Tests.** `LateWritesTest.aLateTryOfALoadCannotUndoALaterLoad`, `aLateTryOfAClearingCannotUndoALaterLoad`, `aLoadOrARestoreThatIsRefusedOvertakesNothing` and `aLoadThatIsOvertakenDoesNotSayThatItChangedNothing`.
+
+**A second attack** found nothing new in version 6. A late try whose key is forgotten is now refused at its `BeginWrite`, [like any plain write](bug-106-late-write.md).
+
+**What is left.** Loads are not kept in order until every coordinator has version 6. A coordinator of version 5 applies the log by its own rules, so no newer one can refuse what it accepts. `UnfinishedUpgradeTest` shows it.

@@ -12,3 +12,6 @@ a ranking had taken meanwhile. And the bound of a user's older query with the pr
 **Cost.** No new query can have the prefix.
 
 **Tests.** `BackupTest.theCoordinatorsOwnRankingsAreNoPartOfIt`, `aUsersOlderQueryWithAReservedIdCanStillBeChanged`, `ServerRankingsTest`, and two in `WriteOrderTest`.
+
+**A second attack** found that the catalog guarded only against the put of a ranking. A coordinator's late deletion of one removed a user's query that a restore had put in its place.
+The catalog now refuses that too: `WriteOrderTest.aLateRemovalOfARankingSparesTheUsersQueryThatHasTakenItsPlace`.

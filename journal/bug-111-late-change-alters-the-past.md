@@ -22,3 +22,5 @@ coordinator, and its client waits for two commits and not one. If the catalog is
 **Attack.** A review found the sibling for queries. A put that is committed late is dated before the last answer to the expression that it replaces, and that
 answer was still served as current after the put was acknowledged. `LatestAnswers.withdraw` now ends it:
 `CatalogTimeTest.aPutThatIsCommittedLateWithdrawsTheAnswerToTheFormerExpression`. Settling itself held in trials with wrong clocks, changing leases and emptied zones.
+
+A second review checked that an answer is also withdrawn when the put arrives in a snapshot, and not when a schema is only corrected.

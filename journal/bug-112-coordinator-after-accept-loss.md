@@ -33,3 +33,5 @@ its history, which can widen its first answers. If a coordinator that is a momen
 
 In the first case the old coordinator now exits, and the other's answers are bounded and true. A coordinator that was cut off from both the catalog and its peers still kept its zones silent,
 since its routes had the higher revision. `UplinkTest.leavesAnOwnerThatIsCutOffFromTheCatalogWhateverItsRevision` shows that, and the rule for routes in doubt mends it.
+
+A second review of that rule checked that a route which is not in doubt never names its sender as a candidate, and that a relay still follows the highest revision when all are in doubt. It found nothing.

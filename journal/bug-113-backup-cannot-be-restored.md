@@ -12,3 +12,5 @@ It found that a backup lacked the [marks of outliers](bug-207-forgotten-outliers
 **Cost.** A backup with the new lists `retired` or `outliers` needs version 6, for the commands `RestoreRetired` and `RestoreOutliers`.
 
 **Tests.** `BackupTest.longQueriesAndRetiredSourcesComeBackAsTheyWere` and `RandomBackupsTest`.
+
+**A second review** read how a restore is judged, begun and repeated, and found only [a gap beside it](bug-110-reserved-rankings.md).

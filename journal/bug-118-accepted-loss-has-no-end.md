@@ -26,4 +26,12 @@ A second loss during one start needs the file a second time.
 ## What an attack found
 
 A member that returned before anything was written after the loss kept its lost writes in a snapshot, and [served them](bug-703-dropped-write-comes-back.md). That is mended.
-If a second loss is accepted on disks that are all older than the first, the two skips can end at the same epoch. Nobody who answers then knows of the first, so keep the lost members stopped.
+
+A second attack accepted two losses on copies of the same old disks. Both skips ended at one epoch, and a member that returned from the first erased what was written after the second.
+Nobody who answers knows of the first loss, so only time can order the two. The leader now takes at least the epoch that `LossEpochs` gives for the date, and its followers take that from it.
+The test is `RollCallTest.aMemberThatReturnsAfterASecondLossOnOlderDisksUndoesNoLaterWrite`. A real member of bbc28c73 rejoined at such an epoch.
+
+## What is left
+
+The first loss still wins if its epoch was ahead of the second's date. That takes a wrong clock, or two earlier losses within a day, each of which skips a day's epochs.
+`thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAhead` shows it. Two such losses on one day also have the same `HistoryId`, so restart the coordinators, as the member's log says.

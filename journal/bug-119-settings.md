@@ -11,3 +11,5 @@
 **Cost.** The command usually reads and writes twice. Until every coordinator has version 6, a change can still be lost.
 
 **Tests.** `LateWritesTest.twoChangesOfDifferentSettingsBothCount`.
+
+**What is left.** A coordinator of version 5 applies the log by its own rules, so no newer one can refuse what it accepts. `UnfinishedUpgradeTest` shows the change that is lost meanwhile.

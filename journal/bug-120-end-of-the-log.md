@@ -26,3 +26,7 @@ and its coordinator sends it again, as it does any append that was lost.
 
 Each session has a second watch. A change of volume costs the writes in flight one retry, and the late ones stay in ZooKeeper. A coordinator of an earlier release knows only the
 first volume, so a catalog must be upgraded before it has had 2,146,483,647 entries.
+
+## What an attack found
+
+Four writers crossed the end of the volume on three members, while each member in turn was restarted, with its folder or without. In six runs every reader had every write, in one order, and all three members started again.

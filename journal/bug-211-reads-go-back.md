@@ -15,3 +15,8 @@ fresh one, or a longer lease, and a restart. It also waited for instants that no
 takes an entry in the log. Plain reads can fail for some seconds after a change of the lease. Until every coordinator has version 6, only beats are kept in order.
 
 **Tests.** `ReadOrderTest` and `ReadInstantsTest`.
+
+**A second attack** tried to flood the log. With two real coordinators, up to 100 readers made some 3,000 reads a second, of beats, of 100 queries with `every 200ms`, of fresh answers and of a query with no members.
+Reads of beats added no entry, and the others at most 86 a second, since a coordinator has one entry in flight. None of 114,000 reads failed or went back. One read failed just after a change of the lease.
+
+**What is left.** Version 5 has no entry for a read, and its coordinators would not wait for one. `ReadInstantsTest.aReadIsRecordedWhileACoordinatorOfVersion5Remains` shows it.

@@ -21,3 +21,6 @@ Each end checks its peer again whenever the authority changes, and breaks the li
 
 In a rotation of three real members and two coordinators, all 412 reads were bounded. Each follower leaves its quorum for a moment, and its leader logs an error for that. If two members get their files
 about 3 s apart their turns can meet, which costs an election.
+
+**A second attack** found that the renewal of a session made a coordinator [report every member as down](bug-820-members-down-after-a-rotation.md). With that mended, three real members and two coordinators went through
+all three steps: 203 writes succeeded, 203 reads were bounded, and the status was healthy after each step.

@@ -21,3 +21,7 @@ filter them, so after the last log came the snapshots and the epochs.
 ## What it cost
 
 Nothing.
+
+## What an attack found
+
+A second review read every place where a member deletes a file, and found nothing.

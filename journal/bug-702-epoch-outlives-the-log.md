@@ -24,3 +24,8 @@ which is a transaction. So whatever a coordinator has seen in an epoch, a majori
 ## What it cost
 
 A write that no coordinator ever saw may be dropped where it used to be kept.
+
+## What an attack found
+
+A second review worked through elections in epochs without a transaction, with some members restarted and with all, and found no write that a coordinator had seen and that could be dropped.
+Real members were upgraded in turn from bbc28c73, killed together, and taken through `accept-loss`. They took writes within four seconds each time, and lost none.

@@ -25,3 +25,7 @@ While its digest differs, a member hangs up on each client at the transaction th
 ## What it cost
 
 A member that must drop the snapshot by which it caught up exits once.
+
+## What an attack found
+
+A second review looked for a healthy member that would now turn clients away or stop. It found none, and members that were restarted or emptied under four writers all served again.

@@ -20,4 +20,11 @@ To wait for a majority to agree would stop a coordinator that can reach only its
 
 ## What it cost
 
-One more read for each session, in the same round trip. A leader of an earlier release may not say, and is believed. So is a member of another ensemble of several, if it has this cluster's certificate.
+One more read for each session, in the same round trip.
+
+## What an attack found
+
+A member of another ensemble of three was still believed, and a write was acknowledged there. One member now names the history only if its ensemble has exactly the addresses that the coordinator was given.
+Otherwise half of those addresses must show the same catalog. The test is `aNewcomerWritesNothingToAnotherEnsembleThatHasOneMembersAddress`.
+
+So a coordinator that knows the members by other names, or uses your own ZooKeeper, must reach half of them when it starts. A new coordinator started on real members of bbc28c73, with one of three stopped.

@@ -9,3 +9,5 @@
 **Cost.** A thread for each attempt that is under way.
 
 **Tests.** `RequestsTest.aRequestIsServedWhileTheCommonPoolIsBusy`. It can fail only with three cores or more, since with fewer the JDK does not use the pool.
+
+**Attack.** A review checked that an attempt which is cancelled still hangs up, as [the order of writes](bug-106-late-write.md) needs, and found nothing.

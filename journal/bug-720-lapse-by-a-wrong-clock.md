@@ -10,3 +10,5 @@ whose clock was ahead, so that beat lay in the future.
 **Test.** `LeaseTest.aLapseWhileTheTimeWasAheadCostsOneBeatOnceItIsRight`.
 
 **Cost.** None.
+
+**Attack.** A review read the fix, and found nothing.

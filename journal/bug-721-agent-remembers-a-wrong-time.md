@@ -10,3 +10,5 @@ which the correction itself gave. One that gave a time far ahead seemed to follo
 **Test.** `ClockSyncTest.timesThatWereFarAheadWidenNoInstantAfterTheyWerePutRight`.
 
 **Cost.** None.
+
+**Attack.** A review read the fix, and found nothing.

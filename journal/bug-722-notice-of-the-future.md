@@ -9,3 +9,5 @@
 **Test.** `HardshipTest.aRelayThatWasToldATimeAheadCausesNoNoticeOfTheFuture`.
 
 **Cost.** Such a spike gives no notice.
+
+**Attack.** A review read the fix, and found nothing.

@@ -266,6 +266,9 @@ public final class Catalog {
    */
   private Outcome applyOrRefuse(Request request, long stampUs) {
     try {
+      if (version >= Versions.V6 && takesUsersQueryForRanking(request)) {
+        return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
+      }
       return request.command() instanceof PutQuery put
           ? put(put, request.ofFirstRelease(), stampUs)
           : apply(request.command(), stampUs);
@@ -273,6 +276,17 @@ public final class Catalog {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
       return Outcome.failed(Kind.INVALID, "it could not be applied: " + e.getMessage());
     }
+  }
+
+  /** A coordinator puts and deletes rankings by its own copy, which may be behind. */
+  private boolean takesUsersQueryForRanking(Request request) {
+    if (request.command() instanceof PutQuery put) {
+      return put.owner().equals(StandingQuery.RANKING_OWNER) && queries.isUsers(put.id());
+    }
+    return request.command() instanceof DeleteQuery delete
+        && request.key().check() == WriteKey.Check.NONE
+        && delete.id().startsWith(StandingQuery.RANKING_PREFIX)
+        && queries.isUsers(delete.id());
   }
 
   private Outcome apply(Command command, long stampUs) {
@@ -362,10 +376,6 @@ public final class Catalog {
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
-    }
-    boolean isUsers = old != null && !old.isAlertRanking();
-    if (version >= Versions.V6 && isUsers && put.owner().equals(StandingQuery.RANKING_OWNER)) {
-      return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
     }
     boolean costsNoMore = version >= Versions.V6 && old != null && old.costsNoLessThan(query);
     String problem = costsNoMore ? null : problemWith(put, ofFirstRelease);

@@ -75,6 +75,12 @@ final class Queries {
     return Collections.unmodifiableSortedMap(byId);
   }
 
+  /** Whether there is such a query, and it is no alert's ranking. */
+  boolean isUsers(String id) {
+    StandingQuery query = byId.get(id);
+    return query != null && !query.isAlertRanking();
+  }
+
   /** Which limit on the number of queries the put would break, or null if none. */
   @Nullable String problemWithCount(PutQuery put) {
     StandingQuery old = byId.get(put.id());

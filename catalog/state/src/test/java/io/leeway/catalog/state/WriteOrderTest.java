@@ -183,6 +183,20 @@ class WriteOrderTest {
     assertThat(apply(new Request("own", ranking))).isEqualTo(Kind.CONFLICT);
   }
 
+  @Test
+  void aLateRemovalOfARankingSparesTheUsersQueryThatHasTakenItsPlace() {
+    String id = StandingQuery.RANKING_PREFIX + "q";
+    apply(new Request("own", new PutQuery(id, put("5%").query(), StandingQuery.RANKING_OWNER)));
+    StandingQuery saved = new StandingQuery(id, put("1%").query(), 1, 0, "");
+    apply(request(Check.STRICT, new Command.RestoreQueries(1, List.of(saved))));
+
+    apply(new Request("late", new DeleteQuery(id)));
+
+    assertThat(catalog.queries()).containsKey(id);
+    apply(request(Check.STRICT, new DeleteQuery(id)));
+    assertThat(catalog.queries()).isEmpty();
+  }
+
   private static PutQuery put(String bound) {
     return new PutQuery("q", Query.parse("sum(load) within " + bound));
   }

@@ -1,0 +1,11 @@
+# Bug 820: after any step of a rotation, every catalog member was reported as down
+
+**How it showed.** A review of [the fix of bug 513](bug-513-open-links-keep-old-certificates.md) found it, and no release had it. Once its certificates had changed, a coordinator said that no member was serving, although it was writing through them.
+
+**Cause.** A session is renewed by opening the new one first. `MemberCheck` forgot its session whenever any was lost, and so forgot the new one when the old one closed.
+
+**Fix.** It forgets only the session that was lost.
+
+**Test.** `MemberTlsTest.aMemberStillCountsAsServingAfterItsSessionWasRenewed`.
+
+**Cost.** None.
