@@ -76,8 +76,9 @@ final class TermResults {
   @Nullable TermResult of(ResolvedTerm term, TermSummary merged) {
     MemberSet scope = term.resolveMembers(roster);
     int listed = merged.reporting() + merged.givenUp();
-    boolean fits =
-        merged.reporting() == scope.members() || listed == scope.membersIn(merger.coveredZones());
+    boolean lacksNobody =
+        merged.reporting() == scope.members() && applicants.of(term.term()).size() == 0;
+    boolean fits = lacksNobody || listed == scope.membersIn(merger.coveredZones());
     return fits ? complete(term, merged) : null;
   }
 

@@ -2,16 +2,19 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.frame.PeerHeartbeat;
 import io.leeway.protocol.time.SharingTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Wiretap;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +102,34 @@ class SharingTest {
         .filteredOn(one -> one.answer().query().equals("steady"))
         .extracting(one -> one.answer().status())
         .containsExactly(Status.BOUNDED);
+  }
+
+  /** The home's feedback then has the members of a zone that another owner has not heard of. */
+  @Test
+  void aServerJoinsWhileOnlyTheHomeHearsAnOwnerInTime() {
+    List<Host> homes = List.copyOf(answerers(scene.run(BEAT_US), "all"));
+    List<CoordinatorHost> others =
+        Stream.of("a", "b", "c", "d")
+            .map(scene::ownerOf)
+            .filter(it -> !homes.contains(it))
+            .toList();
+    Runnable lift =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) -> from == others.get(0) && to == others.get(1),
+                Conditions.delayed(300_000, 0));
+    scene.runPastBeat(BEAT_US - 200_000);
+
+    scene.startRun("new", "a", 1);
+    List<Answer> joining = answersTo("all", scene.run(4 * BEAT_US));
+    lift.run();
+
+    assertThat(joining).anyMatch(answer -> answer.reason() == Reason.NOT_ENROLLED);
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
   }
 
   @Test

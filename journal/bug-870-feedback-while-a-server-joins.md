@@ -1,0 +1,13 @@
+# Bug 870: a coordinator logged a failure if a server joined while a peer's partial was late
+
+**How it showed.** About one new seed in a hundred of `simulate --large` ended with `the counted and the absent are not the members of ...`. No answer was wrong.
+A real coordinator would log that as a failure, and skip one term's tuning for that instant.
+
+**Cause.** Where coordinators share the queries, a term's home sends its merged summary to the other owners. One that lacked a zone's partial took the summary only if every member had reported,
+since nobody then had to be named. Since the fix of [212](bug-212-pending-and-refused-servers.md), a joining server is missing even then. So the zone was added as absent, although the summary counted it.
+
+**Fix.** Such a summary is passed over while the term has a joining server, as is any other that is of different zones. No answer is made from it.
+
+**Test.** `SharingTest.aServerJoinsWhileOnlyTheHomeHearsAnOwnerInTime`.
+
+**Cost.** None beyond the tuning that the failure also skipped. Nobody else has yet tried to break this fix.
