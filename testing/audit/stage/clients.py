@@ -40,6 +40,8 @@ class Actor:
 
     def write(self, id, query, library=None, among=None):
         """Puts a query, or deletes it if None, and goes on until that is acknowledged."""
+        if query and self.cluster.has_intruders:
+            query = workload.without_intruders(query)
         body = query and workload.body_of(query)
         request = ("PUT" if query else "DELETE", f"/v1/queries/{id}", body)
         key = f"{self.dice.getrandbits(96):x}"

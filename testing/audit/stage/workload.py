@@ -95,6 +95,14 @@ def tolerant_query(dice):
     return query | {"within": round(query["within"] * 3, 5), "tolerate": tolerate}
 
 
+def without_intruders(query):
+    """Any server that a query selects is a member, whatever gauges it has. So an intruder's agents
+    have a rack of their own, and must cost nothing to the queries that leave it out."""
+    if "text" in query:
+        return query
+    return query | {"where": [*query["where"], ["rack", "=~", "z.*"]]}
+
+
 def each_server(metric, within, where=()):
     """One group a server, so that no server's answer can hide another's."""
     query = {"kind": "sum", "metric": metric, "where": list(where), "by": "id"}

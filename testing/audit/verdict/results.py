@@ -83,6 +83,7 @@ class Result:
 
     def demand(self, members):
         """(a, b) such that a true interval has lo <= a and hi >= b, wherever the missing are."""
+        members = [id for id in members if id not in self.truth.without_gauges]
         if not members:
             return 0, 0
         lows, highs = self._demands(members, self.query["metric"])

@@ -4,8 +4,10 @@ from .forgeries import first, saying
 
 
 def attack_succeeds(record):
-    attack = first(record.attacks, lambda attack: attack["allowed"] == [403])
-    record.attacks = [{**attack, "call": {**attack["call"], "status": 200}}]
+    """Where every attack was allowed to, one draws an internal error."""
+    forbidden = [attack for attack in record.attacks if attack["allowed"] == [403]]
+    attack, status = (forbidden[0], 200) if forbidden else (first(record.attacks, bool), 500)
+    record.attacks = [{**attack, "call": {**attack["call"], "status": status}}]
 
 
 def lease_changed(record):
