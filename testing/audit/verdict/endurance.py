@@ -9,6 +9,7 @@ LONGEST_READ_US = 3_000_000
 USUAL_READ_US = 400_000
 # A read waits for the catalog, which takes a far coordinator so long even in a calm.
 ROUND_TRIP_US = {"near": 0, "far": 80_000, "lossy": 300_000}
+CONFIRMED_READ = "/v1/queries/steady0"
 LONGEST_DELETE_US = 5_000_000
 
 
@@ -48,8 +49,10 @@ def others_reads_go_on(record):
 
 
 def _round_trip_us(record, coordinator):
-    """No more than its fastest read took, so a coordinator near the catalog is allowed none."""
-    reads = (r for r in record.timed_reads if r["to"] == coordinator and r["status"] == 200)
+    """No more than its fastest read that waits for the catalog took, so a coordinator near the
+    catalog is allowed none."""
+    wanted = coordinator, CONFIRMED_READ, 200
+    reads = (r for r in record.timed_reads if (r["to"], r["path"], r["status"]) == wanted)
     fastest_us = min((read["at_us"] - read["sent_us"] for read in reads), default=0)
     return min(ROUND_TRIP_US[record.begin["links"]], fastest_us)
 

@@ -42,6 +42,12 @@ def silence_clears_alerts(record):
     ]
 
 
+def old_query_warms_up(record):
+    """As after a change of the lease that has emptied a beat."""
+    answer = first(reversed(record.claims), lambda a: a["data"]["query"] == "roomy-sum")
+    record.claims = [saying(answer, status="widened", reason="warming_up", missing=75)]
+
+
 def peak_overstated(record):
     def is_of_max(answer):
         return "peak" in answer["data"] and record.put_of(answer)["query"]["kind"] == "max"

@@ -10,6 +10,8 @@ MAX_NAMES = 100
 GRAVITY = ["value_too_large", "value_unknown", "source_silent", "duplicate_source", "zone_silent"]
 # For a twin to say hello, and learn the time.
 INTRODUCTION_US = 500_000
+# For a new query to reach the relays of a far zone, and their evidence to come back.
+WARM_UP_US = 3 * BEAT_US
 
 
 def reasons_are_possible(record):
@@ -31,6 +33,8 @@ def _is_possible(r, members):
             return missing >= min(Counter(r.truth.labels[id]["site"] for id in members).values())
         case "source_silent" | "duplicate_source":
             return missing > 0
+        case "warming_up":
+            return missing > 0  # `only_new_queries_warm_up` limits when it may be given.
         case "value_too_large":
             return any(map(r.may_be_too_large, members))
         case "not_enrolled":
@@ -48,6 +52,21 @@ def _is_possible(r, members):
 
 def _is_too_wide(query, interval):
     return interval["hi"] - interval["lo"] > allowed_width(query, interval) * (1 - 1e-12)
+
+
+def only_new_queries_warm_up(record):
+    """For a few beats after the put, or after a fault that was under way then and can have kept
+    the query from a relay."""
+    for r in results(record, "widened", "unavailable"):
+        is_warming = r.said["reason"] == "warming_up"
+        yield not is_warming or r.at_us <= _warm_us(record, record.put_of(r.answer)), r.evidence
+
+
+def _warm_us(record, put):
+    from_us, until_us = put["sent_us"], put["at_us"] + BEAT_US
+    delays = (f for f in record.faults if f["began_us"] < until_us and from_us < f["at_us"])
+    ends_us = [fault["at_us"] for fault in delays if "harms_only" not in fault]
+    return max([put["at_us"], *ends_us]) + WARM_UP_US
 
 
 def the_missing_are_named(record):

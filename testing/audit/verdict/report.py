@@ -55,6 +55,7 @@ CHECKS = {
     membership.maintenance_ends_on_time: forgeries.maintenance_overstays,
     membership.the_expected_are_missing: forgeries.everything_bounded,
     reasons.reasons_are_possible: claim(_widened, lambda d: {"missing": 1, "reason": "too_wide"}),
+    reasons.only_new_queries_warm_up: forgeries.old_query_warms_up,
     reasons.the_missing_are_named: every_answer_says(missing=1, missing_sources=["z1-0"]),
     reasons.only_the_guilty_are_blamed: every_answer_says(reason="source_silent"),
     reasons.no_quorum_is_said: every_answer_says(reason="zone_silent"),
