@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * One zone's servers, each with an agent and a socket of its own. It obeys lines of standard input,
@@ -98,9 +99,12 @@ public final class Fleet {
     note(id, words[0], beforeUs, 0);
   }
 
-  /** One with a last word of "@FILE" joins with that token. It cannot be cut off, or leave. */
+  /**
+   * One with a last word of "@FILE" joins with that token. It cannot be cut off, or leave. A word
+   * "-METRIC" leaves that gauge out.
+   */
   private Server start(String name, String[] words) throws IOException {
-    Server server = new Server(name);
+    Server server = new Server(name, gaugesOf(words));
     SourceConfig.Builder config = configure(words);
     Path keyFile = keyFile(words[1]);
     String last = words[words.length - 1];
@@ -123,16 +127,21 @@ public final class Fleet {
   }
 
   private SourceConfig.Builder configure(String[] words) {
-    SourceConfig.Builder builder = SourceConfig.builder(words[1]).gauges(METRICS);
+    SourceConfig.Builder builder = SourceConfig.builder(words[1]).gauges(gaugesOf(words));
     relays.forEach(builder::relay);
     for (String word : words) {
       if (word.contains("=")) {
         builder.label(word.split("=")[0], word.split("=")[1]);
-      } else if (word.contains("<")) {
+      } else if (word.contains("<") && !List.of(words).contains("-" + word.split("<")[0])) {
         builder.limit(word.split("<")[0], Double.parseDouble(word.split("<")[1]));
       }
     }
     return builder;
+  }
+
+  private static String[] gaugesOf(String[] words) {
+    List<String> said = List.of(words);
+    return Stream.of(METRICS).filter(name -> !said.contains("-" + name)).toArray(String[]::new);
   }
 
   private Path keyFile(String id) {
@@ -149,6 +158,7 @@ public final class Fleet {
 
   private final class Server {
     final String id;
+    final List<String> metrics;
     final double noise = random.nextInt(10) == 0 ? 60 : 6;
     final Map<String, Double> pinned = new HashMap<>();
     Source source;
@@ -164,8 +174,9 @@ public final class Fleet {
     double load = 500 + random.nextInt(3_000);
     double temperature = random.nextInt(60) - 20;
 
-    Server(String id) {
+    Server(String id, String[] metrics) {
       this.id = id;
+      this.metrics = List.of(metrics);
     }
 
     void runSource(SourceConfig config) throws IOException {
@@ -225,6 +236,9 @@ public final class Fleet {
 
     /** Sixty-fourths add up exactly in floating point, and fall between the metrics' ticks. */
     void set(String metric, double wanted) {
+      if (!metrics.contains(metric)) {
+        return;
+      }
       double value = spoilt ? Double.NaN : Math.rint(pinned.getOrDefault(metric, wanted) * 64) / 64;
       long beforeUs = nowUs();
       gauges.apply(metric).set(value);

@@ -89,6 +89,18 @@ class Api:
         connection.request("GET", path, headers=self._headers)
         return closing(connection)
 
+    def open(self, coordinator):
+        """A connection whose handshake is over."""
+        connection = self._connect(coordinator, 5)
+        connection.connect()
+        return connection
+
+    def give_up(self, connection, method, path, body, key):
+        """Sends a write and hangs up, with no record."""
+        with closing(connection):
+            headers = self._headers | {"Idempotency-Key": key}
+            connection.request(method, path, json.dumps(body), headers)
+
     def abandon(self, coordinator, path):
         """Sends a read and hangs up, with no record."""
         with closing(self._connect(coordinator, 1.0)) as connection, suppress(*FAILURES):

@@ -87,7 +87,7 @@ def write(actor, over):
 
 def read(actor, over):
     """Stays with one coordinator, whatever state it is in, and waits out its pauses."""
-    coordinator = actor.name.removeprefix("reader-")
+    coordinator = actor.name.rpartition("-")[2]
     actor.stay_with(coordinator)
     while not over.wait(0.08):
         one = f"/v1/queries/{actor.dice.choice(ALL_IDS)}"

@@ -178,7 +178,10 @@ class Cluster:
 
     def await_catalog(self):
         """Until a member says this its disk counts as bad, and only one may be bad at a time."""
-        wait_until(lambda: all("up to date, and" in self._said(m) for m in MEMBERS), "the catalog")
+        wait_until(lambda: all(map(self.is_up_to_date, MEMBERS)), "the catalog")
+
+    def is_up_to_date(self, member):
+        return "up to date, and" in self._said(member)
 
     def catalog_leader(self):
         roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in MEMBERS}
@@ -286,8 +289,31 @@ class SeriesCluster(Cluster):
         command = ["prometheus-alertmanager", f"--config.file={config}"]
         command += [f"--storage.path={self.disk('alertmanager')}", "--cluster.listen-address="]
         command += [f"--web.listen-address=:{ALERTMANAGER_PORT}"]
-        with open(self._log("alertmanager"), "w") as log:
-            subprocess.Popen(command, stdout=log, stderr=log)
+        with open(self._log("alertmanager"), "a") as log:
+            self._processes["alertmanager"] = subprocess.Popen(command, stdout=log, stderr=log)
+
+
+class RelapseCluster(SeriesCluster, AttackedCluster):
+    doomed_tokens = tuple(f"doomed{n}-read" for n in range(5))
+    token_names = (*Cluster.token_names, *doomed_tokens)
+
+    def restart_alertmanager(self):
+        self.kill("alertmanager")
+        self.start_alertmanager()
+
+    def run_lone_catalog(self, host, starts):
+        """Returns the folder of a catalog of one member, which has been started so many times."""
+        folder = self.disk("lone")
+        words = ["catalog", "--id", "1", "--bootstrap", "--data", folder]
+        words += ["--members", self._at([host], CATALOG_PORT + 50)]
+        words += ["--credentials", self.keys / "catalog"]
+        command = [*self._enter(host), *self._java, "io.leeway.cli.Leeway", *words]
+        for _ in range(starts):
+            lone = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+            with lone:
+                next(line for line in lone.stdout if b"up to date" in line)
+                lone.kill()
+        return folder
 
 
 class DaemonCluster(SeriesCluster):

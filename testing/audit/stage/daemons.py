@@ -4,7 +4,7 @@ import json
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from urllib.parse import quote
@@ -111,7 +111,9 @@ def _pages(actor):
     """Asks Alertmanager for the alerts named Page..., and records when each started."""
     sent_us = now_us()
     url = f"{actor.cluster.alertmanager}/api/v2/alerts?filter=" + quote('alertname=~"Page.*"')
-    with urllib.request.urlopen(url) as reply:
+    pages = {}
+    # One that is restarting has none.
+    with suppress(OSError), urllib.request.urlopen(url) as reply:
         pages = {_name_of(alert["labels"]): alert["startsAt"] for alert in json.load(reply)}
     actor.journal.note("pages", sent_us=sent_us, pages=pages)
     return pages

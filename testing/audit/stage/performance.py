@@ -7,10 +7,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from . import absences, coincidences, daemons, drills, membership, refusals, senders, series
-from . import storm, workload
+from . import absences, coincidences, daemons, drills, membership, refusals, relapses, senders
+from . import series, storm, workload
 from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load, cast_for
-from .cluster import MEMBERS, AttackedCluster, Cluster, DaemonCluster, SeriesCluster, wait_until
+from .cluster import MEMBERS, AttackedCluster, Cluster, DaemonCluster, RelapseCluster
+from .cluster import SeriesCluster, wait_until
 from .drills import RECOVERY_S
 from .hogs import Hogs
 from .incidents import Incidents
@@ -91,12 +92,24 @@ def _with_daemons(repository, folder, seed, links, coordinators):
     _finish(operator, load, steady=daemons.GAUGE_IDS + daemons.CALM_IDS, calm=daemons.CALM_IDS)
 
 
+def _with_relapses(repository, folder, seed, links, coordinators):
+    cluster = RelapseCluster(repository, folder, seed, links, coordinators or 4)
+    cluster.start_alertmanager()
+    operator = _start(cluster, seed, relapses.early_queries)
+    _put(operator, relapses.later_queries(operator.dice))
+    load = Load(cluster, seed, relapses.cast_for(cluster.coordinators))
+    time.sleep(5)
+    relapses.run(cluster, seed)
+    _finish(operator, load, steady=relapses.STEADY_IDS, early=relapses.EARLY_IDS)
+
+
 PARTS = {
     "drills": partial(_with_gauges, Cluster, _drills),
     "storm": partial(_with_gauges, Cluster, _storm),
     "series": _with_series,
     "attacks": partial(_with_gauges, AttackedCluster, _attacks),
     "daemons": _with_daemons,
+    "relapses": _with_relapses,
 }
 
 
@@ -107,13 +120,15 @@ def perform(repository, folder, seed, links, coordinators):
     PARTS[folder.name](repository, folder, seed, links, coordinators)
 
 
-def _start(cluster, seed):
-    """Returns the operator, once every server is enrolled."""
+def _start(cluster, seed, early_queries=None):
+    """Returns the operator, once every server is enrolled. Early queries are put before any is."""
     operator = Actor(cluster, "operator", seed, "admin")
     ask = partial(operator.api.insist, operator.dice)
     for host in cluster.hosts:
         cluster.start(host)
     founders = list(workload.servers())
+    if early_queries:
+        _put(operator, early_queries(operator.dice))
     for server in founders:
         cluster.tell("start", server)
     cluster.await_catalog()

@@ -70,7 +70,7 @@ class Thieves(Drill):
         stolen_id, foreign_id = victim(), foreigner()
         # Without it the refusals would show nothing.
         control = {"allowed": {"key": True, "enrolled": True}, "seconds": 12}
-        _at_once(
+        at_once(
             theft("token, new id", "loot-new", token=token, **control),
             theft("token, enrolled id", victim(), no_key, token=token),
             theft("token, another zone", "loot-abroad", no_key, token=token, **elsewhere),
@@ -113,7 +113,7 @@ class Thieves(Drill):
             self._join(spares[0], self._token)
             self.kill([self.owner_of(self._zone)], seconds=2)
             self._join(spares[1], self._token)
-            _at_once(
+            at_once(
                 partial(self.kill, self.coordinators, seconds=5),
                 partial(self.kill, RELAYS[self._zone], seconds=0.5),
             )
@@ -140,7 +140,7 @@ class Thieves(Drill):
         for id in spares:
             self.journal.note("expected", id=id, sent_us=sent_us)
         unheard, key = {"enrolled": False}, self._key_of(spares[1])
-        _at_once(
+        at_once(
             self._theft("token, expected elsewhere", spares[0], unheard, token=self._token),
             self._theft("zone's key, expected elsewhere", spares[1], unheard, key=key),
         )
@@ -155,7 +155,7 @@ class Thieves(Drill):
         self.journal.note("joining", id=id)
 
 
-def _at_once(*actions):
+def at_once(*actions):
     with ThreadPoolExecutor(len(actions)) as threads:
         for running in [threads.submit(action) for action in actions]:
             running.result()

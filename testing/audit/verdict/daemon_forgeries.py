@@ -45,8 +45,11 @@ def pages_restarted(record):
 
 
 def canary_never_sent(record):
+    """The last page that was due."""
+    prefix = first(reversed(record.dues), lambda due: due["least"])["prefix"]
+
     def without(poll):
-        return {**poll, "pages": {n: at for n, at in poll["pages"].items() if "Canary" not in n}}
+        return {**poll, "pages": {n: at for n, at in poll["pages"].items() if prefix not in n}}
 
     record.page_polls = list(map(without, record.page_polls))
 

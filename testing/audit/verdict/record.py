@@ -43,7 +43,7 @@ class Record:
 
         self.writes = defaultdict(list)
         self.puts = {}
-        for write in of["write"]:
+        for write in sorted(of["write"], key=lambda write: write["at_us"]):
             self._add(write)
 
         self.answers = of["answer"] + [
@@ -140,6 +140,22 @@ class DaemonRecord(Record):
         queries = [(self.put_of(answer) or {}).get("query", {}) for answer in claims]
         self.input_claims = [a for a, query in zip(claims, queries) if "input" in query]
         self.claims = [a for a, query in zip(claims, queries) if "text" not in query]
+
+
+class RelapseRecord(DaemonRecord):
+    def __init__(self, folder):
+        super().__init__(folder)
+        of = self.notes
+        self.absences, self.held_writes = of["absent"], of["after a held write"]
+        self.spikes, self.rejoinings = of["spikes"], of["rejoined"]
+        _unlist(self.calls, "servers-of:")
+        # Like a warning, it follows the roster, and is no part of what was written.
+        self.outdated = set()
+        for call in (call for call in self.calls if call["path"].startswith("/v1/queries")):
+            reply = call.get("reply", {})
+            for query in reply.get("queries", [reply]):
+                if query.pop("outdated", False):
+                    self.outdated.add(query["id"])
 
 
 def _is_loot(event):

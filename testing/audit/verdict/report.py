@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from . import absences, alerts, catalog, daemon_forgeries, endurance, forgeries, inputs, membership
 from . import reasons, restarts, security, security_forgeries, series, series_forgeries, speed
-from . import timing, values
+from . import relapses, timing, values
 from .forgeries import (
     beside,
     claim,
@@ -17,7 +17,7 @@ from .forgeries import (
     every_answer_says,
     with_status,
 )
-from .record import AttackedRecord, DaemonRecord, Record, SeriesRecord
+from .record import AttackedRecord, DaemonRecord, Record, RelapseRecord, SeriesRecord
 
 WORKERS = 4
 
@@ -161,6 +161,25 @@ DAEMON_CHECKS = {check: ATTACK_CHECKS[check] for check in _BESIDE_DAEMONS} | {
     endurance.others_reads_go_on: daemon_forgeries.reads_slowed,
     endurance.deletes_always_work: daemon_forgeries.delete_unanswered,
 }
+_FOR_RELAPSES = [
+    *(values.bounded_is_true, values.widened_is_true, values.bounded_is_narrow),
+    *(values.reported_is_true, values.members_count_once, values.groups_are_complete),
+    *(values.no_evidence_is_missing, values.rankings_are_true, values.alerts_are_certain),
+    *(timing.streams_keep_order, timing.nothing_expired_is_delivered, timing.fresh_is_fresh),
+    *(timing.bystanders_stay_bounded, absences.silent_outliers_stay_open),
+    *(catalog.revisions_are_current, catalog.revisions_grow, catalog.writes_survive),
+    *(catalog.reads_are_linearizable, security.attacks_get_their_due_reply),
+    *(endurance.pages_outlast_silence, endurance.pages_come_and_go_in_time),
+    endurance.others_reads_go_on,
+]
+RELAPSE_CHECKS = {check: (ATTACK_CHECKS | DAEMON_CHECKS)[check] for check in _FOR_RELAPSES} | {
+    relapses.the_absent_are_missed: relapses.absence_overlooked,
+    relapses.absences_end: relapses.absence_goes_on,
+    relapses.early_queries_are_outdated: relapses.nothing_outdated,
+    relapses.held_writes_undo_nothing: relapses.held_write_made,
+    relapses.spikes_page_nobody: relapses.spike_paged,
+    relapses.members_rejoin: relapses.member_kept_out,
+}
 
 
 def judge(parts):
@@ -190,6 +209,8 @@ def _judge_part(folder):
         record, checks = AttackedRecord(folder), ATTACK_CHECKS
     elif folder.name == "daemons":
         record, checks = DaemonRecord(folder), DAEMON_CHECKS
+    elif folder.name == "relapses":
+        record, checks = RelapseRecord(folder), RELAPSE_CHECKS
     else:
         record = Record(folder)
         checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
@@ -222,7 +243,7 @@ def _inherit(record):
 def _try(check):
     results = list(check(_record))
     breaches = [evidence for kept, evidence in results if not kept]
-    forge = (FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS)[check]
+    forge = (FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS | RELAPSE_CHECKS)[check]
     return len(results), breaches, _notices(check, forge, _record)
 
 
