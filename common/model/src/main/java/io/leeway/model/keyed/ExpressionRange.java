@@ -30,14 +30,21 @@ public final class ExpressionRange {
   private static final double ROUNDING = 1e-9;
 
   private final Map<String, Range> byMetric;
+  private final boolean isOfOneSeries;
 
-  private ExpressionRange(Map<String, Range> byMetric) {
+  private ExpressionRange(Map<String, Range> byMetric, boolean isOfOneSeries) {
     this.byMetric = byMetric;
+    this.isOfOneSeries = isOfOneSeries;
   }
 
   /** A metric that has no range here may have any value. */
   public static Range of(ServerExpression expression, Map<String, Range> byMetric) {
-    return new ExpressionRange(byMetric).of(expression);
+    return new ExpressionRange(byMetric, false).of(expression);
+  }
+
+  /** The same, on a server where no part of the expression can have more than one series. */
+  public static Range ofOneSeries(ServerExpression expression, Map<String, Range> byMetric) {
+    return new ExpressionRange(byMetric, true).of(expression);
   }
 
   private Range of(ServerExpression expression) {
@@ -103,10 +110,10 @@ public final class ExpressionRange {
   private Range of(Aggregation aggregation) {
     Range operand = of(aggregation.operand());
     return switch (aggregation.function()) {
-      case SUM -> sumOf(operand);
+      case SUM -> isOfOneSeries ? operand : sumOf(operand);
       case MIN, MAX -> operand;
       case AVG -> averageOf(operand);
-      case COUNT -> COUNT;
+      case COUNT -> isOfOneSeries ? ONE : COUNT;
       case GROUP -> ONE;
       case STDDEV, STDVAR -> NOT_NEGATIVE;
     };

@@ -44,10 +44,14 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   /** Whether it {@linkplain #preferringGauge asks for the gauge} of a server with these labels. */
   public boolean prefersGaugeOf(Set<String> serverLabels) {
+    return labelsForGauge().anyMatch(serverLabels::containsAll);
+  }
+
+  /** Returns, for each request for the gauge, the labels that a server must have. */
+  public Stream<List<String>> labelsForGauge() {
     return matchers.stream()
         .filter(matcher -> matcher.label().equals(GAUGE))
-        .anyMatch(
-            it -> Stream.of(it.value().split(" ", -1)).skip(1).allMatch(serverLabels::contains));
+        .map(matcher -> Stream.of(matcher.value().split(" ", -1)).skip(1).toList());
   }
 
   @Override

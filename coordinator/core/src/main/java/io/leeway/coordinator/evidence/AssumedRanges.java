@@ -65,7 +65,7 @@ final class AssumedRanges {
   /** Returns the range of each of some members, by its place among them. Any thread may ask. */
   IntFunction<Range> of(ResolvedTerm term, Zone zone, Positions sources) {
     List<Range> common = commonByZone.get(zone.number());
-    if (common != null) {
+    if (common != null && term.treatsMembersAlike()) {
       Range range = term.assumedRange(metrics, common);
       return member -> range;
     }
@@ -73,7 +73,9 @@ final class AssumedRanges {
         metrics.stream().map(metric -> outliers.assume(zone, metric, scope)).toList();
     return member ->
         term.assumedRange(
-            metrics, byMetric.stream().map(ranges -> ranges.apply(sources.get(member))).toList());
+            metrics,
+            byMetric.stream().map(ranges -> ranges.apply(sources.get(member))).toList(),
+            zone.members().get(sources.get(member)));
   }
 
   private @Nullable List<Range> findCommon(Zone zone) {

@@ -11,6 +11,7 @@ import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.KeyValidator;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -34,6 +35,7 @@ public class ResolvedTerm {
   private final Question question;
   private final KeyValidator keys;
   private final List<String> metricNames;
+  private final @Nullable GaugeReading gaugeReading;
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
   private @Nullable Roster roster;
@@ -57,6 +59,7 @@ public class ResolvedTerm {
     this.keys = new KeyValidator(contribution);
     this.name = term.metric();
     this.metricNames = contribution.metrics();
+    this.gaugeReading = GaugeReading.of(term.expression());
   }
 
   public final Term term() {
@@ -136,11 +139,27 @@ public class ResolvedTerm {
    * ranges.
    */
   final Range assumedRange(List<Metric> metrics, List<Range> ranges) {
+    return ExpressionRange.of(term.expression(), byName(metrics, ranges));
+  }
+
+  /** The same for one member, which is narrower if only its gauges are read. */
+  final Range assumedRange(List<Metric> metrics, List<Range> ranges, Member member) {
+    return gaugeReading != null && gaugeReading.appliesTo(member)
+        ? ExpressionRange.ofOneSeries(term.expression(), byName(metrics, ranges))
+        : assumedRange(metrics, ranges);
+  }
+
+  /** Whether members whose metrics have the same ranges are all assumed to be in one range. */
+  final boolean treatsMembersAlike() {
+    return gaugeReading == null;
+  }
+
+  private static Map<String, Range> byName(List<Metric> metrics, List<Range> ranges) {
     Map<String, Range> byMetric = new HashMap<>();
     for (int index = 0; index < metrics.size(); index++) {
       byMetric.put(metrics.get(index).name(), ranges.get(index));
     }
-    return ExpressionRange.of(term.expression(), byMetric);
+    return byMetric;
   }
 
   /**

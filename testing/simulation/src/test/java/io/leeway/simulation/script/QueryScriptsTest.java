@@ -82,6 +82,25 @@ class QueryScriptsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail("Bug 810: a query that selects a server without its gauge has no notices")
+  void aSpikeIsNoticedAlthoughAnotherServerLacksTheGauge() {
+    run(
+        "mixed fleet",
+        """
+        metric gpu 0 100 1
+        page b none=0
+        source a site=ams gpu=10
+        source b site=fra without=gpu
+        query narrow max(gpu{site="ams"}) > 90
+        query wide max(gpu) > 90
+        beat 5
+        spike gpu a=99
+        beat
+        notices narrow a firing; wide a firing
+        """);
+  }
+
   private static void run(String name, String text) {
     Script script = new Script();
     List<String> lines = text.lines().toList();
