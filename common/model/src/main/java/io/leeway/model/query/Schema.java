@@ -53,6 +53,14 @@ public record Schema(
     return !label.equals(ID) && !isServerLabel(label) && asStored().isServerLabel(label);
   }
 
+  /**
+   * Whether a server whose own label fails a test of it is no member, although agents look at the
+   * label too. That is never wrong, but an uncorrected query keeps the terms of earlier releases.
+   */
+  boolean keepsServersOut(String label) {
+    return !label.equals(ID) && !isServerLabel(label) && stored != null;
+  }
+
   boolean isServerLabel(String label) {
     return !seriesLabels.contains(label);
   }

@@ -109,7 +109,7 @@ final class ServerPart {
       for (Matcher matcher : series.selector().matchers()) {
         if (schema.isServerLabel(matcher.label())) {
           required.add(matcher);
-        } else if (schema.isOfSomeServers(matcher.label())) {
+        } else if (schema.keepsServersOut(matcher.label())) {
           required.add(matcher.orAbsent());
         }
       }

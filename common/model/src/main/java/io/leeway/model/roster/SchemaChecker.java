@@ -94,12 +94,22 @@ public final class SchemaChecker {
         seriesLabels.add(label);
       }
     }
-    if (seriesLabels.equals(Set.copyOf(schema.seriesLabels())) && isExact(stored, roster)) {
+    if (seriesLabels.equals(Set.copyOf(schema.seriesLabels()))
+        && isExact(stored, roster)
+        && seriesLabels.stream().noneMatch(label -> hasComeToServers(label, stored, roster))) {
       return schema;
     }
     boolean takesGauges = mustTakeGauges(stored, roster);
     seriesLabels.addAll(objectionsTo(stored, takesGauges, roster).labels);
     return schema.corrected(seriesLabels, takesGauges);
+  }
+
+  /** It takes most servers, so that a few cannot change the queries that they are no part of. */
+  private static boolean hasComeToServers(String seriesLabel, Expression stored, Roster roster) {
+    return !seriesLabel.equals(Schema.ID)
+        && !stored.replacedLabels().contains(seriesLabel)
+        && !roster.lacksLabel(seriesLabel)
+        && Schemas.mostHave(seriesLabel, roster);
   }
 
   /** Whether it is of plain aggregates of gauges, and names no label that only series can have. */

@@ -82,7 +82,7 @@ public final class Schemas {
     return expression.metrics().stream().allMatch(metric -> roster.metricIndex(metric) >= 0);
   }
 
-  private static boolean mostHave(String label, Roster roster) {
+  static boolean mostHave(String label, Roster roster) {
     if (label.equals(Schema.INSTANCE)) {
       return true;
     }
