@@ -89,12 +89,21 @@ def only_the_guilty_are_blamed(record):
             data = answer["data"]
             if data.get("missing"):
                 named = set(data.get("missing_sources", ()))
+                early = _before_twins_are_known(record, reasons, data["timestamp_us"])
+                true_reasons = (_gravest(each, named) for each in (reasons, early))
                 is_right = (
                     len(named) == min(data["missing"], MAX_NAMES)
                     and named <= reasons.keys()
-                    and data["reason"] in (_gravest(reasons, named), *excused)
+                    and data["reason"] in (*true_reasons, *excused)
                 )
                 yield is_right, answer
+
+
+def _before_twins_are_known(record, reasons, at_us):
+    """A twin that has only said hello is taken for a restart, which has yet to report."""
+    twins = record.truth.twins.items()
+    new = [id for id, (from_us, _) in twins if from_us <= at_us < from_us + INTRODUCTION_US]
+    return reasons | dict.fromkeys(new, "source_silent")
 
 
 def _gravest(reasons, named):
