@@ -86,6 +86,7 @@ class Truth:
         for path in folder.glob("*.values"):
             for line in path.read_text().splitlines():
                 self._take(*line.split())
+        self._starts = [(id, span[0]) for id, span in self._joined.items() if span[0]]
         for fault in notes["fault"]:
             for id, labels in self.labels.items():
                 if labels["site"] == fault.get("silent_zone"):
@@ -115,9 +116,14 @@ class Truth:
             for metric in self.metrics:
                 self.series[id, metric].add(before_us, after_us, math.nan)
 
-    def may_be_pending(self, id, at_us):
-        """Whether it can have applied, and not have counted yet."""
-        return self._joined[id][0] <= at_us < self._joined[id][1]
+    def may_be_pending(self, id, at_us, delivered_us):
+        """Whether it can have applied before an answer was delivered, and not have counted yet."""
+        return self._joined[id][0] <= delivered_us and at_us < self._joined[id][1]
+
+    def later_applicants(self, where, at_us, delivered_us):
+        """Those that started after an answer's instant, and before it was delivered."""
+        matching = self._matching(tuple(map(tuple, where)))
+        return [id for id, us in self._starts if at_us < us <= delivered_us and id in matching]
 
     def possible_members(self, where, at_us):
         """Each set that the members can have been: one, unless some were joining or leaving."""
