@@ -281,6 +281,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [734](bug-734-alert-changes-its-groups.md) | An alert's groups changed their labels when a server joined. |
 | [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
 | [740](bug-740-relabelled-between-beats.md) | A relabelled server counted under its old labels between beats. |
+| [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
+| [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. *Open for groups.* |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |

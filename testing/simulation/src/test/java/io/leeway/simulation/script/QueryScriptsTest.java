@@ -101,6 +101,26 @@ class QueryScriptsTest {
         """);
   }
 
+  @Test
+  @ExpectedToFail("Bug 801: the groups of a query that was put before its servers are of series")
+  void aSilenceWidensOnlyItsOwnGroupOfAnEarlyQuery() {
+    run(
+        "early groups",
+        """
+        query early sum by (site) (jobs) within 1
+        page a jobs=1
+        page b jobs=2
+        source a site=ams
+        source b site=fra
+        query late sum by (site) (jobs) within 1
+        beat 6
+        cut b
+        beat 3
+        expect late site=ams: bounded, holds 1
+        expect early site=ams: bounded, holds 1
+        """);
+  }
+
   private static void run(String name, String text) {
     Script script = new Script();
     List<String> lines = text.lines().toList();

@@ -1,0 +1,28 @@
+# Bug 800: one server without a gauge opened the sum for every silent server
+
+## How it showed
+
+In the [audit](../docs/audit.md), one agent without `load` joined a fleet of 300 that had it. From then on a silent server that did have the gauge left `sum(load)` open above, and an average or a count too.
+It had cost only its own range. So a query that tolerated its dead was no longer within its bound, and an alert on a sum was unknown. The answers were true.
+
+## The cause
+
+The fix of [203](bug-203-gauge-hides-series.md) has such a query read as series, and a missing member of a query of series may have any number of them.
+But a plain aggregate takes [only the gauge](bug-730-hidden-gauge.md) of a server that has one.
+
+## The fix
+
+`GaugeReading` says of which members a term reads nothing but gauges. Such a member has one series at most, so its part of a sum is in its own range, and its part of a count is 1.
+
+## The test
+
+`ranges-in-a-mixed-fleet.test`, among the scripts of `QueryScriptsTest`. It also demands that the sum stays open for a server without the gauge, and for a query whose series may hide the gauge.
+
+## What it cost
+
+A missing member of such a query is looked up in the roster. No format changed.
+
+## What is left
+
+The members of a zone that is silent as a whole are only counted, and still leave the sum open. The rest of what such a query loses is [bug 810](bug-810-member-without-the-gauge.md).
+`QueryScriptsTest.aSpikeIsNoticedAlthoughAnotherServerLacksTheGauge` shows its notices, and is expected to fail.
