@@ -26,4 +26,16 @@ takes to reconnect, which [audit.md](../docs/audit.md) describes.
 ## What an attack found
 
 Two members that ask a far one at once are now answered together, at round trips of 80 and 300 ms. Three real members with TLS, one of them 300 ms away, were restarted together.
-A majority was up to date after 3.5 to 5.2 s in 16 restarts, where the last release took 5.3 to 29.8 s in 7. The audit over lossy links has not been repeated for this.
+A majority was up to date after 3.5 to 5.2 s in 16 restarts, where the last release took 5.3 to 29.8 s in 7.
+
+## What is left
+
+**This part is open.** In the audit over lossy links the near coordinators are now bounded again after 14 s, where they took 29. But the far ones took 27 s to be ready, so `everything_recovers` still fails.
+
+A coordinator that starts reads the log since the last snapshot, of up to 5,000 entries, and `LogReader` has 64 under way at a time. That took 18 s for some 2,500.
+A member nearby did not help. It was up to date only after 13 s, and answers a session's reads behind its confirmations, which go to the far leader.
+
+A wider window must be bounded in bytes, since an entry may have 512 KiB, and its size is not known before it is read. Nor would that be enough at 1% loss, where TCP carries about 60 KB a second over such a link.
+More frequent snapshots, and a session of its own for reading, would be needed too. None of that has been tried.
+
+`ZooKeeperLogTest.aDistantReaderCatchesUpInTime` shows it, and is expected to fail.

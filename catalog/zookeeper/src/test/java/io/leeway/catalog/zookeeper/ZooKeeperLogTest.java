@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZooKeeperLogTest {
   @TempDir Path dir;
@@ -92,6 +93,21 @@ class ZooKeeperLogTest {
       }
 
       assertThat(distant.read()).hasSizeLessThan(10);
+    }
+  }
+
+  /** A log may have five times as many entries, and all is to be bounded again within 18 s. */
+  @Test
+  @ExpectedToFail("Bug 601: a coordinator reads 64 entries of the log in each round trip")
+  void aDistantReaderCatchesUpInTime() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "data");
+    write(newClient(), "w", 1_000);
+    try (SlowLink link = new SlowLink(addresses.get(0), Duration.ofMillis(300));
+        Client distant = new Client(link.address())) {
+      distant.awaitSessions(1);
+
+      assertThat(distant.tryConfirm(Duration.ofSeconds(3))).as("it has caught up").isTrue();
     }
   }
 
