@@ -98,7 +98,8 @@ class SchemasTest {
     assertThat(checker.isExact(stored.expression(), mixed)).isFalse();
     assertThat(checker.isExact(corrected.expression(), mixed)).isTrue();
     assertThat(corrected.expression().terms().get(0))
-        .hasToString("sum(sum(load{__gauge__!=\"if\", region=\"x\"}){region=\"x\" or absent})");
+        .hasToString(
+            "sum(sum(load{__gauge__!=\"if\", __withdrawn__!=\"region\", region=\"x\"}){region=\"x\" or absent})");
     assertThat(corrected.storedText()).isEqualTo(stored.storedText());
     assertThat(check.isOutdated(corrected.expression())).isFalse();
     assertThat(check.of(corrected.expression()))
