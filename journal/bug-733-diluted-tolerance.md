@@ -10,7 +10,7 @@ The fix of [203](bug-203-gauge-hides-series.md) made the other servers members, 
 
 ## The fix
 
-A plain aggregate that is read as series must also be within its tolerance among the servers that have the gauge (`Reporters.areEnoughWithGauge`).
+A plain aggregate that is read as series must also be within its tolerance among the servers that have the gauge (`Dilution`).
 
 ## The test
 
@@ -19,3 +19,7 @@ A plain aggregate that is read as series must also be within its tolerance among
 ## What it cost
 
 Nothing that was usable before the fix of 203.
+
+## The attack
+
+A review found the same fault where a label is withdrawn, and not a gauge ([861](bug-861-diluted-groups.md)). One class now checks both.

@@ -71,6 +71,13 @@ public final class Matcher {
     return wider;
   }
 
+  /** The test as the query has it, without {@link #orAbsent}. */
+  public Matcher asWritten() {
+    Matcher written = new Matcher(label, operator, value);
+    written.compiled = compiled;
+    return written;
+  }
+
   /** Whether it was made by {@link #orAbsent}, and so only says which servers need be asked. */
   public boolean passesAbsent() {
     return passesAbsent;

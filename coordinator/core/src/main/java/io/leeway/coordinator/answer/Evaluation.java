@@ -8,6 +8,7 @@ import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,18 @@ public final class Evaluation {
   /** With each of its results changed. */
   public Evaluation map(UnaryOperator<Result> change) {
     return mapValues(value -> value.with(change.apply(value.result())));
+  }
+
+  /**
+   * Takes some of the values, and what is said of groups that are not listed, from an evaluation of
+   * the same terms with another tolerance.
+   */
+  public Evaluation withSomeOf(Evaluation other, Predicate<Labels> isTaken) {
+    List<Value> mixed = new ArrayList<>(values.size());
+    for (int index = 0; index < values.size(); index++) {
+      mixed.add((isTaken.test(values.get(index).labels()) ? other : this).values.get(index));
+    }
+    return new Evaluation(mixed, other.rest, termsWithData);
   }
 
   List<Value> values() {

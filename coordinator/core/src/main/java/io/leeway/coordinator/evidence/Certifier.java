@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -321,25 +320,14 @@ public final class Certifier {
       }
       List<TermResult> terms =
           group.terms().stream().limit(expression.termsBeforeGuards()).map(this::resultOf).toList();
-      boolean hasShare = query.tolerance().percent().signum() > 0;
-      boolean isDiluted =
-          hasShare
-              && expression.schema().prefersGauges()
-              && IntStream.range(0, terms.size())
-                  .anyMatch(
-                      index ->
-                          !Reporters.areEnoughWithGauge(
-                              terms.get(index),
-                              members
-                                  .get(index)
-                                  .countingFor(asked.get(index).expression().metrics().get(0)),
-                              query.tolerance()));
-      return Evaluation.of(
-          isDiluted ? query.withoutTolerance() : query,
-          terms,
-          MemberSet.countInAny(members) + pending.countInAny(asked),
-          termsAgree(query, group),
-          meter);
+      int inAny = MemberSet.countInAny(members) + pending.countInAny(asked);
+      boolean agree = termsAgree(query, group);
+      Evaluation evaluation = Evaluation.of(query, terms, inAny, agree, meter);
+      Dilution dilution = new Dilution(query, group.terms(), terms, answeredBy, scanner);
+      return dilution.hidesAny()
+          ? evaluation.withSomeOf(
+              Evaluation.of(query.withoutTolerance(), terms, inAny, agree, meter), dilution::hides)
+          : evaluation;
     }
   }
 }

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.TermResult;
-import io.leeway.model.query.Tolerance;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import java.util.BitSet;
@@ -41,22 +40,6 @@ final class Reporters {
       }
     }
     return true;
-  }
-
-  /**
-   * Returns whether a tolerance holds among those of a term's members that have its gauge. Many
-   * servers without the metric could otherwise hide that most of these are missing.
-   */
-  static boolean areEnoughWithGauge(TermResult term, MemberSet withGauge, Tolerance tolerance) {
-    int missing = term.missing();
-    for (Part part : term.missingMembers().parts()) {
-      Slice slice = withGauge.slice(part.zone().number());
-      missing -=
-          part.sources()
-              .where(source -> slice == null || !slice.positions().contains(source))
-              .size();
-    }
-    return tolerance.allows(missing, withGauge.members());
   }
 
   /** Returns whether any of some sources is a member of a term, and is not missing from it. */

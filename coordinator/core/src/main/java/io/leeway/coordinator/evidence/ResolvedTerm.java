@@ -6,15 +6,18 @@ import io.leeway.model.keyed.ExpressionRange;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
@@ -36,6 +39,9 @@ public class ResolvedTerm {
   private final KeyValidator keys;
   private final List<String> metricNames;
   private final @Nullable GaugeReading gaugeReading;
+
+  /** Some parts of its members, which only a corrected query with a tolerance asks for. */
+  private final Map<Selector, MemberSetCache> parts = new HashMap<>();
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
   private @Nullable Roster roster;
@@ -96,6 +102,14 @@ public class ResolvedTerm {
       declared = findDeclared(in);
     }
     return members;
+  }
+
+  /** Finds the sources of a narrower selector, and remembers them for the next beat. */
+  final MemberSet resolvePart(Selector selector, Roster in, RosterScanner scanner) {
+    if (parts.size() > Grouping.MAX_GROUPS) {
+      parts.clear();
+    }
+    return parts.computeIfAbsent(selector, first -> new MemberSetCache(first, scanner)).resolve(in);
   }
 
   /** How many sources its selector picks that are in maintenance or do not have its metric. */
