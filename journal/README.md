@@ -286,3 +286,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
+| [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
+| [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |

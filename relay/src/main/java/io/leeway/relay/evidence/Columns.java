@@ -10,11 +10,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The expressions that a layout's subjects ask for, and which of them each source is asked. */
+/**
+ * The expressions that a layout's subjects ask for, and which of them each source is asked. Older
+ * subjects come first, but those of {@linkplain Column#isCorrected corrected} queries have only the
+ * room that is left, since they were admitted without these expressions.
+ */
 public final class Columns {
   private final List<Column> columns = new ArrayList<>();
   private final Map<Long, Integer> indexById = new HashMap<>();
@@ -35,9 +42,22 @@ public final class Columns {
     this.orderedBySource = new BitSet[sources];
     this.orderedCounts = new int[sources];
     Arrays.setAll(orderedBySource, source -> new BitSet());
+    Map<Integer, BitSet> correctedBySource = new TreeMap<>();
     for (int number : layout.numbers()) {
-      add(number, requireNonNull(layout.subject(number)), earlier);
+      Subject subject = requireNonNull(layout.subject(number));
+      int index = indexOf(subject.question().expression(), earlier);
+      columnBySubject[number] = index;
+      Column column = columns.get(index);
+      for (int at = 0; column.isEvaluatedByAgents() && at < subject.sources().size(); at++) {
+        int source = subject.sources().get(at);
+        if (column.isCorrected()) {
+          correctedBySource.computeIfAbsent(source, first -> new BitSet()).set(index);
+        } else {
+          order(source, index);
+        }
+      }
     }
+    correctedBySource.forEach((source, corrected) -> orderCorrected(source, corrected, earlier));
   }
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */
@@ -64,24 +84,50 @@ public final class Columns {
     return columnBySubject[subject];
   }
 
-  private void add(int number, Subject subject, @Nullable Columns earlier) {
-    EncodedExpression expression = subject.question().expression();
+  /** Returns the column of another's {@linkplain Screens screen}, if any source is asked for it. */
+  @Nullable Column screenOf(Column column) {
+    EncodedExpression screen = column.screen();
+    return screen == null ? null : find(screen);
+  }
+
+  /** A source that has no room for them all first gets the screens that several of them share. */
+  private void orderCorrected(int source, BitSet corrected, @Nullable Columns earlier) {
+    if (countOrderedOf(source) + corrected.cardinality() > EncodedReadings.MAX_EXPRESSIONS) {
+      Set<EncodedExpression> seen = new HashSet<>();
+      for (int index : corrected.stream().toArray()) {
+        EncodedExpression screen = columns.get(index).screen();
+        if (screen != null && !seen.add(screen)) {
+          order(source, indexOf(screen, earlier));
+        }
+      }
+      // Those that no screen stands for can be answered in no other way.
+      corrected.stream()
+          .filter(index -> !isScreenedFor(source, columns.get(index)))
+          .forEach(index -> order(source, index));
+    }
+    corrected.stream().forEach(index -> order(source, index));
+  }
+
+  private boolean isScreenedFor(int source, Column column) {
+    EncodedExpression screen = column.screen();
+    return screen != null && isOrderedOf(source, screen.id());
+  }
+
+  private void order(int source, int column) {
+    if (countOrderedOf(source) < EncodedReadings.MAX_EXPRESSIONS
+        && !orderedBySource[source].get(column)) {
+      orderedBySource[source].set(column);
+      orderedCounts[source]++;
+    }
+  }
+
+  private int indexOf(EncodedExpression expression, @Nullable Columns earlier) {
     int column = indexById.computeIfAbsent(expression.id(), first -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);
       columns.add(known == null ? new Column(expression) : known);
     }
-    columnBySubject[number] = column;
-    if (!columns.get(column).isEvaluatedByAgents()) {
-      return;
-    }
-    for (int member = 0; member < subject.sources().size(); member++) {
-      int source = subject.sources().get(member);
-      if (countOrderedOf(source) < EncodedReadings.MAX_EXPRESSIONS) {
-        orderedBySource[source].set(column);
-        orderedCounts[source] = orderedBySource[source].cardinality();
-      }
-    }
+    return column;
   }
 
   private @Nullable Column find(EncodedExpression expression) {

@@ -36,6 +36,8 @@ public final class TrueTallies {
   /** Limits the work that one source causes: its values count once for each tally that has them. */
   private static final int MAX_VALUES_PER_SOURCE = 20_000;
 
+  private static final ExpressionReading NO_SERIES = new ExpressionReading(null, List.of());
+
   private static final class Running {
     final Subject subject;
     final Combination combination;
@@ -304,6 +306,8 @@ public final class TrueTallies {
         column.read(reports.report(source), evaluated, reports.enrolled(source));
     if (reading == null && reports.report(source).expressions() == Readings.NO_ROOM) {
       return ExpressionReading.unknown(Unknown.TOO_MUCH_WORK);
+    } else if (reading == null && isScreenedOut(source, column, evaluated)) {
+      return NO_SERIES;
     } else if (reading == null) {
       boolean isOrdered = columns.isOrderedOf(source, column.encoded().id());
       return ExpressionReading.unknown(
@@ -311,6 +315,14 @@ public final class TrueTallies {
     }
     outliers.inspect(source, column, reading.values());
     return reading;
+  }
+
+  /** Whether the source has shown that it has none of the series that the column needs. */
+  private boolean isScreenedOut(int source, Column column, Map<Long, ExpressionReading> evaluated) {
+    Column screen = columns.screenOf(column);
+    return screen != null
+        && NO_SERIES.equals(
+            screen.read(reports.report(source), evaluated, reports.enrolled(source)));
   }
 
   private void addPeak(Running running, int column) {

@@ -170,6 +170,15 @@ final class ServerPart {
             matcher.forAgents(schema.isId(matcher.label()) ? Schema.INSTANCE : matcher.label()));
       }
     }
+    List<String> withdrawn =
+        series.selector().matchers().stream()
+            .filter(matcher -> members.contains(matcher.orAbsent()))
+            .map(Matcher::label)
+            .distinct()
+            .toList();
+    if (!withdrawn.isEmpty()) {
+      left.add(SeriesSelector.markingWithdrawn(withdrawn));
+    }
     if (schema.prefersGauges()) {
       // A server that lacks a label which was always meant for series is asked for those.
       List<String> labels = new ArrayList<>(schema.asStored().seriesLabels());

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -17,6 +18,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   public static final Duration LONGEST_HISTORY = Duration.ofHours(24);
 
   private static final String GAUGE = "__gauge__";
+  private static final String WITHDRAWN = "__withdrawn__";
   private static final String IF = "if";
 
   public SeriesSelector {
@@ -52,6 +54,43 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
     return matchers.stream()
         .filter(matcher -> matcher.label().equals(GAUGE))
         .map(matcher -> Stream.of(matcher.value().split(" ", -1)).skip(1).toList());
+  }
+
+  /**
+   * Says that these labels are tested here only because some servers lack them. Every series passes
+   * the test, which is meant for relays.
+   */
+  public static LabelMatcher markingWithdrawn(List<String> labels) {
+    return new LabelMatcher(WITHDRAWN, LabelMatcher.Kind.NOT_EQUAL, String.join(" ", labels));
+  }
+
+  /** Whether agents are asked for it only because some server lacks a label or a gauge. */
+  public boolean isCorrected() {
+    return matchers.stream()
+        .anyMatch(it -> it.label().equals(GAUGE) || it.label().equals(WITHDRAWN));
+  }
+
+  /**
+   * Returns a wider selector that many queries share: that of the series which have those of its
+   * {@linkplain #markingWithdrawn withdrawn} labels that it requires. It is empty if there are
+   * none.
+   */
+  public Optional<SeriesSelector> withAnyValueOfWithdrawn() {
+    List<String> withdrawn =
+        matchers.stream()
+            .filter(matcher -> matcher.label().equals(WITHDRAWN))
+            .flatMap(matcher -> Stream.of(matcher.value().split(" ", -1)))
+            .toList();
+    List<LabelMatcher> wider =
+        matchers.stream()
+            .filter(it -> withdrawn.contains(it.label()) && !it.compile(steps -> {}).test(""))
+            .map(it -> new LabelMatcher(it.label(), LabelMatcher.Kind.NOT_EQUAL, ""))
+            .toList();
+    Stream<LabelMatcher> ofGauge = matchers.stream().filter(it -> it.label().equals(GAUGE));
+    return wider.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new SeriesSelector(metric, Stream.concat(wider.stream(), ofGauge).toList(), offset));
   }
 
   @Override

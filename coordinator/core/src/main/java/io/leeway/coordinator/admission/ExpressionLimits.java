@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
@@ -160,7 +161,9 @@ final class ExpressionLimits {
         .allMatch(matcher -> matcher.accepts(member.label(matcher.label()), meter));
   }
 
+  /** A correction's expressions are not counted, since relays give them only what room is left. */
   private static List<Term> seriesTermsOf(Query query) {
-    return query.expression().isOfGauges() ? List.of() : query.expression().terms();
+    Expression asPut = query.asStored().expression();
+    return asPut.isOfGauges() ? List.of() : asPut.terms();
   }
 }
