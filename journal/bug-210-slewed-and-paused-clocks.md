@@ -25,4 +25,12 @@ and a second report, and its source is missing if those come too late. A notice'
 - *A paused relay* asked the time only after its next digest, and meanwhile corrected its agents to its own wrong time. An owner's heartbeats now say when they were sent. A relay forgets the time if one seems to come from the future,
   and asks again if one seems slow. An agent allows for both readings of an instant that had passed by either.
 
-That adds about 12 bytes to each heartbeat, and a round trip for each agent whose relay becomes less sure of the time, as after a failover. A relay that is paused for under 250 ms, between two heartbeats, is wrong until the second.
+That adds about 12 bytes to each heartbeat, and a round trip for each agent whose relay becomes less sure of the time, as after a failover.
+
+A second review paused a relay and its server for 100 ms just before an instant, in each phase of the heartbeats. Answers at beats and between them were wrong, and so were the spans of notices
+(`aRelayThatIsPausedJustBeforeAnInstantGivesNoWrongAnswer`). The owner now also sends a heartbeat at each beat and before each poll. It arrives before a lagging relay takes the instant to have passed,
+so nothing waits for it. A notice's span now ends when the zone's owner received the news. That costs one more small frame to each zone for each instant, and none to a coordinator.
+
+**Still open.** If that heartbeat is held up as well, as by a lost packet, the pause goes unseen for that instant (`aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer`, expected to fail).
+To hold the digest until the heartbeat comes would not help, since a late heartbeat at a lagging relay looks punctual. The owner could doubt each digest that comes late and confirm it by a round trip,
+as a relay does with reports. On a long link that would miss the deadline after every lost packet, and it has not been built.

@@ -477,7 +477,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public void sendToRelay(RelaySession relaySession, Frame frame) {
-      relayManager.send(relaySession, frame);
+      relayManager.send(relaySession, frame, wallClock.read());
     }
 
     @Override

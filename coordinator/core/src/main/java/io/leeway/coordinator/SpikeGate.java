@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.protocol.time.TimeInterval;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -47,7 +48,8 @@ final class SpikeGate {
 
   /** Takes spikes from the relay of one of this coordinator's zones. */
   void onSpikes(ZonePlan zone, List<Moves.OfSource> spikes, Consumer<List<Spike>> noticed) {
-    onSpikes(spikes.stream().map(move -> spikeOf(move, zone)).toList(), noticed);
+    long arrivalUs = clock.read().time().latestUs();
+    onSpikes(spikes.stream().map(move -> spikeOf(move, zone, arrivalUs)).toList(), noticed);
   }
 
   /** Calls back with those that became notices, unless the catalog does not answer. */
@@ -60,7 +62,8 @@ final class SpikeGate {
                 confirmations.onceRosterIsKnown(instantUs, () -> noticed.accept(notice(spikes))));
   }
 
-  private static Spike spikeOf(Moves.OfSource move, ZonePlan zone) {
+  /** The span ends at the spike's arrival, since the relay's clocks may have stood still. */
+  private static Spike spikeOf(Moves.OfSource move, ZonePlan zone, long arrivalUs) {
     List<Long> terms =
         zone.subjectsOf(move.metric(), move.position()).stream()
             .flatMap(subject -> subject.terms().stream())
@@ -68,7 +71,9 @@ final class SpikeGate {
             .map(LiveTerm::key)
             .toList();
     String source = zone.session().zone().members().get(move.position()).id();
-    return new Spike(source, move.value(), requireNonNull(move.spikeAt()), terms);
+    TimeInterval told = requireNonNull(move.spikeAt());
+    TimeInterval when = new TimeInterval(told.earliestUs(), Math.max(told.latestUs(), arrivalUs));
+    return new Spike(source, move.value(), when, terms);
   }
 
   private List<Spike> notice(List<Spike> spikes) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.protocol.time.TimeFix;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -108,6 +109,12 @@ public final class OwnedZone {
         .filter(relay -> isRecent(Math.max(relay.heardAtUs(), ownedSinceUs), relay, nowUs))
         .map(relay -> new RelayReport(relay.hello().relay(), dutyOf(relay, nowUs), relay.keys()))
         .toList();
+  }
+
+  void tellTime(TimeFix now) {
+    if (active != null) {
+      active.sendHeartbeat(now, true);
+    }
   }
 
   long ownedSinceUs() {

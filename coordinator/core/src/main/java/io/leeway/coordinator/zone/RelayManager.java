@@ -1,5 +1,7 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.Poll;
+import io.leeway.protocol.time.Timetable;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -75,6 +77,7 @@ public final class RelayManager {
 
   private long heartbeatAtUs = Long.MIN_VALUE;
   private long heartbeatsSentAtUs = Long.MIN_VALUE;
+  private long lastBeatUs = Long.MIN_VALUE;
   private Roster assignedRoster = Roster.EMPTY;
   private boolean unsettled;
   private long sessions;
@@ -142,9 +145,12 @@ public final class RelayManager {
     return 2 * heard >= roster.sources();
   }
 
-  public void send(RelaySession relaySession, Frame frame) {
+  public void send(RelaySession relaySession, Frame frame, TimeFix now) {
     OwnedZone ownedZone = ownedZones.get(relaySession.zone().name());
     if (ownedZone != null && ownedZone.relaySession() == relaySession) {
+      if (frame instanceof Poll) {
+        tellTime(ownedZone, now);
+      }
       ownedZone.send(frame);
     }
   }
@@ -214,7 +220,7 @@ public final class RelayManager {
       assign(roster, nowUs);
       unsettled = false;
     }
-    return heartbeatAtUs;
+    return Math.min(heartbeatAtUs, tellTimeAtBeat(now));
   }
 
   /** Whether long work is keeping the next poll from sending heartbeats. */
@@ -230,6 +236,27 @@ public final class RelayManager {
     heartbeatsSentAtUs = now.monotonicUs();
     for (OwnedZone ownedZone : ownedZones.values()) {
       ownedZone.relays().forEach(relay -> relay.sendHeartbeat(now, health.trustsClock()));
+    }
+  }
+
+  /** Returns when the next beat is. */
+  private long tellTimeAtBeat(TimeFix now) {
+    Timetable timetable = replica.catalog().settings().timetable();
+    long beatUs = timetable.beatAtOrBefore(now.time().earliestUs());
+    if (beatUs != lastBeatUs) {
+      lastBeatUs = beatUs;
+      ownedZones.values().forEach(ownedZone -> tellTime(ownedZone, now));
+    }
+    return now.monotonicAfter(timetable.beatAfter(beatUs));
+  }
+
+  /**
+   * A relay whose clocks have stood still must learn of that before it collects an instant. A
+   * heartbeat that is sent at the instant reaches it before it takes the instant to have passed.
+   */
+  private void tellTime(OwnedZone ownedZone, TimeFix now) {
+    if (health.trustsClock()) {
+      ownedZone.tellTime(now);
     }
   }
 

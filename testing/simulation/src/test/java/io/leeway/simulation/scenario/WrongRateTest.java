@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.leeway.simulation.world.CoordinatorHost;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,6 +75,38 @@ class WrongRateTest {
     assertIsBounded(scene.run(5 * BEAT_US));
   }
 
+  /** Five pauses meet the owner's steady heartbeats in each of their phases. */
+  @ParameterizedTest
+  @CsvSource({"'', 0", "every 900ms, 900000"})
+  void aRelayThatIsPausedJustBeforeAnInstantGivesNoWrongAnswer(String every, long afterBeatUs) {
+    List<Host> hosts = startSharpSourceBesideItsRelays(every);
+
+    for (int pause = 0; pause < 5; pause++) {
+      scene.runPastBeat(BEAT_US + afterBeatUs - 110_000);
+      freeze(hosts, 100);
+      scene.run(4 * BEAT_US + BEAT_US / 4);
+    }
+
+    assertIsBounded(scene.run(2 * BEAT_US));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 210: only its owner's heartbeats show a relay that it has been paused")
+  void aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer() {
+    List<Host> hosts = startSharpSourceBesideItsRelays("");
+    scene.runPastBeat(BEAT_US - 110_000);
+
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost && hosts.contains(to),
+            Conditions.delayed(300_000, 0));
+    freeze(hosts, 100);
+
+    scene.run(2 * BEAT_US);
+  }
+
   /** The default limit of chronyd is 83,333 ppm. */
   @ParameterizedTest
   @ValueSource(longs = {-83_333, -20_000, -1_000, 1_000, 20_000, 83_333})
@@ -90,6 +124,14 @@ class WrongRateTest {
     SourceHost source = startChangingSource(false);
     scene.world.network().impair((from, to) -> from == source, Conditions.delayed(60_000, 0));
     assertIsBounded(scene.run(5 * BEAT_US));
+  }
+
+  private List<Host> startSharpSourceBesideItsRelays(String every) {
+    List<Host> hosts = new ArrayList<>(scene.world.relaysOf("a"));
+    hosts.add(startChangingSource(false));
+    scene.put("sharp", "sum(load{id=\"new\"}) within 1 " + every);
+    scene.run(4 * BEAT_US);
+    return hosts;
   }
 
   private void moveRelaysFarAway() {
