@@ -28,3 +28,5 @@ A narrower range is compared only with what the active relay has heard itself, s
 **Attacks.** A review found two more ways, each now in `OutlierTest`. A range that was narrowed below a silent server's last value was assumed of it. A spike between beats was forgotten if the relay's session
 ended before the next digest, as when the zone's owner died. A relay now keeps each source's last values across sessions (`LastHeard`), and compares them with each new session's ranges. That takes about 100 bytes a gauge.
 A spike in the last moments of a server whose messages all came too late was already remembered.
+
+A second review found that a value which a server reported only before its enrolment counted was not kept. It now is ([212](bug-212-pending-and-refused-servers.md)).

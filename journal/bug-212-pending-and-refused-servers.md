@@ -14,6 +14,25 @@ Trials at first broke that: a query's schema was corrected for a later descripti
 
 **Cost.** Each server that joins widens the queries that select it for one or two beats, and an alert with no tolerance is unknown meanwhile. A query with `by` is unavailable while over 1,000 of its servers or over 20 new groups are joining. Ids that end in `~refused` are reserved.
 
-**Still open.** A server is unknown until the catalog has its application. `aServerThatOnlyItsRelayHasHeardIsMissed` shows the worst of that, and is expected to fail: no coordinator runs, the server is cut off, and its relay,
-which has no disk, restarts. No process then remembers it. A full zone has no room for a stand-in either. A flag in the digest was considered, but it would reach only the queries that already have members in that zone.
-A server that restarts with other labels is missing under the old ones, and is not yet a member under the new.
+**Attacks.** A review found three more wrong answers, each now in `ApplicantsTest`.
+
+- *A lost application was never repeated* unless its server was heard again. A server that ran through an outage of the catalog, or applied to an owner that was dying, and was then cut off, was left out for good,
+  though its relay never restarted. A relay now repeats it once a lease, and to each new owner at once, until the roster has the server or its stand-in, or for an hour. So a server that
+  ran only during an outage and did not ask to be retired is missing afterwards, as it would be without the outage.
+- *A tolerated share* among the servers with a gauge ([733](bug-733-diluted-tolerance.md)) left out the applicants. A sum of two servers could be acted on while two more with the gauge were missing.
+  `Dilution` ([861](bug-861-diluted-groups.md)) now counts them among the missing, and errs on the safe side by leaving them out of the whole.
+- *A value outside the range* that a server reported before it counted was forgotten, so the range was assumed of it if it then fell silent. `LastHeard` now keeps it.
+
+It found nothing by reading in these: a server that moves between zones or from the inventory is known in both rosters, and is not counted twice. One in maintenance is no applicant. A stand-in has only labels
+that its server could have claimed, and goes when the server stops. A hostile zone's applicants reach only the queries that select them.
+
+**Still open.** Each has a test that is expected to fail.
+
+- *A server is unknown until the catalog has its application* (`aServerThatOnlyItsRelayHasHeardIsMissed`). In the worst case no coordinator runs, the server is cut off, and its relays, which have no disk, restart.
+  No process then remembers it, so only an inventory can help. A flag in the digest would shorten the other cases, but would reach only the queries that already have members in that zone.
+- *A full zone has no room for a stand-in* (`aServerWhoseZoneIsFullIsMissed`). Room that is set aside for stand-ins only moves the limit. To widen all the zone's queries instead would let one server's key
+  cost queries that do not include it, which [SECURITY.md](../SECURITY.md#the-threat-model) rules out.
+- *An applicant or a stand-in is assumed to be in its range* even while its relay hears it outside (`aPendingServerThatIsHeardOutsideItsRangeIsNotAssumedToBeInside`). A digest names outliers by their positions, and an applicant has none.
+  To assume no range of applicants would open both ends of every sum at each join.
+- *A relabelled server* counts once at every instant, under the roster's labels: its gauges count under the old ones for a beat or two, and its series are missing there. It is not missing under the new ones meanwhile
+  (`aRelabelledServerIsMissedUnderItsNewLabels`). As an applicant there too, it would be a member of two groups of one answer, against the promise that it counts once.

@@ -87,7 +87,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.collectors = new ReportCollectors(clock, port);
     this.standbyCheck = new StandbyCheck(port);
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
-    this.rosterBatcher = new RosterBatcher(sourceTable, uplink);
+    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink);
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
 
@@ -257,7 +257,7 @@ public final class Relay implements StateMachine, Link.Listener {
         || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
-    if (collected && source.isTrusted(report.incarnation(), nowUs)) {
+    if (collected && !source.isTwinned(nowUs)) {
       source.lastHeard().onReport(said);
     }
     if (!credible) {

@@ -184,6 +184,16 @@ final class SourceState {
     return joining;
   }
 
+  /** Whether it has asked to join, has not taken that back, and has had no answer. */
+  boolean isApplying() {
+    return joining && !leaving && current != null;
+  }
+
+  /** The roster has its stand-in, which is the answer until it is heard again. */
+  void onRefused() {
+    joining = false;
+  }
+
   long heardAtUs() {
     return heardAtUs;
   }

@@ -5,6 +5,7 @@ import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
@@ -24,6 +25,9 @@ final class SourceTable {
 
   /** A source that is not on the roster is forgotten after this many leases of silence. */
   private static final int UNENROLLED_LEASES = 3;
+
+  /** One whose application has had no answer is kept for an hour, to outlast an outage. */
+  private static final long APPLICANTS_KEPT_US = 3_600_000_000L;
 
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
   private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
@@ -139,7 +143,32 @@ final class SourceTable {
 
   void forgetUnenrolled(long nowUs, Timetable timetable) {
     long cutoffUs = nowUs - UNENROLLED_LEASES * timetable.leaseUs();
-    byId.values().removeIf(source -> source.position() < 0 && source.heardAtUs() < cutoffUs);
+    byId.values()
+        .removeIf(
+            source ->
+                source.position() < 0
+                    && source.heardAtUs()
+                        < (source.isApplying() ? nowUs - APPLICANTS_KEPT_US : cutoffUs));
+  }
+
+  /**
+   * Returns the applicants that the roster has neither as themselves nor as stand-ins. A stand-in
+   * answers only what was heard before a time.
+   */
+  List<SourceState> unansweredApplicants(String zone, long heardBeforeUs) {
+    for (SourceState source : byId.values()) {
+      if (source.isApplying()
+          && source.heardAtUs() < heardBeforeUs
+          && StandIns.idsOf(source.id(), zone).stream().anyMatch(this::isEnrolled)) {
+        source.onRefused();
+      }
+    }
+    return byId.values().stream().filter(SourceState::isApplying).toList();
+  }
+
+  private boolean isEnrolled(String id) {
+    SourceState source = byId.get(id);
+    return source != null && source.position() >= 0;
   }
 
   private SourceState findOrAdd(String id, long nowUs) {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.protocol.time.TimeInterval;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.CatalogReplica;
@@ -14,6 +13,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Moves;
 import io.leeway.model.reduction.Extreme;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.WallClock;
 import java.util.List;
 import java.util.function.Consumer;

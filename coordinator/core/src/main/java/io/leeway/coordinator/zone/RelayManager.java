@@ -1,7 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.Poll;
-import io.leeway.protocol.time.Timetable;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -20,6 +18,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
+import io.leeway.link.Poll;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
@@ -31,6 +30,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
 import java.util.Collection;
 import java.util.Iterator;

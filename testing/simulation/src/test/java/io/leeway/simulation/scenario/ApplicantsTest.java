@@ -1,0 +1,163 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What becomes of a server between its first hello and the beat from which it counts. */
+class ApplicantsTest {
+  @Test
+  void aServerThatAppliedWhileTheCatalogWasDownIsMissedThoughItIsCutOffSince() {
+    ScenarioCluster scene = new ScenarioCluster();
+    Runnable mendCatalog = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.run(4 * BEAT_US);
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(4 * BEAT_US);
+    Runnable mendServer = cutOff(scene, source);
+    scene.run(10 * BEAT_US);
+
+    mendCatalog.run();
+    scene.run(6 * BEAT_US);
+
+    assertThat(answersTo("all", scene.run(2 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingSources().equals(List.of("a3")));
+    mendServer.run();
+    scene.run(6 * BEAT_US);
+    assertThat(answersTo("all", scene.run(2 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
+  }
+
+  @Test
+  void anApplicationThatWasLostWithItsOwnerGoesToTheNextOwner() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.runPastBeat(SECOND_US);
+    Host owner = scene.ownerOf("a");
+    owner.pause();
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(SECOND_US / 10);
+    cutOff(scene, source);
+
+    owner.kill();
+
+    assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingSources().contains("a3"));
+  }
+
+  @Test
+  void aServerThatWasHeardOutsideItsRangeOnlyBeforeItCountedIsNotAssumedToBeInside() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+    SourceHost source = scene.startRun("a3", "a", 1, 60_000);
+    scene.runPastBeat(1_000);
+    scene.run(50_000);
+
+    cutOff(scene, source);
+    scene.runPastBeat(-1_000);
+
+    assertThat(answersTo("a", scene.run(4 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> requireNonNull(answer.range()).hi() >= 60_000);
+  }
+
+  /**
+   * Two of the twelve that count have the gauge, and a quarter of those that have it may be out.
+   */
+  @ParameterizedTest
+  @CsvSource({"gpu, false", "other, true"})
+  void aToleratedShareHoldsAmongTheServersWithTheGaugeAsMoreJoin(String gauge, boolean isUsable) {
+    ExporterFleet fleet = new ExporterFleet(1);
+    fleet.declare(new Metric("gpu", "", 0, 100, 1));
+    for (int index = 0; index < 10; index++) {
+      fleet.addServer("plain" + index, "a");
+    }
+    for (String id : List.of("gpu1", "gpu2")) {
+      fleet.addServer(id, "a", config -> config.gauges("gpu")).set(0, 10);
+    }
+    fleet.put("total", "sum(gpu) within 1 tolerate 25% missing");
+    fleet.runBeats(4);
+
+    for (String id : List.of("new1", "new2")) {
+      fleet.addServer(id, "a", config -> config.gauges(gauge)).set(0, 90);
+    }
+
+    Answer answer = fleet.answers("total", 1).get(0);
+    assertThat(answer.missingSources()).containsExactly("new1", "new2");
+    assertThat(answer.result().actOn() != null).isEqualTo(isUsable);
+    assertThat(fleet.answers("total", 3).get(2).status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: only a server that counts is compared with its range")
+  void aPendingServerThatIsHeardOutsideItsRangeIsNotAssumedToBeInside() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+
+    scene.startRun("a3", "a", 1, 60_000);
+
+    assertThat(answersTo("a", scene.run(BEAT_US)))
+        .allMatch(answer -> requireNonNull(answer.range()).hi() >= 60_000);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: new labels count from a beat, as the roster has them")
+  void aRelabelledServerIsMissedUnderItsNewLabels() {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.put("second", "sum(load{run=\"r2\"}) within 1%");
+    scene.run(6 * BEAT_US);
+    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+
+    before.kill();
+    scene.startRun("a3", "a", 2);
+
+    assertThat(answersTo("second", scene.run(3 * BEAT_US)))
+        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: a full zone has no room for a stand-in")
+  void aServerWhoseZoneIsFullIsMissed() {
+    ExporterFleet fleet = new ExporterFleet(1);
+    fleet.declare(new Metric("load", "", 0, 100, 1));
+    fleet.addServer("first", "a", config -> config.gauges("load")).set(0, 10);
+    fleet.put("site", "sum(load{site=\"a\"}) within 1");
+    List<Member> others =
+        IntStream.range(1, Zone.MAX_SOURCES)
+            .mapToObj(index -> new Member("other" + index, new TreeMap<>(Map.of("site", "b"))))
+            .toList();
+    fleet.submit(new Command.Enrol("a", others));
+
+    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
+
+    assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
+  }
+
+  private static Runnable cutOff(ScenarioCluster scene, SourceHost source) {
+    return scene.world.network().impair((from, to) -> from == source, Conditions.CUT);
+  }
+}
