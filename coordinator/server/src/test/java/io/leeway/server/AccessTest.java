@@ -2,9 +2,11 @@ package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
 import static io.leeway.server.SecureCluster.ZONE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.TlsTrust;
@@ -179,13 +181,22 @@ class AccessTest {
 
   @Test
   void aSourceWithAnotherSitesLabelIsNotEnrolledAndItsNeighbourIs() throws Exception {
-    cluster.start(cluster.config("liar", cluster.relay.address()).label("site", "lon"), 1);
+    cluster.start(cluster.config("liar", cluster.relay.address()).label("site", "lon"), 100);
     cluster.start(cluster.config("honest", cluster.relay.address()), 1);
     cluster.admin.putQuery("all", "sum(load) within 1");
+    cluster.admin.putQuery("lon", "sum(load{site=\"lon\"}) within 1");
 
-    assertThat(await(() -> cluster.admin.answer("all"), answer -> answer.members() > 0).members())
-        .isOne();
-    assertThat(await(() -> cluster.admin.status().sources(), sources -> sources > 0)).isOne();
+    // The neighbour's value is heard. The liar's is not, and it is missing under its zone's label.
+    Answer all =
+        await(
+            () -> cluster.admin.answer("all"),
+            answer -> answer.members() > 1 && answer.missing() == 1 && answer.reported() != null);
+    assertThat(all.members()).isEqualTo(2);
+    assertThat(all.missingSources()).containsExactly("liar@" + ZONE + "~refused");
+    assertThat(requireNonNull(all.reported()).hi()).isLessThan(100);
+    await(() -> cluster.admin.answer("lon"), lon -> lon.timestampUs() >= all.timestampUs());
+    assertThat(cluster.admin.answer("lon").members()).isZero();
+    assertThat(await(() -> cluster.admin.status().sources(), sources -> sources > 1)).isEqualTo(2);
   }
 
   private static String issue(String name, Access access) throws Exception {
