@@ -46,20 +46,21 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 731: another server's label decides between a gauge and series of its name")
-  void aLabelMeansTheSameToAServerThatHasBothAGaugeAndSeries() {
+  @ExpectedToFail("Bug 862: a silent server without the label stops every group of a quantile")
+  void aToleranceCoversASilentServerWithoutTheLabel() {
     run(
-        "hidden gauge",
+        "silent and unlabelled",
         """
-        metric inflight 0 1000 1
-        page a inflight{code=500}=10 inflight{code=200}=5
-        source a site=ams inflight=15
-        query before sum(inflight{site="ams", code!="500"}) within 1
-        source b site=fra code=x inflight=1
-        query after sum(inflight{site="ams", code!="500"}) within 1
+        page a requests=2
+        page b requests=4
+        page c requests=7
+        source a site=ams env=prod
+        source b site=ams env=prod
+        query median quantile by (env) (0.5, requests) within 1 tolerate 1 missing
+        source c site=ams
+        cut c
         beat 3
-        expect before: bounded, holds 5
-        expect after: bounded, holds 5
+        expect median env=prod: usable on reported, reported 2
         """);
   }
 

@@ -1,0 +1,50 @@
+package io.leeway.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.SourceHost;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A server has a gauge, and series of the same name with a label that the server lacks. */
+class HiddenGaugeTest {
+  private static final String QUERY = "sum(inflight{site='ams', code!='500'}) within 1";
+
+  private final ExporterFleet fleet = new ExporterFleet(2);
+
+  HiddenGaugeTest() {
+    fleet.declare(new Metric("inflight", "", 0, 1000, 1));
+    SourceHost both = fleet.addServer("a", "ams", config -> config.gauges("inflight"));
+    both.set(0, 15);
+    fleet.show(both, "inflight", "code", Map.of("500", 10.0, "200", 5.0));
+  }
+
+  @Test
+  void aQueryKeepsToTheSeriesWhenAServerWithTheLabelJoins() {
+    fleet.put("q", QUERY);
+    addServerWithTheLabel();
+
+    assertIsOfSeries();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 731: another server's label decides between a gauge and series of its name")
+  void aQueryMeansTheSameIfItIsPutAfterThat() {
+    addServerWithTheLabel();
+    fleet.put("q", QUERY);
+
+    assertIsOfSeries();
+  }
+
+  private void addServerWithTheLabel() {
+    fleet.addServer("b", "fra", config -> config.label("code", "x").gauges("inflight")).set(0, 1);
+  }
+
+  private void assertIsOfSeries() {
+    fleet.runBeats(6);
+    assertThat(fleet.latest("q").range()).isEqualTo(Range.exactly(5));
+  }
+}
