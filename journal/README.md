@@ -288,3 +288,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
+| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stops every group of a quantile, whatever it tolerates. *Open.* |

@@ -48,3 +48,11 @@ Three rankings named a gauge's server by `instance` alone, as documented.
 
 The simulation had taken the product's word that a query was corrected, and then checked only its interval. It now requires a reason among the servers, and also judges `reported`, members, leaders, alerts and formulas.
 Its truth no longer asks the schema which labels are the roster's. The planted bug of a member without the gauge had become right behaviour, and is replaced by its opposite.
+
+## A second attack
+
+Another review found that one server without a label [widened queries of other servers](bug-860-unlabelled-server-over-its-limit.md), [diluted their groups' tolerance](bug-861-diluted-groups.md),
+and [stops grouped quantiles while it is silent](bug-862-silent-server-without-the-label.md).
+
+From reading alone: a query that fits an agent's [limits](../docs/series.md#limits) only without its withdrawn tests, as with a list of values of over 1,000 characters, is unavailable until the saving is restored.
+A fleet of full size has not been run with all its queries corrected.

@@ -12,3 +12,5 @@ The subject was never covered, so its rule was never planned again.
 **Cost.** While it makes a digest, a relay holds one more value for each key beyond about 10,000.
 
 **The attack.** A review read the change and ran the case that first showed the bug. Nothing was found.
+A second ran five queries over 13,200 noisy keys for 24 beats, in which the leaders moved into the crowded zone and a third of the keys were renamed. No interval was wrong, and four of the queries were bounded from their second beat.
+`bottomk(3, sum by (customer) (bytes))` was always too wide, since a sum's lowest keys are beyond the documented limit of a term.

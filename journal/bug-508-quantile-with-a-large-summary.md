@@ -14,3 +14,8 @@ tries the merging, and passed a million cases.
 
 **Cost.** Such a summary is worked out again at each merge. It is still limited to 200 KB, so the more histograms it has, the closer each one's zones must be. With 600 of them, zones that are a bucket apart are bounded.
 Beyond that limit the answer is open, and never wrong.
+
+**The attack.** A review held 400 and 500 histograms in three zones against quantiles worked out by hand, for 16 beats of noisy counts in which the quantiles jumped and some histograms emptied. No interval was wrong.
+
+**What is open.** Where the zones agreed, every histogram with observations was bounded. But 72 of 400 whose zones were nine or ten buckets apart never were, nor any of 500 whose zones were each three apart.
+`ManyKeysTest.fourHundredHistogramsAreBoundedAlthoughTheirZonesAreFarApart` shows it, and is expected to fail. Each zone keeps the buckets near its own quantile, and a fix needs a window for each histogram in the plan.

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **The attack.** A review read the change and ran the case that first showed the bug. Nothing was found.
+A second gave five rankings NaN, each infinity and 1e308, in some small keys, in the leaders and in every key. Each was bounded again at the first clean beat, and the two rankings of sums held the truth at every clean beat.

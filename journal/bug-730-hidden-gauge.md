@@ -20,3 +20,10 @@ and `GaugeSeries` then reads the gauge at the instant. That also holds for a que
 ## What it cost
 
 Such a query shares no expression with others of the metric. Every series passes the matcher, so that a mixed fleet stays bounded during an upgrade, but an agent of version 5 still takes the series.
+
+## The attack
+
+A review followed the matcher from the query to the agent, and found no wrong value. Ten plain queries, with rankings, counts, averages, a formula and one between beats, ran on as a server with neither their gauge nor their label joined.
+Those whose results were checked were right.
+
+Such expressions could fill a server's 256 places, and crowd out queries of series ([860](bug-860-unlabelled-server-over-its-limit.md)).

@@ -19,3 +19,10 @@ The label goes on dividing the members, and the query gains a guard: a term that
 ## What it cost
 
 A term for each group, which has members only in the group with the empty value. While a server without the label is missing, its series could be in any group, so the whole query is unavailable.
+
+## The attack
+
+Nine grouped quantiles, rankings, ratios and alerts ran for 70 beats while values and the number of series changed, and a series had the label for one beat and then for two.
+Each was bounded or decided at every beat but those three and, for some, its first. So no filter hides a series from the guard, or keeps it failing.
+
+A silent server without the label was not named, and no tolerance covers it ([862](bug-862-silent-server-without-the-label.md)).

@@ -19,3 +19,7 @@ The end of `alert-outlasts-correction.test`, among the scripts of `QueryScriptsT
 ## What it cost
 
 Nothing.
+
+## The attack
+
+`max by (id, env) (load) > 500 for 4s` had the same groups and states after a server with neither the gauge nor the label had joined, after a restart of the coordinators, and while that server was silent. Nothing was found.

@@ -20,3 +20,18 @@ if it has gained some since, and coordinators would disagree about the members.
 
 Agents would have to tell the roster which declared metrics they have as series, and enrol again when that changes, as [731](bug-731-label-of-a-hidden-gauge.md) also needs. That has not been built.
 Even then, a server that gains its first such series while it is cut off would be left out of a bounded answer.
+
+## A second opinion
+
+A review asked whether a true answer needs this. With today's roster it does. A server with series of the name must count, and the roster cannot tell it from one with none.
+But a server that has neither the gauge nor such series changes no result, so the two promises do not contradict each other, and this design keeps both:
+
+- An agent learns the declared names, and its hello lists those that its inputs have as series. An agent of version 5 may have any.
+- The roster keeps each name until the server is retired, as it keeps a lost gauge. So a restart or a failed exporter cannot shrink a sum, and an agent enrols again only once for each name.
+- Only a server that is listed with the name withdraws a saving, or is a member without the gauge or the label. Any other is counted in `excluded`.
+- A server that gains a name is an applicant, and so is missing until the roster has it.
+
+One that gains it while it is cut off is then left out, but so is one that gains a gauge or a label while it is cut off: members are what the roster says.
+The design changes the hello, the roster, enrolment and backups, and has every input look for all declared names.
+
+The cost is greater than it first seems. One server with neither a query's gauge nor its label makes members of all the servers without that label, even if those are most of the fleet.

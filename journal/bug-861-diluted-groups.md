@@ -17,6 +17,7 @@ and so is the claim that there are no other groups. The other groups stay usable
 ## The test
 
 `tolerance-beside-no-label.test`, among the scripts of `QueryScriptsTest`. It has a sum, an alert, a selector, a group that is missing altogether, and the recovery.
+It also has a query that was [put before its servers](bug-801-members-of-an-early-query.md), and one that tests a label of series too. The fix at first took that label for a withdrawn one, and then checked nothing.
 
 ## What it cost
 

@@ -87,13 +87,6 @@ public record Expression(
     return Shapes.namedLabels(syntax);
   }
 
-  /** The labels of its groups that no longer divide the members, since some of those lack them. */
-  public List<String> withdrawnGroupLabels() {
-    return formula.labels().stream()
-        .filter(label -> schema.isOfSomeServers(label) && !by.contains(label))
-        .toList();
-  }
-
   /** The labels that it sets with {@code label_replace}. */
   public List<String> replacedLabels() {
     return partsOfKind(Syntax.Apply.class)

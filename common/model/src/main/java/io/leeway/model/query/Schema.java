@@ -49,7 +49,7 @@ public record Schema(
   }
 
   /** Whether agents must look at the label only because some servers lack it. */
-  boolean isOfSomeServers(String label) {
+  public boolean isOfSomeServers(String label) {
     return !label.equals(ID) && !isServerLabel(label) && asStored().isServerLabel(label);
   }
 

@@ -174,6 +174,7 @@ final class ServerPart {
         series.selector().matchers().stream()
             .filter(matcher -> members.contains(matcher.orAbsent()))
             .map(Matcher::label)
+            .filter(schema::isOfSomeServers)
             .distinct()
             .toList();
     if (!withdrawn.isEmpty()) {

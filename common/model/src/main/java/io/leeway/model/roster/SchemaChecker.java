@@ -104,6 +104,13 @@ public final class SchemaChecker {
     return schema.corrected(seriesLabels, takesGauges);
   }
 
+  /** Whether a label is one of servers, although agents look for it on their series. */
+  public static boolean isWithdrawn(String label, Expression expression, Roster roster) {
+    Schema schema = expression.schema();
+    return schema.isOfSomeServers(label)
+        || (schema.seriesLabels().contains(label) && hasComeToServers(label, expression, roster));
+  }
+
   /** It takes most servers, so that a few cannot change the queries that they are no part of. */
   private static boolean hasComeToServers(String seriesLabel, Expression stored, Roster roster) {
     return !seriesLabel.equals(Schema.ID)

@@ -38,7 +38,11 @@ public record Answer(
 
   public static Answer unavailable(
       StandingQuery query, long timestampUs, long expiresUs, Reason reason) {
-    Result none = Result.unavailable(reason);
+    return unavailable(query, timestampUs, expiresUs, Result.unavailable(reason));
+  }
+
+  public static Answer unavailable(
+      StandingQuery query, long timestampUs, long expiresUs, Result none) {
     Result result = query.query().alert() == null ? none : none.withAlert(AlertDecision.UNKNOWN);
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, result, List.of());
   }

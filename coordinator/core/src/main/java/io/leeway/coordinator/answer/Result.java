@@ -44,6 +44,12 @@ public record Result(
     return unavailable(reason, Coverage.NONE);
   }
 
+  /** Names the members that a term lacks, without which nothing can be said. */
+  public static Result unavailableWithout(TermResult term) {
+    MissingMembers missing = term.missingMembers();
+    return unavailable(missing.reason(), new Coverage(term.members(), missing, false, 0));
+  }
+
   static Result unavailable(Reason reason, Coverage coverage) {
     return new Result(
         Status.UNAVAILABLE,

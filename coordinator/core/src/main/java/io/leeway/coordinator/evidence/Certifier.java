@@ -9,6 +9,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.formula.Formula;
@@ -199,7 +200,7 @@ public final class Certifier {
       if (all == null) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
       }
-      Reason unguarded = whyGuardsFail(expression, all);
+      Result unguarded = whyGuardsFail(expression, all);
       if (unguarded != null) {
         return Answer.unavailable(standing, instantUs, expiresUs(), unguarded);
       }
@@ -245,18 +246,18 @@ public final class Certifier {
     }
 
     /** Returns null if no server can have series that belong in another group than its own. */
-    private @Nullable Reason whyGuardsFail(
+    private @Nullable Result whyGuardsFail(
         Expression expression, Collection<? extends Group> groups) {
       for (int index = expression.termsBeforeGuards(); index < expression.terms().size(); index++) {
         for (Group group : groups) {
           TermResult guard = resultOf(group.terms().get(index));
           KeyedSummary counts = guard.overReported();
           if (guard.missing() > 0) {
-            return guard.missingMembers().reason();
+            return Result.unavailableWithout(guard);
           } else if (counts.unlisted() != null
               || counts.listed().stream()
                   .anyMatch(count -> !count.key().values().stream().allMatch(String::isEmpty))) {
-            return Reason.AMBIGUOUS_SERIES;
+            return Result.unavailable(Reason.AMBIGUOUS_SERIES);
           }
         }
       }

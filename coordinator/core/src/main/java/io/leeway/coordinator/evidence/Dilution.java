@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -12,6 +13,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.SchemaChecker;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,11 +29,12 @@ import java.util.function.UnaryOperator;
  */
 final class Dilution {
   private final Tolerance tolerance;
+  private final Expression expression;
   private final boolean takesGauges;
   private final Roster roster;
   private final RosterScanner scanner;
 
-  /** The labels that divided the members before the correction, and no longer do. */
+  /** The labels of servers that it is grouped by, but that do not divide its members. */
   private final List<String> labels;
 
   /** The values of those labels in each group that lacks too many. */
@@ -45,17 +48,20 @@ final class Dilution {
       Roster roster,
       RosterScanner scanner) {
     this.tolerance = query.tolerance();
-    this.takesGauges = query.expression().schema().prefersGauges();
+    this.expression = query.expression();
+    this.takesGauges = expression.schema().prefersGauges();
     this.roster = roster;
     this.scanner = scanner;
-    boolean applies =
-        query.expression().schema().stored() != null && tolerance.percent().signum() > 0;
-    this.labels = applies ? query.expression().withdrawnGroupLabels() : List.of();
+    boolean applies = expression.schema().stored() != null && tolerance.percent().signum() > 0;
+    this.labels =
+        applies && results.stream().anyMatch(this::restsOnShare)
+            ? expression.formula().labels().stream()
+                .filter(label -> !expression.by().contains(label) && isWithdrawn(label))
+                .toList()
+            : List.of();
     for (int index = 0; applies && index < results.size(); index++) {
-      TermResult result = results.get(index);
-      if (result.missing() > tolerance.count()
-          && tolerance.allows(result.missing(), result.members())) {
-        search(terms.get(index), result);
+      if (restsOnShare(results.get(index))) {
+        search(terms.get(index), results.get(index));
       }
     }
   }
@@ -69,12 +75,22 @@ final class Dilution {
     return hidden.contains(groupOf(ofValue::get));
   }
 
+  private boolean restsOnShare(TermResult result) {
+    return result.missing() > tolerance.count()
+        && tolerance.allows(result.missing(), result.members());
+  }
+
+  private boolean isWithdrawn(String label) {
+    return SchemaChecker.isWithdrawn(label, expression, roster);
+  }
+
   private void search(ResolvedTerm resolved, TermResult result) {
     Term term = resolved.term();
     List<String> required =
         term.selector().matchers().stream()
             .filter(matcher -> matcher.passesAbsent() && !matcher.asWritten().accepts(""))
             .map(Matcher::label)
+            .filter(this::isWithdrawn)
             .toList();
     String gauge = term.expression().metrics().get(0);
     Map<List<String>, Integer> missingByGroup = new HashMap<>();
@@ -89,7 +105,7 @@ final class Dilution {
     }
     missingByGroup.forEach(
         (group, missing) -> {
-          MemberSet own = resolved.resolvePart(selectorOf(term, group), roster, scanner);
+          MemberSet own = resolved.resolvePart(selectorOf(term, required, group), roster, scanner);
           int members = (takesGauges ? own.countingFor(gauge) : own.countingFor(term)).members();
           if (!tolerance.allows(missing, members)) {
             hidden.add(group);
@@ -101,9 +117,11 @@ final class Dilution {
     return labels.stream().map(valueOf).toList();
   }
 
-  private Selector selectorOf(Term term, List<String> group) {
+  private Selector selectorOf(Term term, List<String> required, List<String> group) {
     List<Matcher> matchers = new ArrayList<>();
-    term.selector().matchers().forEach(matcher -> matchers.add(matcher.asWritten()));
+    for (Matcher matcher : term.selector().matchers()) {
+      matchers.add(required.contains(matcher.label()) ? matcher.asWritten() : matcher);
+    }
     for (int index = 0; index < labels.size(); index++) {
       matchers.add(new Matcher(labels.get(index), Matcher.Operator.EQUALS, group.get(index)));
     }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets that have more keys than one summary can list. */
 class ManyKeysTest {
@@ -189,6 +190,26 @@ class ManyKeysTest {
         assertThat(median).isBetween(range.lo() - 1e-12, range.hi() + 1e-12);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 508: a summary has no room for the buckets between two zones' quantiles")
+  void fourHundredHistogramsAreBoundedAlthoughTheirZonesAreFarApart() {
+    for (int server = 0; server < 24; server++) {
+      int busiest = server < 12 ? 1 : 10;
+      Scrape.Builder page = new Scrape.Builder(name -> true);
+      for (int route = server % 12; route < 400; route += 12) {
+        for (int edge = 0; edge < EDGES.size(); edge++) {
+          Labels labels = Labels.of("le", EDGES.get(edge), "route", "/api/v1/resource-" + route);
+          page.add("latency_bucket", labels, edge + (edge < busiest ? 0 : 1000));
+        }
+      }
+      fleet.show(fleet.addServer("s" + server, "site" + server / 12), page.build());
+    }
+    fleet.put("p90", "histogram_quantile(0.9, sum by (le, route) (latency_bucket)) within 5%");
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("p90").status()).isEqualTo(Status.BOUNDED);
   }
 
   private static void assertBounded(Answer answer, double truth) {
