@@ -117,7 +117,7 @@ class Result:
     `missing_sources` names up to 100 and `reported` covers the rest, and `within_bound` says whether
     `interval` still meets the bound. An `alert` that is firing or clear is certain, over the members
     that `alert_on` says. `excluded` counts the selected sources that are not members, because they
-    are in maintenance or do not have the metric. For a histogram's quantile, `interval` holds the
+    are in maintenance. For a histogram's quantile, `interval` holds the
     number that Prometheus interpolates, and `bucket` holds the real quantile.
     """
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param actOn the interval that a controller may act on, if any: see {@link #usable}
  * @param members how many sources count in it
  * @param missing how many of them gave no evidence for this instant
- * @param excluded how many more it selects that are in maintenance or do not have the metric
+ * @param excluded how many more it selects that are in maintenance
  * @param reason why the answer is not bounded
  * @param missingSources the ids of up to 100 missing members
  * @param reported the interval over the members that did report, if some are missing

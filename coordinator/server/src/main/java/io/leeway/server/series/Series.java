@@ -26,7 +26,7 @@ public enum Series implements MetricFamily {
   TIMESTAMP_SECONDS("The instant that lo and hi speak of, in Unix time."),
   MEMBERS("How many sources the query selects."),
   MISSING("How many of them gave no evidence for the instant."),
-  EXCLUDED("How many more it selects that are in maintenance, or do not have the metric."),
+  EXCLUDED("How many more it selects that are in maintenance."),
   ALERT_STATE("2 if the alert is firing, 1 if it is unknown or has expired, 0 if it is clear."),
   WITHIN_BOUND("1 if lo to hi meets the bound, with members missing or not, and otherwise 0."),
   REPORTED_LO(
