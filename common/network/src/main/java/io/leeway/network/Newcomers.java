@@ -6,7 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits a port's connections that have yet to finish their handshakes. Each holds about 40 kB
  * outside the heap, and can ask for work of the port's thread at a moment of its choosing. When
- * there are too many, the host that has the most loses its oldest.
+ * there are too many, the host that has the most loses its oldest. The newer half are spared, or
+ * strangers at many addresses could make a victim of any host that dials a few at once.
  *
  * <p>It is a handler of the listening channel. Any thread may call.
  */
@@ -57,11 +58,10 @@ public final class Newcomers extends ChannelInboundHandlerAdapter {
   }
 
   private Channel takeOldestOfBusiestHost() {
-    Integer most = Collections.max(counts.values());
     Channel oldest =
         hosts.entrySet().stream()
-            .filter(entry -> most.equals(counts.get(entry.getValue())))
-            .findFirst()
+            .limit(MOST / 2)
+            .max(Comparator.comparingInt(entry -> counts.getOrDefault(entry.getValue(), 0)))
             .orElseThrow()
             .getKey();
     forget(oldest);
