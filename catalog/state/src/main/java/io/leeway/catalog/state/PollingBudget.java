@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.model.query.Query;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +65,8 @@ final class PollingBudget {
 
   /**
    * The queries that no longer fit since their selectors gained members, and how many answers a
-   * beat each gets instead. A query's pace is halved until it fits beside the older ones.
+   * beat each gets instead. A query's pace is halved until it fits beside the older ones. Those
+   * that want no more than an equal share come first, so others' growth does not slow them.
    */
   Map<String, Integer> slowDown(
       List<StandingQuery> oldestFirst, Roster roster, Timetable timetable) {
@@ -71,7 +74,16 @@ final class PollingBudget {
     Map<String, Integer> slowed = new TreeMap<>();
     Map<Selector, Integer> granted = new HashMap<>();
     long spent = 0;
-    for (StandingQuery standing : oldestFirst) {
+    long share = budget / Math.max(1, oldestFirst.size());
+    Map<Boolean, List<StandingQuery>> byModesty =
+        oldestFirst.stream()
+            .collect(
+                partitioningBy(
+                    one ->
+                        reports(addInstants(one.query(), timetable, new HashMap<>()), roster)
+                            <= share));
+    for (StandingQuery standing :
+        Stream.of(true, false).map(byModesty::get).flatMap(List::stream).toList()) {
       Set<Selector> selectors = selectorsOf(standing.query());
       int parts = timetable.partsNoLongerThan(standing.query().everyUs());
       while (moreReports(selectors, parts - 1, Map.of(), roster) > budget / 2

@@ -58,6 +58,7 @@ final class Queries {
       return List.of();
     }
     correctedFor = roster;
+    slowed = null;
     List<String> changed = new ArrayList<>();
     for (StandingQuery stored : byId.values()) {
       Query current = requireNonNull(corrected.get(stored.id())).query();
@@ -111,7 +112,7 @@ final class Queries {
     if (slowed == null || slowed.roster() != roster || !slowed.timetable().equals(timetable)) {
       List<StandingQuery> oldestFirst =
           frequent.keySet().stream()
-              .map(id -> requireNonNull(byId.get(id)))
+              .map(id -> requireNonNull(corrected.get(id)))
               .sorted(comparingLong(StandingQuery::sinceUs).thenComparing(StandingQuery::id))
               .toList();
       slowed = new Slowed(roster, timetable, polling.slowDown(oldestFirst, roster, timetable));

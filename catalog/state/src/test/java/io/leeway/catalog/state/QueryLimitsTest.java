@@ -12,8 +12,10 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.datagram.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,6 +66,36 @@ class QueryLimitsTest {
     assertThat(catalog.slowedQueries()).isEqualTo(Map.of("zz", 2));
     apply(new DeleteQuery("w"));
     assertThat(catalog.slowedQueries()).isEmpty();
+  }
+
+  @Test
+  void sitesThatGrowDoNotSlowASmallQueryOfAnother() {
+    List<String> sites = List.of("v", "w", "x", "y");
+    sites.forEach(this::pollFast);
+    apply(enrol("small", 100));
+    put("zz", "sum(load{site='small'}) within 1 every 250ms");
+
+    sites.forEach(site -> apply(enrol(site)));
+
+    assertThat(catalog.slowedQueries()).containsOnlyKeys("y");
+  }
+
+  /** Any server that lacks a label may have series with it, and so is polled. */
+  @Test
+  void aQueryThatComesToBeReadAsSeriesPaysForAllWhoArePolled() {
+    assertThat(pollFast("a").kind()).isEqualTo(Kind.DONE);
+
+    apply(
+        new Enrol(
+            "e",
+            IntStream.range(0, 1_000)
+                .mapToObj(
+                    n ->
+                        new Member(
+                            "e" + n, new TreeMap<>(), Limits.NONE, MemberMetrics.of(List.of())))
+                .toList()));
+
+    assertThat(catalog.slowedQueries()).isEqualTo(Map.of("a", 4));
   }
 
   @Test
@@ -142,9 +174,13 @@ class QueryLimitsTest {
   }
 
   private static Enrol enrol(String site) {
+    return enrol(site, 1_000);
+  }
+
+  private static Enrol enrol(String site, int sources) {
     return new Enrol(
         site,
-        IntStream.range(0, 1_000)
+        IntStream.range(0, sources)
             .mapToObj(number -> new Member(site + number, new TreeMap<>(Map.of("site", site))))
             .toList());
   }
