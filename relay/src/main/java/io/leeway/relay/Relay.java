@@ -97,7 +97,7 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     if (assignment != null && sender != null && sender.position() >= 0) {
-      standbyCheck.onAgentHeard(clock.monotonicUs(), assignment.timetable());
+      standbyCheck.onAgentHeard(sender, clock.monotonicUs(), assignment.timetable());
     }
     TimeFix now = time.read();
     if (assignment != null && !assignment.active() && isReport(datagram)) {
@@ -143,7 +143,10 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && !assignment.active()) {
       nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable());
     }
-    uplink.noteDeafness(!isActive() && standbyCheck.isDeaf());
+    uplink.noteHearing(
+        isActive()
+            ? standbyCheck.hearingWhileActive(sourceTable.roster().size())
+            : standbyCheck.hearing());
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
@@ -229,8 +232,9 @@ public final class Relay implements StateMachine, Link.Listener {
         || incarnation.expressions().isOutdated(report)) {
       return;
     }
+    standbyCheck.onReport(report);
     ReadingsDecoder.Readings readings =
-        report.expressions() == null || memory.admits(source, report.expressions())
+        report.expressions() == null || memory.admits(source, report.expressions(), nowUs)
             ? incarnation.expressions().accept(report, keys)
             : incarnation.expressions().refuse();
     if (readings == null) {
@@ -284,7 +288,7 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     source.detectDuplicate(fragment.incarnation(), from, now.monotonicUs(), assigned.timetable());
-    memory.onFragment(fragment);
+    memory.onFragment(fragment, now.monotonicUs());
     Report report = source.reassembler().add(fragment);
     if (report != null) {
       onReport(from, report, assigned, now);

@@ -36,9 +36,9 @@ final class ReportMemory {
   }
 
   /** Returns whether there is room for a report's readings, and if so counts them. */
-  boolean admits(SourceState source, EncodedReadings readings) {
+  boolean admits(SourceState source, EncodedReadings readings, long nowUs) {
     int bytes = readings.footprint();
-    onArrival(bytes);
+    onArrival(bytes, nowUs);
     boolean hasRoom =
         keptBytes + bytes <= PARTS_FOR_ANYONE * partBytes
             || keptBy(source) + bytes <= partBytes / sources.all().size();
@@ -46,14 +46,15 @@ final class ReportMemory {
     return hasRoom;
   }
 
-  void onFragment(Fragment fragment) {
-    onArrival(fragment.bytes().length());
+  void onFragment(Fragment fragment, long nowUs) {
+    onArrival(fragment.bytes().length(), nowUs);
   }
 
-  private void onArrival(int bytes) {
+  private void onArrival(int bytes, long nowUs) {
     arrivedBytes += bytes;
     if (arrivedBytes > partBytes / COUNTS_PER_PART) {
       arrivedBytes = 0;
+      sources.all().forEach(source -> source.forgetIdleDictionaries(nowUs));
       keptBytes = sources.all().stream().mapToLong(this::keptBy).sum();
       if (sources.all().stream().mapToLong(one -> one.reassembler().footprint()).sum()
           > partBytes) {

@@ -165,6 +165,16 @@ final class SourceState {
         .map(run -> run.expressions().latest());
   }
 
+  /** Frees the room of the runs that report no series now. One that does again must resend them. */
+  void forgetIdleDictionaries(long nowUs) {
+    if (previous != null) {
+      previous.expressions().forget();
+    }
+    if (current != null && (!isAwaited(nowUs) || current.expressions().latest() == Readings.NONE)) {
+      current.expressions().forget();
+    }
+  }
+
   Reassembler reassembler() {
     return reassembler;
   }

@@ -1,40 +1,65 @@
 package io.leeway.relay;
 
+import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether a relay that stands by could take over. No agent reports to it, so it would
  * otherwise not know that its key is stale or its port is blocked. It tells the zone's agents in
  * turn that it stands by, and each sends that back.
+ *
+ * <p>Any number of agents may be down. So after a miss it asks several, and after another it asks
+ * all, as it would in a takeover. It is deaf if none of those answers.
  */
 final class StandbyCheck {
   /** While agents answer, one is asked after so many beats in which none was heard. */
   private static final int BEATS_BETWEEN_CHECKS = 2;
 
-  /** Some agents are always down and some packets lost, so several are asked after a miss. */
   private static final int AGENTS_AFTER_A_MISS = 8;
-
-  private static final int MISSES_UNTIL_DEAF = 3;
+  private static final int MISSES_UNTIL_ALL_ARE_ASKED = 2;
+  private static final int MISSES_UNTIL_DEAF = MISSES_UNTIL_ALL_ARE_ASKED + 1;
 
   private final DatagramPort port;
   private long askAtUs = Long.MIN_VALUE;
-  private int unansweredRounds = MISSES_UNTIL_DEAF;
+
+  /** It includes the round that is under way. A new relay begins as if it had missed one. */
+  private int unansweredRounds = 1;
+
   private int nextPosition;
+  private @Nullable SourceState lastHeard;
+
+  /** Only agents of version 5 give no dating. */
+  private long undatedReportsInARow;
 
   StandbyCheck(DatagramPort port) {
     this.port = port;
   }
 
-  /** Whether no enrolled agent has been heard yet, or none in the latest rounds. */
-  boolean isDeaf() {
-    return unansweredRounds >= MISSES_UNTIL_DEAF;
+  /** Returns what to tell of a relay that stands by. */
+  Hearing hearing() {
+    boolean isDeaf = lastHeard == null || unansweredRounds > MISSES_UNTIL_DEAF;
+    return isDeaf ? Hearing.NOBODY : Hearing.AGENTS;
   }
 
-  void onAgentHeard(long nowUs, Timetable timetable) {
+  /** Returns what to tell of the active relay of so many sources. */
+  Hearing hearingWhileActive(int sources) {
+    return undatedReportsInARow > 2L * sources ? Hearing.UNKNOWN : Hearing.AGENTS;
+  }
+
+  void onReport(Report report) {
+    undatedReportsInARow = report.dating() == null ? undatedReportsInARow + 1 : 0;
+  }
+
+  void onAgentHeard(SourceState source, long nowUs, Timetable timetable) {
+    lastHeard = source;
     unansweredRounds = 0;
     askAtUs = nowUs + BEATS_BETWEEN_CHECKS * timetable.beatUs();
   }
@@ -42,23 +67,41 @@ final class StandbyCheck {
   /** Asks the next agents if it is time to, and returns when to be called again. */
   long poll(List<SourceState> roster, long nowUs, Timetable timetable) {
     if (nowUs >= askAtUs) {
-      ask(roster, unansweredRounds == 0 ? 1 : AGENTS_AFTER_A_MISS);
-      unansweredRounds = Math.min(unansweredRounds + 1, MISSES_UNTIL_DEAF);
+      Set<SourceState> asked = nextToAsk(roster);
+      asked.forEach(this::ask);
+      if (!asked.isEmpty()) {
+        unansweredRounds = Math.min(unansweredRounds + 1, MISSES_UNTIL_DEAF + 1);
+      }
       askAtUs = nowUs + timetable.beatUs() / 2;
     }
     return askAtUs;
   }
 
-  private void ask(List<SourceState> roster, int wanted) {
-    int asked = 0;
-    for (int tried = 0; tried < roster.size() && asked < wanted; tried++) {
+  private Set<SourceState> nextToAsk(List<SourceState> roster) {
+    int wanted =
+        switch (unansweredRounds) {
+          case 0 -> 1;
+          case MISSES_UNTIL_ALL_ARE_ASKED -> roster.size();
+          default -> AGENTS_AFTER_A_MISS;
+        };
+    Set<SourceState> asked = new LinkedHashSet<>();
+    for (int tried = 0; tried < roster.size() && asked.size() < wanted; tried++) {
       nextPosition = (nextPosition + 1) % roster.size();
       SourceState source = roster.get(nextPosition);
-      InetSocketAddress address = source.address();
-      if (address != null) {
-        port.send(address, new StandbyReply(source.id()));
-        asked++;
+      if (source.address() != null) {
+        asked.add(source);
       }
+    }
+    if (unansweredRounds > 0 && lastHeard != null && lastHeard.position() >= 0) {
+      asked.add(lastHeard);
+    }
+    return asked;
+  }
+
+  private void ask(SourceState source) {
+    InetSocketAddress address = source.address();
+    if (address != null) {
+      port.send(address, new StandbyReply(source.id()));
     }
   }
 }

@@ -5,6 +5,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
 import io.leeway.link.ShortAssignment;
@@ -58,7 +59,7 @@ final class Uplink {
   private long reviewAtUs = Long.MIN_VALUE;
 
   private boolean knewTheTime;
-  private boolean deaf;
+  private Hearing hearing = Hearing.UNKNOWN;
 
   /** Since when the owner has been answering and the successor has not. */
   private long successorSilentSinceUs;
@@ -138,9 +139,9 @@ final class Uplink {
     return reviewAtUs;
   }
 
-  /** Says whether the relay stands by and hears no agent, which its next heartbeats tell. */
-  void noteDeafness(boolean isDeaf) {
-    deaf = isDeaf;
+  /** Says whom the relay hears, which its next heartbeats tell. */
+  void noteHearing(Hearing latest) {
+    hearing = latest;
   }
 
   /** The listener is not told. */
@@ -180,7 +181,7 @@ final class Uplink {
           Math.min(
               nextUs,
               link.pollHeartbeat(
-                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs), deaf),
+                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs), hearing),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

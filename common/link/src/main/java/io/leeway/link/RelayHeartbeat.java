@@ -22,10 +22,9 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    * @param rosterHash of the roster that it holds, or empty
    * @param unreachable the address of a coordinator that the relay cannot reach, or empty. The
    *     owner is told of the successor, and any other coordinator of the owner
-   * @param deaf it stands by, and no agent answers it
    */
-  public record Status(boolean active, String rosterHash, String unreachable, boolean deaf) {
-    public static final Status NEW = new Status(false, "", "", false);
+  public record Status(boolean active, String rosterHash, String unreachable, Hearing hearing) {
+    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN);
 
     public Status {
       if (Math.max(rosterHash.length(), unreachable.length()) > RelayHello.MAX_NAME_LENGTH) {
@@ -35,11 +34,21 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
     }
   }
 
+  /** What a relay knows of whether a standby could take over its zone. */
+  public enum Hearing {
+    /** The relay is of version 5, or its agents are, and so they answer no standby. */
+    UNKNOWN,
+    /** Agents answer this standby, or those of this active relay would answer one. */
+    AGENTS,
+    /** No agent answers this standby. */
+    NOBODY
+  }
+
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
     if (out.version() >= Versions.V6) {
-      out.flag(status.deaf);
+      out.choice(status.hearing);
     }
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
@@ -47,7 +56,11 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   static RelayHeartbeat read(WireReader in) {
     return new RelayHeartbeat(
         in.signed(),
-        new Status(in.flag(), in.text(), in.text(), in.version() >= Versions.V6 && in.flag()),
+        new Status(
+            in.flag(),
+            in.text(),
+            in.text(),
+            in.version() >= Versions.V6 ? in.choice(Hearing.values()) : Hearing.UNKNOWN),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

@@ -155,7 +155,9 @@ final class CoordinatorFixture implements Clock, CatalogLog {
       if (nowUs - relaySpokeAtUs >= 1_000 * MS) {
         relaySpokeAtUs = nowUs;
         coordinator.onFrame(
-            toRelay, new RelayHeartbeat(nowUs, new RelayHeartbeat.Status(true, "", "", false), 0L));
+            toRelay,
+            new RelayHeartbeat(
+                nowUs, new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS), 0L));
       }
       deliverLog();
       coordinator.poll();

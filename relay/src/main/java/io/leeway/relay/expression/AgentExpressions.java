@@ -38,6 +38,12 @@ public final class AgentExpressions {
     return latest;
   }
 
+  /** Forgets the dictionaries and the last readings. */
+  public void forget() {
+    decoder.forget();
+    latest = Readings.NONE;
+  }
+
   public Readings latest() {
     return latest;
   }
@@ -45,6 +51,14 @@ public final class AgentExpressions {
   /** The ids of the expressions in its last report. */
   List<Long> held() {
     return latest.expressions();
+  }
+
+  /** The same, given that report. One that was refused names them if it begins a dictionary. */
+  List<Long> heldAfter(Report report) {
+    EncodedReadings encoded = report.expressions();
+    return latest == Readings.NO_ROOM && encoded != null && encoded.expressions().first() == 0
+        ? encoded.expressions().names()
+        : held();
   }
 
   /** Orders are spaced, because a report may have crossed the last one, or be one of a flood. */

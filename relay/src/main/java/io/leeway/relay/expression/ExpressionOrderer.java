@@ -4,6 +4,8 @@ import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.relay.evidence.Columns;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class ExpressionOrderer {
     for (int source = 0; source < sources && next != previous; source++) {
       order(
           source,
+          AgentExpressions::held,
           previous != null && !next.orderedOf(source).equals(previous.orderedOf(source)),
           nowUs);
     }
@@ -44,14 +47,16 @@ public final class ExpressionOrderer {
   /** Orders the source's agent anew if its last report shows other expressions than are needed. */
   public void onReport(int source, Report report, long nowUs) {
     if (report.expressions() != null || (columns != null && columns.countOrderedOf(source) > 0)) {
-      order(source, false, nowUs);
+      order(source, expressions -> expressions.heldAfter(report), false, nowUs);
     }
   }
 
-  private void order(int source, boolean hasNews, long nowUs) {
+  private void order(
+      int source, Function<AgentExpressions, List<Long>> held, boolean hasNews, long nowUs) {
     RunningAgent agent = agents.apply(source);
     if (columns != null && agent != null && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
-      for (ExpressionOrder order : ExpressionOrders.of(agent, columns)) {
+      for (ExpressionOrder order :
+          ExpressionOrders.of(agent, held.apply(agent.expressions()), columns)) {
         port.send(agent.address(), order);
         agent.expressions().onOrdered(nowUs);
       }

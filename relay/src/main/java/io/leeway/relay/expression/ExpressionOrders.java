@@ -27,8 +27,7 @@ final class ExpressionOrders {
   }
 
   /** Each fits a datagram and stands alone. Drops come first, since they make room. */
-  static List<ExpressionOrder> of(RunningAgent agent, Columns plan) {
-    List<Long> held = agent.expressions().held();
+  static List<ExpressionOrder> of(RunningAgent agent, List<Long> held, Columns plan) {
     ExpressionOrders batch = new ExpressionOrders(agent.source(), agent.incarnation());
     for (Long id : held) {
       if (!plan.isOrderedOf(agent.position(), id)) {

@@ -40,7 +40,7 @@ final class AuthenticatedChannel implements PacketCodec {
   private final Clock clock;
   private final Socket socket;
 
-  /** The oldest first, and at most one for an address. */
+  /** The one that was sent on longest ago first, and at most one for an address. */
   private final List<Session> sessions = new ArrayList<>(2);
 
   private final ReplayCache replayCache = new ReplayCache();
@@ -120,6 +120,8 @@ final class AuthenticatedChannel implements PacketCodec {
   private Session sessionWith(InetSocketAddress peer) {
     for (Session session : sessions) {
       if (session.peer().equals(peer)) {
+        sessions.remove(session);
+        sessions.add(session);
         return session;
       }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.seal.Site.Flight;
 import io.leeway.protocol.seal.Site.Host;
 import java.net.InetSocketAddress;
@@ -40,6 +41,18 @@ class PacketCodecTest {
     assertThat(site.recording).hasSize(5);
     assertThat(relay.delivered).containsExactly(report(1), report(2));
     assertThat(agent.delivered).containsExactly(ask(2));
+  }
+
+  /** A standby that restarts may have a new address, and each standby asks agents to answer. */
+  @Test
+  void standbysDoNotCostAnAgentItsSessionWithTheActiveRelay() {
+    agent.tell(relay, report(0));
+    for (int beat = 1; beat <= 10; beat++) {
+      site.relay(100 + beat, () -> zone).tell(agent, new StandbyReply("s1"));
+      site.recording.clear();
+      agent.tell(relay, report(beat));
+      assertThat(site.recording).hasSize(1);
+    }
   }
 
   @Test

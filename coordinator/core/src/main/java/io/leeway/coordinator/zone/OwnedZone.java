@@ -14,6 +14,7 @@ import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
+import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
@@ -235,8 +236,13 @@ public final class OwnedZone {
     if (!started) {
       return Duty.STARTING;
     }
-    boolean agentsRun = active != null && isRecent(choice.sourcesHeardAtUs(), active, nowUs);
-    return relay.status().deaf() && agentsRun ? Duty.DEAF : Duty.STANDBY;
+    boolean agentsWouldAnswer =
+        active != null
+            && active.status().hearing() == Hearing.AGENTS
+            && isRecent(choice.sourcesHeardAtUs(), active, nowUs);
+    return relay.status().hearing() == Hearing.NOBODY && agentsWouldAnswer
+        ? Duty.DEAF
+        : Duty.STANDBY;
   }
 
   private boolean isRecent(long atUs, RelayConnection relay, long nowUs) {

@@ -42,6 +42,7 @@ class HostileFrameTest {
         .isThrownBy(() -> new AgentAddresses.Listing(tooLong, new InetSocketAddress(1)));
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, 0, 0));
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new RelayHeartbeat.Status(true, "", tooLong, false));
+        .isThrownBy(
+            () -> new RelayHeartbeat.Status(true, "", tooLong, RelayHeartbeat.Hearing.AGENTS));
   }
 }

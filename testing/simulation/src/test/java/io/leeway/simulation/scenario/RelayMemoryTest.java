@@ -2,6 +2,7 @@ package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -43,6 +44,66 @@ class RelayMemoryTest {
 
     assertThat(fleet.answers("large", 4))
         .allSatisfy(answer -> assertBoundedAround(answer, SERVERS));
+  }
+
+  @Test
+  void aZoneThatFitsStillDoesAfterItsAgentsHaveRestarted() {
+    List<SourceHost> servers = fillTwoThirds();
+
+    servers.forEach(SourceHost::kill);
+    servers.forEach(SourceHost::start);
+    fleet.runBeats(10);
+
+    assertThat(fleet.answers("old", 4)).allSatisfy(answer -> assertBoundedAround(answer, SERVERS));
+  }
+
+  @Test
+  void serversThatAreDownLeaveTheirRoomToOthersAndCanReturn() {
+    List<SourceHost> old = fillTwoThirds();
+    List<Runnable> resumptions = old.stream().map(SourceHost::pause).toList();
+
+    List<SourceHost> replacements = addLargeServers("new");
+    fleet.runBeats(10);
+    assertThat(fleet.answers("new", 4)).allSatisfy(answer -> assertBoundedAround(answer, SERVERS));
+
+    replacements.forEach(SourceHost::kill);
+    resumptions.forEach(Runnable::run);
+    fleet.runBeats(10);
+    assertThat(fleet.answers("old", 4)).allSatisfy(answer -> assertBoundedAround(answer, SERVERS));
+  }
+
+  @Test
+  void aServerThatIsRefusedIsToldToDropADeletedQueryAndThenFits() {
+    fillTwoThirds();
+    List<SourceHost> crowd = addLargeServers("new");
+    fleet.runBeats(3);
+    assertThat(fleet.latest("new").reason()).isEqualTo(Reason.OVER_LIMIT);
+
+    fleet.put("small", "max(count by (pool) (m{pool='new'})) within 1");
+    fleet.submit(new Command.DeleteQuery("new"));
+    fleet.runBeats(10);
+
+    assertThat(fleet.answers("small", 4))
+        .allSatisfy(answer -> assertBoundedAround(answer, crowd.size() * KEYS));
+  }
+
+  private List<SourceHost> fillTwoThirds() {
+    fleet.world.addRelay("a", OptionalLong.empty(), 3 * HEAP_BYTES).start();
+    List<SourceHost> servers = addLargeServers("old");
+    fleet.runBeats(3);
+    assertThat(fleet.answers("old", 2)).allSatisfy(answer -> assertBoundedAround(answer, SERVERS));
+    return servers;
+  }
+
+  /** Also puts a query of them, which has the name of their pool. */
+  private List<SourceHost> addLargeServers(String pool) {
+    List<SourceHost> servers =
+        IntStream.range(0, SERVERS)
+            .mapToObj(n -> fleet.addServer(pool + n, "a", config -> config.label("pool", pool)))
+            .toList();
+    servers.forEach(server -> fleet.show(server, "m", "k", valuesWithKeysOf(800)));
+    fleet.put(pool, "max(sum by (k) (m{pool='" + pool + "'})) within 1");
+    return servers;
   }
 
   private static void assertBoundedAround(Answer answer, double truth) {

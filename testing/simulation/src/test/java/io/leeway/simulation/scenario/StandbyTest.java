@@ -1,0 +1,115 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.frame.SurveyReply.Duty;
+import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.StandbyReply;
+import io.leeway.protocol.wire.MessageCodec.Message;
+import io.leeway.protocol.wire.Versions;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A standby is called deaf when it could not take over, and at no other time. */
+class StandbyTest {
+  private static final int LOOKS_PER_BEAT = 6;
+  private static final long LOOK_US = 300_000;
+
+  private final ExporterFleet fleet = new ExporterFleet(1);
+  private final List<SourceHost> servers =
+      IntStream.range(100, 200).mapToObj(n -> fleet.addServer("s" + n, "a")).toList();
+  private final RelayHost standby = fleet.world.addRelay("a", OptionalLong.empty());
+
+  @Test
+  void aBlockedPortShowsWithinFourBeatsAndUntilItIsOpened() {
+    startStandby();
+    Runnable unblock =
+        fleet
+            .world
+            .network()
+            .impair((from, to) -> from instanceof SourceHost && to == standby, Conditions.CUT);
+
+    assertThat(dutiesDuring(4)).endsWith(Duty.DEAF);
+    assertThat(dutiesDuring(10)).containsOnly(Duty.DEAF);
+
+    unblock.run();
+    fleet.runBeats(2);
+    assertThat(dutiesDuring(10)).containsOnly(Duty.STANDBY);
+  }
+
+  @Test
+  void anOutageOfMostServersIsNotBlamedOnTheStandby() {
+    startStandby();
+
+    servers.subList(0, 95).forEach(Host::kill);
+
+    assertThat(dutiesDuring(20)).containsOnly(Duty.STANDBY);
+  }
+
+  @Test
+  void aStandbyThatStartsInAnOutageIsReady() {
+    fleet.runBeats(4);
+    servers.subList(0, 95).forEach(Host::kill);
+
+    standby.start();
+
+    assertThat(dutiesDuring(20)).doesNotContain(Duty.DEAF).endsWith(Duty.STANDBY);
+  }
+
+  /** Relays are upgraded before agents, and each waits until its partner is ready. */
+  @Test
+  void agentsOfVersionFiveHoldUpNoRollingUpgrade() {
+    servers.forEach(server -> fleet.world.network().corrupt(server, StandbyTest::inVersionFive));
+    startStandby();
+    assertThat(dutiesDuring(10)).containsOnly(Duty.STANDBY);
+  }
+
+  @Test
+  void oneUpgradedAgentIsEnoughForAStandby() {
+    servers.stream()
+        .skip(1)
+        .forEach(server -> fleet.world.network().corrupt(server, StandbyTest::inVersionFive));
+    startStandby();
+    assertThat(dutiesDuring(20)).containsOnly(Duty.STANDBY);
+  }
+
+  private static List<Message> inVersionFive(Message message) {
+    byte[] bytes = Datagram.WIRE.encode((Datagram) message, Versions.BASELINE);
+    return message instanceof StandbyReply
+        ? List.of()
+        : List.of(Datagram.WIRE.decode(ByteBuffer.wrap(bytes)));
+  }
+
+  private void startStandby() {
+    fleet.runBeats(4);
+    standby.start();
+    fleet.runBeats(4);
+  }
+
+  private List<Duty> dutiesDuring(int beats) {
+    List<Duty> duties = new ArrayList<>();
+    for (int look = 0; look < beats * LOOKS_PER_BEAT; look++) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + LOOK_US);
+      fleet
+          .world
+          .coordinators()
+          .get(0)
+          .coordinatorApi()
+          .survey(
+              survey ->
+                  requireNonNull(survey.zones().get(0).connected()).stream()
+                      .filter(relay -> relay.id().equals(standby.toString()))
+                      .forEach(relay -> duties.add(relay.duty())));
+    }
+    return duties;
+  }
+}
