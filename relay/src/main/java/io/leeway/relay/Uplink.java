@@ -48,6 +48,7 @@ final class Uplink {
   }
 
   private final CoordinatorLinks links;
+  private final long heapBytes;
   private final Supplier<List<Expiry>> keys;
   private final Listener listener;
   private @Nullable CoordinatorLink assignedBy;
@@ -79,6 +80,7 @@ final class Uplink {
       Link.Dialer dialer,
       RandomGenerator random,
       Listener listener) {
+    this.heapBytes = config.heapBytes();
     this.links = new CoordinatorLinks(config, dialer, random);
     this.keys = keys;
     this.listener = listener;
@@ -181,7 +183,7 @@ final class Uplink {
           Math.min(
               nextUs,
               link.pollHeartbeat(
-                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs), hearing),
+                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

@@ -22,9 +22,10 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    * @param rosterHash of the roster that it holds, or empty
    * @param unreachable the address of a coordinator that the relay cannot reach, or empty. The
    *     owner is told of the successor, and any other coordinator of the owner
+   * @param heapBytes the size of its heap, or 0 in version 5, in which every link begins
    */
-  public record Status(boolean active, String rosterHash, String unreachable, Hearing hearing) {
-    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN);
+  public record Status(boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes) {
+    public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0);
 
     public Status {
       if (Math.max(rosterHash.length(), unreachable.length()) > RelayHello.MAX_NAME_LENGTH) {
@@ -48,7 +49,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
     if (out.version() >= Versions.V6) {
-      out.choice(status.hearing);
+      out.choice(status.hearing).unsigned(status.heapBytes);
     }
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
@@ -60,7 +61,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
             in.flag(),
             in.text(),
             in.text(),
-            in.version() >= Versions.V6 ? in.choice(Hearing.values()) : Hearing.UNKNOWN),
+            in.version() >= Versions.V6 ? in.choice(Hearing.values()) : Hearing.UNKNOWN, in.version() >= Versions.V6 ? in.unsigned() : 0),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

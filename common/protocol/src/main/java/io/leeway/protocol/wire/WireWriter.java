@@ -180,6 +180,11 @@ public final class WireWriter {
     return this;
   }
 
+  /** Returns how many bytes have been written. */
+  public int size() {
+    return size;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(bytes, size);
   }

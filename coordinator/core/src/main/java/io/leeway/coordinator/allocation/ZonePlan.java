@@ -36,6 +36,9 @@ public final class ZonePlan {
    */
   private static final int MAX_MEMBERS = 12_000_000;
 
+  /** A relay with a smaller heap is given fewer. */
+  private static final int HEAP_BYTES_PER_MEMBER = 20;
+
   /** A subject may take one part in so many of the room that is left, so small ones always fit. */
   private static final int PARTS_OF_THE_ROOM = 100;
 
@@ -235,10 +238,11 @@ public final class ZonePlan {
 
   /** Returns null if no owner of the term's queries has room. A token may have half of it all. */
   private @Nullable String ownerWithRoom(LiveTerm term, int size) {
+    long inAll = Math.min(MAX_MEMBERS, session.relayHeapBytes() / HEAP_BYTES_PER_MEMBER);
     for (LiveGroup group : term.groups()) {
       String owner = group.query().standing().owner();
-      long limit = owner.isEmpty() ? MAX_MEMBERS : MAX_MEMBERS / 2;
-      long room = Math.min(MAX_MEMBERS - members, limit - membersByOwner.getOrDefault(owner, 0L));
+      long limit = owner.isEmpty() ? inAll : inAll / 2;
+      long room = Math.min(inAll - members, limit - membersByOwner.getOrDefault(owner, 0L));
       if (size <= room / PARTS_OF_THE_ROOM) {
         return owner;
       }

@@ -58,6 +58,8 @@ public final class LocalEvidence {
   private final SortedMap<Integer, Covered> covered = new TreeMap<>();
   private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
 
+  private final PartialRoom room = new PartialRoom();
+
   private boolean published;
   private int extraKeys;
 
@@ -141,11 +143,14 @@ public final class LocalEvidence {
     for (Request request : requests) {
       TermSummary summary = summariseOrGiveUp(request, failures);
       if (!summary.equals(summaryOf(request.term()))) {
-        Entry entry = new Entry(request.term().key(), summary, request.demand());
-        entries.put(entry.term(), entry);
-        changed.add(entry);
+        changed.add(enter(request.term(), summary, request.demand()));
       }
       progress.onStep();
+    }
+    List<ResolvedTerm> overflow = changed.isEmpty() ? List.of() : room.overflow();
+    if (!overflow.isEmpty()) {
+      overflow.forEach(term -> changed.add(enter(term, giveUp(term, Reason.OVER_LIMIT), 0)));
+      changed.removeIf(entry -> entry != entries.get(entry.term()));
     }
     if (published && !zonesChanged && changed.isEmpty()) {
       return null;
@@ -169,6 +174,13 @@ public final class LocalEvidence {
   public TermSummary summaryOf(ResolvedTerm term) {
     Entry entry = entries.get(term.key());
     return entry == null ? TermSummary.NOTHING : entry.summary();
+  }
+
+  private Entry enter(ResolvedTerm term, TermSummary summary, float demand) {
+    Entry entry = new Entry(term.key(), summary, demand);
+    entries.put(entry.term(), entry);
+    room.put(term, entry);
+    return entry;
   }
 
   /** Returns whether any description has changed. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import java.util.function.LongSupplier;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -36,6 +37,7 @@ public final class RelaySession {
   private final Zone zone;
   private final List<Metric> metrics;
 
+  private final LongSupplier relayHeapBytes;
   private final Layout layout;
   private final Deque<Plan> inFlight = new ArrayDeque<>();
   private final Set<Subject> withoutRoom = new HashSet<>();
@@ -44,7 +46,13 @@ public final class RelaySession {
 
   private @Nullable PositionMap translation;
 
+  /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys) {
+    this(session, zone, metrics, keys, () -> Long.MAX_VALUE);
+  }
+
+  public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys, LongSupplier relayHeapBytes) {
+    this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;
     this.metrics = metrics;
@@ -58,6 +66,10 @@ public final class RelaySession {
 
   public Zone zone() {
     return zone;
+  }
+
+  public long relayHeapBytes() {
+    return relayHeapBytes.getAsLong();
   }
 
   public List<Metric> metrics() {

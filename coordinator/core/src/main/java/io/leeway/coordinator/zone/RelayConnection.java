@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A relay that has connected, whoever owns its zone. */
 final class RelayConnection {
+  private static final long SMALL_HEAP_BYTES = 64 << 20;
+
   private final Link link;
   private final RelayHello hello;
   private final long arrivedAtUs;
@@ -56,6 +58,11 @@ final class RelayConnection {
 
   Status status() {
     return heartbeat == null ? Status.NEW : heartbeat.status();
+  }
+
+  /** Until the relay has told the size of its heap, that is taken to be small. */
+  long heapBytes() {
+    return status().heapBytes() > 0 ? status().heapBytes() : SMALL_HEAP_BYTES;
   }
 
   /** As the relay measures it. Null unless it has said that the link works both ways. */

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.link.Frame;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 /** Nothing that happens in one zone makes a partial that the links between peers cannot carry. */
 class PartialSizeTest {
   private static final int SERVERS = 4_000;
+  private static final int ZONES = 7;
 
   private final Roster roster =
       Roster.EMPTY
@@ -86,6 +88,44 @@ class PartialSizeTest {
     assertThat(evidence.summaryOf(terms.get(60)).reporting()).isEqualTo(SERVERS);
   }
 
+  @Test
+  void longKeysInManyZonesStillFitAFrameAndASmallTermLosesNothing() {
+    Roster zones = Roster.EMPTY.withMetric(1, new Metric("load", "", 0, 100, 1));
+    for (int zone = 0; zone < ZONES; zone++) {
+      zones = zones.withZone(2 + zone, zone, "z" + zone, List.of(new Member("s" + zone, new TreeMap<>())));
+    }
+    IntStream.range(0, 20 * ZONES).forEach(n -> terms.add(Fixtures.resolve("topk(1, sum by (path) (metric_" + n + "))")));
+    ResolvedTerm small = Fixtures.resolve("sum(load)");
+    LocalEvidence ofAll = new LocalEvidence(0, zones);
+    for (int zone = 0; zone < ZONES; zone++) {
+      ScriptedRelay one = new ScriptedRelay(zones, zone);
+      for (ResolvedTerm term : terms) {
+        int number = one.add(term, Slack.NONE);
+        one.say(0, true, update(number, number % ZONES == zone ? longKeys(number) : List.of()));
+      }
+      ofAll.add(one.say(0, true, update(one.add(small, Slack.NONE), 7)));
+    }
+    terms.add(small);
+
+    // The terms come in two amendments, and a peer that missed those is sent them together.
+    summarise(ofAll, terms.subList(0, 40));
+    Partial last = summarise(ofAll, terms.subList(40, terms.size()));
+
+    for (Partial partial : List.of(last, requireNonNull(ofAll.whole()))) {
+      assertThat(CoordinatorFrames.WIRE.encode(partial, Versions.V6).length).isLessThan(Frame.MAX_BYTES);
+    }
+    assertThat(ofAll.summaryOf(small).reporting()).isEqualTo(ZONES);
+    assertThat(terms).map(ofAll::summaryOf).allMatch(summary -> summary.accountedFor() == ZONES);
+    assertThat(terms).filteredOn(term -> ofAll.summaryOf(term).reporting() == ZONES).hasSizeGreaterThan(40);
+    assertThat(terms).flatMap(term -> ofAll.summaryOf(term).absences()).map(Absence::reason).containsOnly(Reason.OVER_LIMIT);
+  }
+
+  private static List<KeyedValue> longKeys(int term) {
+    return IntStream.range(0, 130)
+        .mapToObj(n -> KeyedValue.of(Key.of(n + "/" + term + "€".repeat(1_470)), 1, 1))
+        .toList();
+  }
+
   private int follow(String expression) {
     ResolvedTerm term = Fixtures.resolve(expression);
     terms.add(term);
@@ -93,6 +133,10 @@ class PartialSizeTest {
   }
 
   private Partial summarise() {
+    return summarise(evidence, terms);
+  }
+
+  private static Partial summarise(LocalEvidence evidence, List<ResolvedTerm> terms) {
     return requireNonNull(
         evidence.amend(
             terms.stream()

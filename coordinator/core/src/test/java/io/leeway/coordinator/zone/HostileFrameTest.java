@@ -43,6 +43,6 @@ class HostileFrameTest {
     assertThatIllegalArgumentException().isThrownBy(() -> new RelayHello("z", tooLong, 0, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> new RelayHeartbeat.Status(true, "", tooLong, RelayHeartbeat.Hearing.AGENTS));
+            () -> new RelayHeartbeat.Status(true, "", tooLong, RelayHeartbeat.Hearing.AGENTS, 0));
   }
 }

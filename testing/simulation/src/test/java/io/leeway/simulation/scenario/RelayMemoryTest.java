@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.world.RelayHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
@@ -85,6 +88,32 @@ class RelayMemoryTest {
 
     assertThat(fleet.answers("small", 4))
         .allSatisfy(answer -> assertBoundedAround(answer, crowd.size() * KEYS));
+  }
+
+  @Test
+  void aRelayIsGivenNoMoreMembersThanItsHeapHoldsAndALargerOneTakesTheRest() {
+    RelayHost small = fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES / 16);
+    RelayHost usual = fleet.world.addRelay("a", OptionalLong.empty());
+    small.start();
+    fleet.declare(new Metric("load", "", 0, 100, 1));
+    for (int n = 0; n < SERVERS; n++) {
+      fleet.addServer("s" + n, "a", config -> config.gauges("load")).set(0, 50);
+    }
+    fleet.runBeats(4);
+    for (int level = 0; level < 50; level++) {
+      fleet.submit(new Command.PutQuery("q" + level, Query.parse("count(load > " + level + ") within 1")));
+    }
+    fleet.runBeats(4);
+
+    assertBoundedAround(fleet.latest("q0"), SERVERS);
+    assertThat(fleet.latest("q49").reason()).isEqualTo(Reason.OVER_LIMIT);
+
+    usual.start();
+    fleet.runBeats(4);
+    small.kill();
+    fleet.runBeats(4);
+
+    assertBoundedAround(fleet.latest("q49"), SERVERS);
   }
 
   private List<SourceHost> fillTwoThirds() {
