@@ -1,5 +1,11 @@
 package io.leeway.catalog.zookeeper;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -200,6 +206,49 @@ class MemberTlsTest {
       while (!client.log().checkMembers().join().get(0).serving()) {
         assertThat(System.nanoTime()).as("time to find the member serving").isLessThan(deadlineNs);
         Thread.sleep(100);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 853: each follower leaves its quorum for a moment to show its new key")
+  void aRotationBreaksNoConnectionToAMember() throws Exception {
+    KeyFolder keys = new KeyFolder(dir.resolve("keys"));
+    Authority authority = Authority.initialise(keys, List.of("127.0.0.1"));
+    Credentials member = Credentials.open(keys.catalog(), Role.CATALOG);
+    Credentials coordinator = Credentials.open(keys.coordinator(), Role.COORDINATOR);
+    List<InetSocketAddress> addresses = Ports.forMembers(3);
+    for (int id = 1; id <= 3; id++) {
+      members.add(
+          CatalogMember.start(
+              new MemberConfig(id, addresses, dir.resolve("member" + id), true, member)));
+    }
+    CountDownLatch broken = new CountDownLatch(1);
+    Watcher watcher =
+        event -> {
+          if (event.getState() == Watcher.Event.KeeperState.Disconnected) {
+            broken.countDown();
+          }
+        };
+    List<ZooKeeper> sessions = new ArrayList<>();
+    try {
+      for (InetSocketAddress address : addresses) {
+        try (Client client = new Client(Addresses.format(address), coordinator)) {
+          client.write("before");
+        }
+        ZKClientConfig settings = new ClientSettings(coordinator).forSession();
+        ZooKeeper session = new ZooKeeper(Addresses.format(address), 10_000, watcher, settings);
+        sessions.add(session);
+        session.exists("/", false);
+      }
+
+      authority.rotateCertificates(Rotation.ADD);
+      authority.rotateCertificates(Rotation.SWITCH);
+
+      assertThat(broken.await(Client.PATIENCE.toSeconds(), TimeUnit.SECONDS)).isFalse();
+    } finally {
+      for (ZooKeeper session : sessions) {
+        session.close();
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.world.RelayHost;
@@ -114,6 +115,24 @@ class RelayMemoryTest {
     fleet.runBeats(4);
 
     assertBoundedAround(fleet.latest("q49"), SERVERS);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 521: a relay's budget for series is not shared out by token")
+  void aTokensQueriesLeaveRoomAtARelayForAnothers() {
+    fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
+    Map<String, Double> values =
+        IntStream.range(0, 100).boxed().collect(Collectors.toMap(n -> "k" + n, n -> 1.0));
+    fleet.show(fleet.addServer("s", "a"), "m", "k", values);
+    fleet.runBeats(4);
+    for (int factor = 2; factor < 30; factor++) {
+      Query query = Query.parse("max(sum by (k) (m * " + factor + ")) within 1");
+      fleet.submit(new Command.PutQuery("q" + factor, query, "greedy"));
+    }
+    fleet.submit(new Command.PutQuery("own", Query.parse("max(sum by (k) (m)) within 1"), "other"));
+    fleet.runBeats(6);
+
+    assertThat(fleet.answers("own", 4)).allSatisfy(answer -> assertBoundedAround(answer, 1));
   }
 
   private List<SourceHost> fillTwoThirds() {
