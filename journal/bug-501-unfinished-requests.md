@@ -15,3 +15,5 @@ Each connection is charged to the token that it last showed, or to the strangers
 at the port for links. 15,000 whole hellos at once held the coordinator's thread, and a healthy zone was `zone_silent`. Nothing counted a connection before its handshake.
 `Newcomers` now allows 2,000 at each port, and closes the oldest of the host that has most (`StrangerTest.ofUnfinishedHandshakesTheBusiestHostsOldestIsCutOff`).
 If over 2,000 honest handshakes are under way at once, the oldest must dial again.
+
+A second review turned that limit against honest hosts, which is [bug 850](bug-850-strangers-at-many-addresses.md).

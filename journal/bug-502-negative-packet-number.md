@@ -11,4 +11,4 @@
 **Cost.** None.
 
 **Attack.** The script is clean. The fuzzers' new targets `relay-port` and `link-port` go through the real ports, and `relay-port`'s seeds fail if the check of the number is taken out. The seeds and distortions had never used version 6, and now do.
-`tally` found that a relay's count with no whole number in it made `Distribution.quantile` throw, which is mended. By reading, an agent went on with whatever a datagram's exception had half changed. It now makes its state anew, which has no test, since no such exception is known.
+`tally` found that a relay's count with no whole number in it made `Distribution.quantile` throw, which is mended. By reading, an agent went on with whatever a datagram's exception had half changed. It now makes its state anew, as `AgentLoopTest.aBugThatADatagramMeetsCostsWhatItMayHaveHalfChanged` shows with a planted exception.

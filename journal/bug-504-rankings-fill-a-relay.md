@@ -18,3 +18,5 @@ between 500 and 600 honest servers of 4,000 keys each ran out of memory. Reports
 Dictionaries are now kept as they were sent (`SpeltKeys`), and only the `KeyPool` of 16 MB holds decoded keys. `ReportMemory` limits dictionaries and reports to a quarter of the heap, and pieces to a sixteenth.
 A server whose report does not fit is `over_limit` for series, and returns by itself. `KeyPoolTest` and `RelayMemoryTest` show this. A zone with over about 140,000 distinct keys has them decoded again for each digest.
 A zone of 200 servers with the largest reports keeps about 30 MB, by arithmetic, so it is not refused.
+
+A second review found three ways in which `ReportMemory` refused honest servers for good, which are [bug 852](bug-852-idle-dictionaries.md). By reading, a refused report is unknown wherever it is used, and a dictionary that is forgotten is never read by the wrong numbers.

@@ -12,3 +12,7 @@ terms with many keys are `over_limit`. A link may have up to 64 MiB unsent for 3
 **Cost.** `Plan` and `Partial` have a new encoding in version 6. Peers of version 5 are sent the old one. A peer that stops reading is dropped up to 3 s later than before.
 
 **Attack.** Its four scripts are clean. By reading, a digest's lists of members with no value are counted by `Update.fitting`, so they cannot pass the receiver's limit. Frames are still not split: a sender relies on the limits on members and keys to keep them under 64 MiB.
+
+A second review broke that: the limit on keys is for each zone, and seven zones within it made a partial of 80 MB. To split it would not help, since a link allows only 64 MiB unsent.
+`PartialRoom` now keeps an instant's keys within 32 MiB, and the terms with the most are `over_limit` (`PartialSizeTest.longKeysInManyZonesStillFitAFrameAndASmallTermLosesNothing`).
+Where the keys might pass that, they are encoded once more to measure them.

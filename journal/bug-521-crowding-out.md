@@ -19,5 +19,8 @@ The command line spells out control characters (`TerminalText`).
 No rule that looks only at present costs can do the same for large queries. Let a query over server a and one over server b be one step over the share together. That state is reached when a has grown, and also when b has,
 and each time the other's query must stay. So the coordinators would have to agree on who grew last, through the catalog. That has not been tried.
 
-**What is left.** One server's keys can still stop the larger queries of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). [SECURITY.md](../SECURITY.md#what-is-not-defended) lists the other ways that remain,
-which have no tests: the rate of requests and handshakes with no token, a relay's budget for series, one long search, the shared history, and a zone that is made to resend.
+**What is left.** One server's keys can still stop the larger queries of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). A token can also use up a relay's budget for series
+(`RelayMemoryTest.aTokensQueriesLeaveRoomAtARelayForAnothers`). A relay does not know whose a subject is. Plans could tell it, for its cells, but a report and its dictionary hold every token's series together, so agents would have to share them out too.
+That has not been tried.
+
+[SECURITY.md](../SECURITY.md#what-is-not-defended) lists other ways, which cost time, traffic or history and have no tests: the rate of requests and handshakes with no token, one long search, the shared history, and a zone that is made to resend.

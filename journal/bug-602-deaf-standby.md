@@ -13,4 +13,6 @@ Comparing hashes of the two relays' keys would have been cheaper, but would not 
 **Tests.** `RedundancyTest.aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey`, which also shows the recovery, and `SourceTest.itAnswersAStandbyAndGoesOnReportingToItsRelay`.
 
 **Cost.** One datagram each way for each zone every two beats, which adds a quarter of a percent to what 200 sources send. The heartbeat has one more field in version 6.
-Older agents do not answer, so an upgraded standby among only those is `unhealthy`. A standby that hears some agents but not others is still taken to be ready.
+A standby that hears some agents but not others is still taken to be ready.
+
+**Attack.** A review found that outages and older agents made a healthy standby `unhealthy`, and changed the rounds: see [bug 851](bug-851-standby-falsely-deaf.md). By reading, an answer to a standby renews no lease and plays no part in finding twins.

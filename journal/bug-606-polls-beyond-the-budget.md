@@ -11,6 +11,9 @@ A slowed query is still answered at every beat, the status names it in a warning
 
 **Cost.** Such a query gets fewer answers between beats than it asked for.
 
+**Attack.** A review found two faults, which `QueryLimitsTest` now shows. Sites that grew slowed a small, newer query of another site, so queries that want no more than an equal share now come first.
+And the budget counted a query's members as it was put, although one that has come to be read as series polls every server that lacks its label. It now counts the corrected query.
+
 **Still open.** An answer that a sharp reading keeps too wide is still probed, as `FutileProbesTest` shows. A replay of `--planet --profile white_noise` with 60,000 sources, 70 s and `--clock-error 1ms` had reports of 10.00%, and was 84.3% bounded.
 We tried to stop whenever `ProbePlanner.isBeyondProbes` holds. With 12,000 sources that took reports from 5.95% to 5.85%, and the bounded share from 88.78% to 88.76%. We did not keep it: a term's target is that of its strictest query,
 so a hopeless query would stop the probes that a looser one needs. The target must carry the loosest width too, and only the owner of the reading's zone knows that probes are futile.

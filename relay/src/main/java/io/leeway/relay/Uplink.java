@@ -183,7 +183,8 @@ final class Uplink {
           Math.min(
               nextUs,
               link.pollHeartbeat(
-                  new Status(isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes),
+                  new Status(
+                      isActive(), rosterHash, unreachableFor(link, nowUs), hearing, heapBytes),
                   now == null,
                   nowUs));
       link.sendKeysIfNew(keys.get());

@@ -24,7 +24,8 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    *     owner is told of the successor, and any other coordinator of the owner
    * @param heapBytes the size of its heap, or 0 in version 5, in which every link begins
    */
-  public record Status(boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes) {
+  public record Status(
+      boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes) {
     public static final Status NEW = new Status(false, "", "", Hearing.UNKNOWN, 0);
 
     public Status {
@@ -61,7 +62,8 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
             in.flag(),
             in.text(),
             in.text(),
-            in.version() >= Versions.V6 ? in.choice(Hearing.values()) : Hearing.UNKNOWN, in.version() >= Versions.V6 ? in.unsigned() : 0),
+            in.version() >= Versions.V6 ? in.choice(Hearing.values()) : Hearing.UNKNOWN,
+            in.version() >= Versions.V6 ? in.unsigned() : 0),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

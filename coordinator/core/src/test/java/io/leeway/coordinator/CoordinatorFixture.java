@@ -157,7 +157,9 @@ final class CoordinatorFixture implements Clock, CatalogLog {
         coordinator.onFrame(
             toRelay,
             new RelayHeartbeat(
-                nowUs, new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS, 0), 0L));
+                nowUs,
+                new RelayHeartbeat.Status(true, "", "", RelayHeartbeat.Hearing.AGENTS, 0),
+                0L));
       }
       deliverLog();
       coordinator.poll();

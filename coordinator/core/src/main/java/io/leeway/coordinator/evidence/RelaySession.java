@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import java.util.function.LongSupplier;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.evidence.Digest;
@@ -22,6 +21,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,8 @@ public final class RelaySession {
     this(session, zone, metrics, keys, () -> Long.MAX_VALUE);
   }
 
-  public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys, LongSupplier relayHeapBytes) {
+  public RelaySession(
+      long session, Zone zone, List<Metric> metrics, KeyPool keys, LongSupplier relayHeapBytes) {
     this.relayHeapBytes = relayHeapBytes;
     this.session = session;
     this.zone = zone;

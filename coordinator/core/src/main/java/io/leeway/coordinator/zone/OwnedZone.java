@@ -206,7 +206,8 @@ public final class OwnedZone {
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
-      relaySession = new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
+      relaySession =
+          new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
       sessionBeganAtUs = nowUs;
 

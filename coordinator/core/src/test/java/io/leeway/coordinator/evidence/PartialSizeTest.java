@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.link.Frame;
 import static io.leeway.coordinator.ScriptedRelay.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.CoordinatorFrames;
+import io.leeway.link.Frame;
 import io.leeway.link.evidence.Slack;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
@@ -92,9 +92,12 @@ class PartialSizeTest {
   void longKeysInManyZonesStillFitAFrameAndASmallTermLosesNothing() {
     Roster zones = Roster.EMPTY.withMetric(1, new Metric("load", "", 0, 100, 1));
     for (int zone = 0; zone < ZONES; zone++) {
-      zones = zones.withZone(2 + zone, zone, "z" + zone, List.of(new Member("s" + zone, new TreeMap<>())));
+      zones =
+          zones.withZone(
+              2 + zone, zone, "z" + zone, List.of(new Member("s" + zone, new TreeMap<>())));
     }
-    IntStream.range(0, 20 * ZONES).forEach(n -> terms.add(Fixtures.resolve("topk(1, sum by (path) (metric_" + n + "))")));
+    IntStream.range(0, 20 * ZONES)
+        .forEach(n -> terms.add(Fixtures.resolve("topk(1, sum by (path) (metric_" + n + "))")));
     ResolvedTerm small = Fixtures.resolve("sum(load)");
     LocalEvidence ofAll = new LocalEvidence(0, zones);
     for (int zone = 0; zone < ZONES; zone++) {
@@ -112,12 +115,18 @@ class PartialSizeTest {
     Partial last = summarise(ofAll, terms.subList(40, terms.size()));
 
     for (Partial partial : List.of(last, requireNonNull(ofAll.whole()))) {
-      assertThat(CoordinatorFrames.WIRE.encode(partial, Versions.V6).length).isLessThan(Frame.MAX_BYTES);
+      assertThat(CoordinatorFrames.WIRE.encode(partial, Versions.V6).length)
+          .isLessThan(Frame.MAX_BYTES);
     }
     assertThat(ofAll.summaryOf(small).reporting()).isEqualTo(ZONES);
     assertThat(terms).map(ofAll::summaryOf).allMatch(summary -> summary.accountedFor() == ZONES);
-    assertThat(terms).filteredOn(term -> ofAll.summaryOf(term).reporting() == ZONES).hasSizeGreaterThan(40);
-    assertThat(terms).flatMap(term -> ofAll.summaryOf(term).absences()).map(Absence::reason).containsOnly(Reason.OVER_LIMIT);
+    assertThat(terms)
+        .filteredOn(term -> ofAll.summaryOf(term).reporting() == ZONES)
+        .hasSizeGreaterThan(40);
+    assertThat(terms)
+        .flatMap(term -> ofAll.summaryOf(term).absences())
+        .map(Absence::reason)
+        .containsOnly(Reason.OVER_LIMIT);
   }
 
   private static List<KeyedValue> longKeys(int term) {

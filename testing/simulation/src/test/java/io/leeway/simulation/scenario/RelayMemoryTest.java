@@ -1,16 +1,15 @@
 package io.leeway.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.leeway.model.metric.Metric;
-import io.leeway.model.query.Query;
-import io.leeway.simulation.world.RelayHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay keeps no more of its zone's reports than its heap allows. */
 class RelayMemoryTest {
@@ -102,7 +102,8 @@ class RelayMemoryTest {
     }
     fleet.runBeats(4);
     for (int level = 0; level < 50; level++) {
-      fleet.submit(new Command.PutQuery("q" + level, Query.parse("count(load > " + level + ") within 1")));
+      fleet.submit(
+          new Command.PutQuery("q" + level, Query.parse("count(load > " + level + ") within 1")));
     }
     fleet.runBeats(4);
 
