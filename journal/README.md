@@ -198,7 +198,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
 | [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
 | [bug-608-untrue-examples-and-figures](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.* |
-| [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. *Open for other seeds.* |
+| [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
 | [bug-611-false-offences](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.* |
 | [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
 | [603](bug-603-bystanders-on-long-links.md) | Open: answers are widened with no fault on long, lossy links. |
@@ -286,6 +286,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
+| [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
 | [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stops every group of a quantile, whatever it tolerates. *Open.* |

@@ -217,8 +217,8 @@ public final class LocalEvidence {
     int keys = 0;
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
-      if (!term.term().isOfGauge() && zone.relaySession().relabelsAny(slice)) {
-        // The relay has checked the agents' labels against the next roster, and not this one.
+      if (!term.term().isOfGauge() && zone.relaySession().altersAny(slice)) {
+        // The relay has checked the agents against the next roster, and not this one.
         Absence all =
             new Absence(slice.zone().number(), slice.positions(), Reason.WARMING_UP, false);
         sum.add(TermSummary.ofAbsent(List.of(all)));

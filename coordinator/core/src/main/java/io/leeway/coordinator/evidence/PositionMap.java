@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -11,25 +12,28 @@ final class PositionMap {
   /** Negative for a source that the other version does not have. */
   private final int[] targets;
 
-  /** The sources that have other labels in the other version. */
-  private final BitSet relabelled = new BitSet();
+  /** The sources that have other labels, or fewer gauges, in the other version. */
+  private final BitSet altered = new BitSet();
 
   PositionMap(Zone from, Zone to) {
     this.fromVersion = from.version();
     this.targets = from.members().stream().mapToInt(member -> to.positionOf(member.id())).toArray();
     for (int source = 0; source < targets.length; source++) {
-      relabelled.set(
+      altered.set(
           source,
           targets[source] >= 0
-              && !from.members()
-                  .get(source)
-                  .labels()
-                  .equals(to.members().get(targets[source]).labels()));
+              && isAltered(from.members().get(source), to.members().get(targets[source])));
     }
   }
 
-  boolean relabelsAny(Positions positions) {
-    return positions.anyIn(relabelled);
+  private static boolean isAltered(Member from, Member to) {
+    return !from.labels().equals(to.labels())
+        || (!from.metrics().equals(to.metrics())
+            && !to.metrics().names().containsAll(from.metrics().names()));
+  }
+
+  boolean altersAny(Positions positions) {
+    return positions.anyIn(altered);
   }
 
   boolean isFrom(Zone version) {

@@ -98,10 +98,10 @@ public final class RelaySession {
         : translationFrom(slice.zone()).apply(slice.positions());
   }
 
-  /** Whether this session has other labels for any of a slice's members. */
-  boolean relabelsAny(Slice slice) {
+  /** Whether this session has other labels, or fewer gauges, for any of a slice's members. */
+  boolean altersAny(Slice slice) {
     return slice.zone().version() != zone.version()
-        && translationFrom(slice.zone()).relabelsAny(slice.positions());
+        && translationFrom(slice.zone()).altersAny(slice.positions());
   }
 
   private PositionMap translationFrom(Zone version) {

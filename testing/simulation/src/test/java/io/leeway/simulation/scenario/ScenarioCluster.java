@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -193,6 +194,14 @@ final class ScenarioCluster {
   /** Starts an agent with a steady value, which declares a limit of its own. */
   SourceHost startWithLimit(String id, String site, double limit, double value) {
     return start(id, site, SourceConfig.builder(id).limit(LOAD.name(), limit), value);
+  }
+
+  /** Starts an agent that has no gauge. Any earlier one of its id must be dead. */
+  void startWithoutGauge(String id, String site) {
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
+    world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
+    world.addSource(id, config.build()).start();
+    Optional.ofNullable(series.get(id)).ifPresent(earlier -> earlier.end(nowUs()));
   }
 
   private SourceHost start(String id, String site, SourceConfig.Builder config, double value) {

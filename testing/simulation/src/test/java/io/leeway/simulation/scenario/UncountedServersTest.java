@@ -147,6 +147,31 @@ class UncountedServersTest {
     assertThat(fleet.latest("new").status()).isEqualTo(Status.BOUNDED);
   }
 
+  /** The retirement takes effect at the next beat, and the relay hears of it before then. */
+  @Test
+  void aRetiredServerThatReturnsWithoutItsGaugeIsMissingUntilTheNextBeat() {
+    scene.startWithoutGauge("bare", "b");
+    scene.submit(new Command.Configure(new Settings(new Timetable(20 * SECOND_US), 0)));
+    scene.run(30 * BEAT_US);
+    scene.put("often", "sum(load) within 10% every 1s");
+    scene.run(30 * BEAT_US);
+    Timetable timetable = scene.catalog().settings().timetable();
+    scene.run(timetable.beatAfter(scene.nowUs()) + 3 * SECOND_US - scene.nowUs());
+    long nextBeatUs = timetable.beatAfter(scene.nowUs());
+
+    scene.source("a1").kill();
+    scene.submit(new Command.Retire(List.of("a1")));
+    scene.run(SECOND_US);
+    scene.startWithoutGauge("a1", "a");
+
+    List<Answer> answers = answersTo("often", scene.run(3 * timetable.beatUs()));
+    assertThat(answers)
+        .filteredOn(answer -> answer.timestampUs() < nextBeatUs)
+        .isNotEmpty()
+        .noneMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(answers.get(answers.size() - 1).status()).isEqualTo(Status.BOUNDED);
+  }
+
   @Test
   @ExpectedToFail("Bug 612: time that a report waits inside its relay counts against the lease")
   void aServerIsNotCalledSilentBecauseItsRelayReadItsReportLate() {
