@@ -30,3 +30,4 @@ which `rareEventsAreNotTakenForATotalThatIsFoundAgain` and `steadyDeltasThatStar
 **One case is open.** An idle total that is sent in only one collection each time that it is found gives just such equal deltas. `anIdleTotalThatIsSentOnceAfterEachRestartIsNoRise` is expected to fail.
 
 The review also read the replacement of the exact reference. Its old seeds draw what they drew, and keep their limits. Their reliable sender now promises whole collections, and the new histories do not.
+The old seeds also passed, with their limits, when that promise was taken away.

@@ -24,5 +24,6 @@ the real SDK for Java with one resource, cumulative and delta, were never bounde
 and their sum was bounded at 10 for 510. Connections now count for every sender, and for a sample that comes out of order
 (`OtlpSendersTest.workersThatInheritTheirIdAndTheirStartTimeAreToldApartByConnectionsThatTheyKeep`). That costs an honest sender one collection when it changes its connection
 (`aNamedSenderThatChangesItsConnectionLosesOneCollection`), and more if it uses a pool in turn, so a Collector should send by one.
+Single senders of the real SDK for Java are bounded as before, and pairs never are.
 
 The review agrees that the rest cannot be mended. Workers that open a connection for every request send, byte for byte, what one process with a shorter period could.
