@@ -101,7 +101,7 @@ public final class Fleet {
 
   /**
    * One with a last word of "@FILE" joins with that token. It cannot be cut off, or leave. A word
-   * "-METRIC" leaves that gauge out.
+   * "-METRIC" leaves that gauge out, and "+METRIC" adds one that is never set.
    */
   private Server start(String name, String[] words) throws IOException {
     Server server = new Server(name, gaugesOf(words));
@@ -141,7 +141,9 @@ public final class Fleet {
 
   private static String[] gaugesOf(String[] words) {
     List<String> said = List.of(words);
-    return Stream.of(METRICS).filter(name -> !said.contains("-" + name)).toArray(String[]::new);
+    Stream<String> usual = Stream.of(METRICS).filter(name -> !said.contains("-" + name));
+    Stream<String> added = said.stream().filter(word -> word.startsWith("+"));
+    return Stream.concat(usual, added.map(word -> word.substring(1))).toArray(String[]::new);
   }
 
   private Path keyFile(String id) {

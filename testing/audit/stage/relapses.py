@@ -51,7 +51,7 @@ def later_queries(dice):
 
 
 def cast_for(coordinators):
-    watch = partial(watch_one, ids=[*STEADY_IDS, *_OF_ZONES, *_PAGES])
+    watch = partial(watch_one, ids=[*STEADY_IDS, *_OF_ZONES, *_PAGES, "backlog"])
     cast = [(watch, f"watcher-{c}", "read") for c in coordinators]
     cast += [(time_reads, f"reader-{c}", "read") for c in coordinators]
     cast += [(read, f"lister-{c}", "read") for c in coordinators]
@@ -132,6 +132,7 @@ class Members(Relapse):
         self.restart(self.coordinators + ALL_RELAYS)
         self._lose_a_gauge()
         self._silence_an_outlier()
+        self._share_a_name()
 
     def _delete_metrics(self):
         """Bug 101."""
@@ -199,6 +200,19 @@ class Members(Relapse):
             with self.ordering(loads, "cut", "mend"):
                 self.restart(self.coordinators)
                 self.hold("silent outlier", nullcontext(), list(loads), 4, last_heard=loads)
+        self.recover()
+
+    def _share_a_name(self):
+        """Bug 203. Every server has a series, and one in another site gains a gauge of its name.
+        A server whose temperature is pinned has a backlog of 10, and any other has none."""
+        self.api.insist(self.dice, "PUT", "/v1/metrics/backlog", workload.METRICS["errors"])
+        busy = dict.fromkeys(["z4-1", "z4-2", "z4-3"], 50)
+        with self._started_anew("z3-1", "+backlog"), self.pinning("temperature", busy):
+            time.sleep(3 * BEAT_S)
+            self.write("backlog", {"text": 'sum(backlog{site="z4"}) within 1', "where": []})
+            from_us = now_us()
+            time.sleep(5 * BEAT_S)
+            self.journal.note("known", id="backlog", value=10 * len(busy), from_us=from_us)
         self.recover()
 
 

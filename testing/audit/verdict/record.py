@@ -147,7 +147,7 @@ class RelapseRecord(DaemonRecord):
         super().__init__(folder)
         of = self.notes
         self.absences, self.held_writes = of["absent"], of["after a held write"]
-        self.spikes, self.rejoinings = of["spikes"], of["rejoined"]
+        self.spikes, self.rejoinings, self.known_values = of["spikes"], of["rejoined"], of["known"]
         _unlist(self.calls, "servers-of:")
         # Like a warning, it follows the roster, and is no part of what was written.
         self.outdated = set()

@@ -46,6 +46,21 @@ def absence_goes_on(record):
     record.answers = [answer for answer in record.answers if answer["at_us"] < from_us]
 
 
+def no_gauge_hides_series(record):
+    """Each watcher gets a bounded answer, and every interval holds the sum of the series."""
+    for known in record.known_values:
+        for watcher in record.watchers():
+            told = _told(record, watcher, known["id"], known["from_us"], known["at_us"])
+            yield any(data["status"] == "bounded" for data in told), (known, watcher)
+            for data in (data for data in told if "lo" in data):
+                yield data["lo"] <= known["value"] <= data["hi"], (known, watcher, data)
+
+
+def series_hidden(record):
+    id = first(record.known_values, bool)["id"]
+    record.answers = [saying(a, lo=0, hi=0) for a in record.answers if a["data"]["query"] == id]
+
+
 def early_queries_are_outdated(record):
     """Those that were put before any server had enrolled, and no others."""
     for id in record.writes:
