@@ -60,6 +60,10 @@ def cast_for(coordinators):
 
 
 class Relapse(Drill):
+    def harmless(self, attack):
+        super().harmless(attack)
+        time.sleep(BEAT_S)  # So that the next fault cannot fall on this one's last beat.
+
     def restart(self, hosts):
         self.kill(hosts, seconds=0.5)
         self.settle()
@@ -247,6 +251,7 @@ class Pages(Relapse):
             self.restart(self.coordinators)
             self.hold("dead culprit", nullcontext(), ["z1-0"], 4 * BEAT_S)
             self.journal.note("trouble", from_us=from_us)
+            time.sleep(BEAT_S)  # So that the restart cannot fall on that span's last poll.
             self.cluster.restart_alertmanager()
             await_pages(self, "PageHot", 1, 1)
         await_pages(self, "PageHot", 0, 0)
