@@ -36,8 +36,11 @@ Trials with `WRONG_CLOCKS` then found the same lasting damage in [relays](bug-72
 Placement, episodes and recorded reads already ignore a time that is far ahead. Real processes of bbc28c73 were given this bug, 101 and 102 in one catalog.
 Eight seconds after the upgrade every query was bounded at its true value.
 
-**What no design can mend.** A coordinator that is alone cannot tell its own wrong clock from an earlier one. If its clock is ahead, or is behind in a cluster of one,
-maintenance windows end early, and their servers count as missing. If it has answered for the future it must be restarted, since it gives no answer that is older than its last.
+**A lone coordinator** cannot tell its own wrong clock from an earlier one, and no design can mend that. This entry once said the same of the damage that lasts. A second review found that too strong.
 
-**A second attack** looked for a healthy cluster that would now pass for frozen. A change of the lease is complete only after any start that the old lease gave. After a whole outage, one real coordinator of two
-returned alone, and within eight seconds it had enrolled a new server and bounded its sum. It found nothing.
+- *If it has answered for the future,* it can give no answer until then, since timestamps never go back. With its clock put right and confirmed by its peers, it called itself ready and answered nothing for a day.
+  It now reports the problem, so it replies 503 and its clients go to another (`aCoordinatorThatAnsweredForTheFutureSaysThatItCannotAnswer`). It keeps its zones. To answer again by itself would break the order
+  of timestamps on its open streams, so it still asks for a restart.
+- *Still open: maintenance windows end early* if its clock is ahead, or is behind in a cluster of one. Their servers then count, or are missing, so the answers stay true. It must be able to end a window, or a lone survivor would bound nothing
+  after the first one's end. But the catalog could keep the windows that one clock has ended, and put them back when the roster is rescheduled. That needs more in its snapshot, and has not been built
+  (`aWindowThatALoneClockEndedEarlyIsInForceOnceOthersOutvoteIt`, expected to fail).

@@ -22,3 +22,5 @@ original's packet numbers, and is refused as a replay until its own numbers get 
 
 **Attacks.** A stand-in was left out of answers until its own enrolment counted, which [212](bug-212-pending-and-refused-servers.md) mends. It also kept the labels of the first application, so a claimant that was
 relabelled was not missed where it now belonged. It now follows the claimant (`SharedIdTest.aStandInFollowsItsServersLabels`).
+
+A second review read that change. A stand-in that follows its server is limited by the zone's allowance of writes, like any relabelling. A server that is refused first for its labels and then for its id keeps both stand-ins while it runs, which only widens.

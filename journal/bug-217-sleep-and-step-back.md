@@ -14,3 +14,5 @@ if its round trip began after the step, since heartbeats from before the sleep w
 **What stays an assumption.** A coordinator that hears no peer trusts its clock again after 1.5 s, and a lone one at once.
 
 **Attacks.** A review looked for steps that a healthy coordinator could see, which would now cost it answers. A delay between two readings is allowed for, and a slew moves both clocks, so it found none.
+
+A second review read the fix again. A step between the making of an answer and its publication does not revive it, since its expiry is counted from the hull of the times on both sides of the step. It found nothing.

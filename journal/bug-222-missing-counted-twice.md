@@ -13,3 +13,6 @@ were only counted, so nothing could tell whether two terms lacked the same ones.
 **Cost.** A summary that is out of date is not used for `reported` until its amendment arrives.
 
 **Attacks.** The fix throws if the counted and the absent do not add up to the members. A review found no way to that by reading, and a trial fails if a coordinator throws.
+
+A second review, also by reading, looked at a partial that is counted for the roster but made between beats from another version of a zone, and at one from before it covered all its zones. The first is moved to the roster's positions, and the second is replaced whole.
+The check did throw for a peer's feedback while a server was joining, which trials found as [bug 870](bug-870-feedback-while-a-server-joins.md).

@@ -12,3 +12,5 @@ whose clock was ahead, so that beat lay in the future.
 **Cost.** None.
 
 **Attack.** A review read the fix, and found nothing.
+
+**Attack.** A review, by reading, looked for a true lapse that the rule could erase. It moves a lapse only to the present beat, and only if that lapse is over a beat ahead, so the lapse still counts there.

@@ -12,3 +12,6 @@ which the correction itself gave. One that gave a time far ahead seemed to follo
 **Cost.** None.
 
 **Attack.** A review read the fix, and found nothing.
+
+**Attack.** A review, by reading, looked for a correction that is passed over although it followed the instant. That needs a later correction to a time before the instant, and an agent does not report an instant that it takes to be ahead.
+Once it has been put right again, the newest correction counts. `WrongRateTest` covers relays that lag by 100 ms to 2.5 s.

@@ -11,3 +11,5 @@
 **Cost.** Such a spike gives no notice.
 
 **Attack.** A review read the fix, and found nothing.
+
+**Attack.** A review found the opposite error: a relay that had been paused dated a spike too early, and the notice was false. That is mended with [bug 210](bug-210-slewed-and-paused-clocks.md). A right relay's earliest time is never ahead, so the rule drops no true spike.

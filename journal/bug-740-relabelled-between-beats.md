@@ -8,4 +8,7 @@
 
 **Test.** `UncountedServersTest.aRelabelledServerDoesNotCountUnderItsOldLabelsBetweenBeats`.
 
-**Cost.** Those answers between beats lack the server's neighbours too, for less than a beat. Nobody else has yet tried to break this fix.
+**Cost.** Those answers between beats lack the server's neighbours too, for less than a beat.
+
+**Attack.** A review found nothing by reading. A session that is behind the roster compares the agent with the old labels, so its series are unknown. A gauge counts under the roster's labels in either session.
+A server that keeps changing its labels costs only the terms that include it. That it is not yet missing under its new labels is part of [bug 212](bug-212-pending-and-refused-servers.md).

@@ -26,3 +26,8 @@ A missing member of such a query is looked up in the roster. No format changed.
 
 The members of a zone that is silent as a whole are only counted, and still leave the sum open. The rest of what such a query loses is [bug 810](bug-810-member-without-the-gauge.md).
 `QueryScriptsTest.aSpikeIsNoticedAlthoughAnotherServerLacksTheGauge` shows its notices, and is expected to fail.
+
+## Attack
+
+A review, by reading, looked for a missing member with more than one series, or with none. An `or`, an offset and a server without the query's labels all keep the open range, and a sum still allows for no series at all.
+A server that is joining keeps the open range too, for a beat or two.

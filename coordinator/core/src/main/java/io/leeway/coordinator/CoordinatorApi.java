@@ -174,8 +174,17 @@ public final class CoordinatorApi {
       return health.problem();
     } else if (entry == null || !entry.active()) {
       return "it is waiting to join the other coordinators";
+    } else if (hasAnsweredForTheFuture()) {
+      return "it has answered for a time that its clock has not reached: check the clock, and"
+          + " restart it";
     }
     return entry.draining() ? "it is draining" : null;
+  }
+
+  /** Timestamps never go back, so it could give no answer until that time has come. */
+  private boolean hasAnsweredForTheFuture() {
+    long nowUs = wallClock.wallClockOnly().time().latestUs();
+    return latestAnswers.latestTimestampUs() > nowUs + catalog().settings().timetable().beatUs();
   }
 
   /** Those of some queries that exist. No ids means all, here and below. */

@@ -37,6 +37,8 @@ public final class LatestAnswers {
   /** The latest timestamp given to any deleted query, since its id may be put again. */
   private long floorUs = Long.MIN_VALUE;
 
+  private long latestTimestampUs = Long.MIN_VALUE;
+
   /**
    * Creates one that keeps no answer current through a step of the clock, which it counts by {@code
    * steps}. The first listener is the clients'. The others are told only of answers and deletions.
@@ -116,6 +118,11 @@ public final class LatestAnswers {
     return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
   }
 
+  /** Returns the latest timestamp of any answer that has been given. */
+  public long latestTimestampUs() {
+    return latestTimestampUs;
+  }
+
   public Stream<String> watchedQueries() {
     return answerListener.watchedQueries();
   }
@@ -125,6 +132,7 @@ public final class LatestAnswers {
     if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {
       latest.put(answer.query(), answer);
       batch.add(answer);
+      latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
     }
   }
 

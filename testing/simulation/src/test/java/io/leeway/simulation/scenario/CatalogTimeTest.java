@@ -2,11 +2,13 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Outcome;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Query;
@@ -19,6 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No one clock decides the catalog's time, and the past never changes. */
 class CatalogTimeTest {
@@ -138,6 +141,40 @@ class CatalogTimeTest {
     scene.run(3 * SECOND_US);
 
     assertThat(scene.read(right, "early").timestampUs()).isLessThanOrEqualTo(scene.nowUs());
+  }
+
+  @Test
+  void aCoordinatorThatAnsweredForTheFutureSaysThatItCannotAnswer() {
+    List<CoordinatorHost> others = List.copyOf(scene.world.coordinators());
+    CoordinatorHost wrong = startAloneWithClockOffBy(DAY_US);
+    scene.run(5 * BEAT_US);
+    others.forEach(CoordinatorHost::start);
+    scene.run(5 * BEAT_US);
+
+    wrong.clock().stepWall(-DAY_US);
+    scene.run(60 * SECOND_US);
+
+    assertAllBounded("all", 8);
+    assertThat(wrong.coordinatorApi().problem()).contains("restart");
+    restart(wrong);
+    scene.run(5 * BEAT_US);
+    assertThat(wrong.coordinatorApi().problem()).isNull();
+    StandingQuery all = requireNonNull(scene.catalog().queries().get("all"));
+    assertThat(wrong.coordinatorApi().latest(all).status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 105: the catalog forgets a window that has ended")
+  void aWindowThatALoneClockEndedEarlyIsInForceOnceOthersOutvoteIt() {
+    scene.submit(maintenanceOf("a1", DAY_US / 2));
+    scene.run(3 * BEAT_US);
+    List<CoordinatorHost> others = List.copyOf(scene.world.coordinators());
+
+    startAloneWithClockOffBy(DAY_US).kill();
+    others.forEach(CoordinatorHost::start);
+    scene.run(10 * BEAT_US);
+
+    assertAllBounded("all", 7);
   }
 
   @Test
