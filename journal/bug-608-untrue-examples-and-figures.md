@@ -4,8 +4,8 @@
 
 **Cause.** That cluster keeps one server dead on purpose, and the example had no tolerance.
 
-**Fix.** The example, and the one that `up` prints, tolerate one missing server. The changelog is corrected.
+**Fix.** The example, and the one that `up` prints, tolerate one missing server. The changelog is corrected. The README's figures are [measured again](../docs/benchmarks.md#what-the-fixes-cost), and those of an earlier design say so.
 
-**Test.** `DocumentsTest.theReadmesExampleToleratesADeadServer`.
+**Test.** `DocumentsTest.theReadmesExampleToleratesADeadServer` and `theReadmesFiguresAreNotOfAReplacedDesign`.
 
-**Still open.** The README and the sizing in `docs/operating.md` give figures from before the cells. They must be measured again once the other bugs are mended.
+**Still open.** The build is numbered 0.1.0, as the release is that it cannot talk to. The figures must be measured once more when the last bug is mended.

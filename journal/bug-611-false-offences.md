@@ -20,3 +20,8 @@
 The round trip is measured by reads of a query, and is still never more than the link's.
 
 **Test.** Each check must notice its forgery in every run: an old query that is warming up, and reads that are slowed.
+
+## Still open
+
+`bench --as-series` falls behind on `storm`, by 1.6 s with 10,000 sources, which fails the run. That is the speed of the bench's own fleet, and no answer is wrong. Nothing has been tried yet.
+It has no test that is expected to fail, since one would pass or fail by the machine's speed.

@@ -61,9 +61,16 @@ class DocumentsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 608: the README's figures were measured before the cells replaced pools")
   void theReadmesFiguresAreNotOfAReplacedDesign() {
     assertThat(ROOT.resolve("README.md")).content().doesNotContain("d44aaec1");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 608: the build has the number of a release that it cannot talk to")
+  void theBuildIsNotNumberedAsTheFirstRelease() {
+    assertThat(ROOT.resolve("pom.xml"))
+        .content()
+        .doesNotContainPattern("<artifactId>leeway</artifactId>\\s*<version>0\\.1\\.0<");
   }
 
   private static List<Path> documents() throws IOException {
