@@ -294,3 +294,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
 | [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
 | [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.* |
+| [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.episode;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Episode;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Writes to the catalog what this coordinator's answers show of episodes. Every coordinator does,
@@ -39,6 +42,9 @@ public final class EpisodeRecorder implements AnswerListener {
 
   /** By query, in the order of their turns. */
   private final Map<String, Iterator<Change>> due = new LinkedHashMap<>();
+
+  /** The queries whose changes did not all fit in the last write. */
+  private Set<String> carriedOver = Set.of();
 
   private boolean isWriting;
 
@@ -67,7 +73,8 @@ public final class EpisodeRecorder implements AnswerListener {
 
   /**
    * Another coordinator's write may have overtaken one from here, or ended an episode in ignorance.
-   * So the latest answer, unless it has expired, is held against the new episodes at once.
+   * So the latest answer, unless it has expired, is held against the new episodes at once. A query
+   * whose changes take several writes waits for the last, or each would repeat the work of all.
    */
   public void onRecorded(RecordEpisodes recorded) {
     Catalog catalog = replica.catalog();
@@ -77,6 +84,7 @@ public final class EpisodeRecorder implements AnswerListener {
       Latest last = latest.get(id);
       if (query != null
           && last != null
+          && !(carriedOver.contains(id) && due.containsKey(id))
           && last.answer().revision() == query.revision()
           && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs()) {
         propose(query, changesBy(last.answer(), query));
@@ -145,6 +153,7 @@ public final class EpisodeRecorder implements AnswerListener {
     }
     if (!changes.isEmpty()) {
       isWriting = true;
+      carriedOver = changes.stream().map(Change::query).filter(due::containsKey).collect(toSet());
       replica.submit("", new RecordEpisodes(changes), outcome -> onWritten());
     }
   }

@@ -2,10 +2,12 @@ package io.leeway.simulation.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.query.Query;
 import io.leeway.simulation.truth.Page;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -118,6 +120,27 @@ class SlowQueriesTest {
     assertThat(states("q169")).containsOnly(SLOW);
     assertThat(List.of("q100", "q150", "modest", "bystander"))
         .allSatisfy(id -> assertThat(states(id)).containsOnly(BOUNDED));
+  }
+
+  /**
+   * The work is told by the garbage that it makes, which does not depend on the machine's speed.
+   */
+  @Test
+  void recordingManyGroupsThatFireAtOnceDoesNotTakeAllTheCoordinatorsTime() {
+    setKeys(500);
+    Query alert = Query.parse(BY_KEY + " > 0");
+    List<String> ids = IntStream.range(100, 150).mapToObj(n -> "q" + n).toList();
+    ids.forEach(id -> cluster.submit(new Command.PutQuery(id, alert, "team")));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long atFirst = threads.getCurrentThreadAllocatedBytes();
+    cluster.runBeats(4);
+    long afterOnset = threads.getCurrentThreadAllocatedBytes();
+    cluster.runBeats(4);
+    long whileFiring = threads.getCurrentThreadAllocatedBytes() - afterOnset;
+
+    assertThat(afterOnset - atFirst).isLessThan(6 * whileFiring);
+    assertThat(ids).allSatisfy(id -> assertThat(states(id)).containsOnly(BOUNDED));
   }
 
   @Test
