@@ -23,13 +23,14 @@ Trials at first broke that: a query's schema was corrected for a later descripti
   `Dilution` ([861](bug-861-diluted-groups.md)) now counts them among the missing, and errs on the safe side by leaving them out of the whole.
 - *A value outside the range* that a server reported before it counted was forgotten, so the range was assumed of it if it then fell silent. `LastHeard` now keeps it.
 
+Further tests found no harm in steady joins, near or far, to the queries that do not select the newcomers or that tolerate them. Nor is an application repeated for a server that was refused, or that has left.
 It found nothing by reading in these: a server that moves between zones or from the inventory is known in both rosters, and is not counted twice. One in maintenance is no applicant. A stand-in has only labels
 that its server could have claimed, and goes when the server stops. A hostile zone's applicants reach only the queries that select them.
 
 **Still open.** Each has a test that is expected to fail.
 
 - *A server is unknown until the catalog has its application* (`aServerThatOnlyItsRelayHasHeardIsMissed`). In the worst case no coordinator runs, the server is cut off, and its relays, which have no disk, restart.
-  No process then remembers it, so only an inventory can help. A flag in the digest would shorten the other cases, but would reach only the queries that already have members in that zone.
+  No process then remembers it, so only an inventory or a disk at the relay can help. A flag in the digest would shorten the other cases, but would reach only the queries that already have members in that zone.
 - *A full zone has no room for a stand-in* (`aServerWhoseZoneIsFullIsMissed`). Room that is set aside for stand-ins only moves the limit. To widen all the zone's queries instead would let one server's key
   cost queries that do not include it, which [SECURITY.md](../SECURITY.md#the-threat-model) rules out.
 - *An applicant or a stand-in is assumed to be in its range* even while its relay hears it outside (`aPendingServerThatIsHeardOutsideItsRangeIsNotAssumedToBeInside`). A digest names outliers by their positions, and an applicant has none.

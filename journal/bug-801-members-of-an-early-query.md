@@ -25,3 +25,7 @@ One correction of such a query when its servers come: a beat or two of answers, 
 
 **This part is open.** If such a query is grouped by the label, its groups are groups of series, so a silent member widens them all. And a label that only a minority of servers has keeps none of them out of an uncorrected query.
 To put the query again mends the first. `QueryScriptsTest.aSilenceWidensOnlyItsOwnGroupOfAnEarlyQuery` shows it, and is expected to fail.
+
+## Attack
+
+A review, by reading, looked for a server that is kept out although it has a series that passes. A server's own labels win over those of its series, each side of an `or` must agree, and a server without the label stays in. It found none.

@@ -10,4 +10,6 @@ since nobody then had to be named. Since the fix of [212](bug-212-pending-and-re
 
 **Test.** `SharingTest.aServerJoinsWhileOnlyTheHomeHearsAnOwnerInTime`.
 
-**Cost.** None beyond the tuning that the failure also skipped. Nobody else has yet tried to break this fix.
+**Cost.** None beyond the tuning that the failure also skipped.
+
+**Attack.** A review, by reading, found no other use of a peer's summary. One that is taken now lists exactly the members of the covered zones, or is of a term that lacks nobody.

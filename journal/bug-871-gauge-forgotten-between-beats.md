@@ -11,4 +11,5 @@ It needs a query that is read as series, an instant between beats, and a retirem
 **Test.** `UncountedServersTest.aRetiredServerThatReturnsWithoutItsGaugeIsMissingUntilTheNextBeat`.
 
 **Cost.** That zone's members are missing from answers of series between beats, for less than a beat.
-Nobody else has yet tried to break this fix.
+
+**Attack.** A review, by reading, looked at the other changes that a session can be ahead by. A gauge that is added makes nobody known who was not, and a changed limit is [allowed for](bug-207-forgotten-outliers.md).

@@ -6,6 +6,7 @@ import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
@@ -13,9 +14,11 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a server between its first hello and the beat from which it counts. */
@@ -47,7 +51,7 @@ class ApplicantsTest {
     scene.run(6 * BEAT_US);
     assertThat(answersTo("all", scene.run(2 * BEAT_US)))
         .isNotEmpty()
-        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
+        .allMatch(answer -> isBounded(answer) && answer.members() == 9);
   }
 
   @Test
@@ -65,6 +69,70 @@ class ApplicantsTest {
     assertThat(answersTo("all", scene.run(4 * BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.missingSources().contains("a3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {50_000, 1_300_000, 3_100_000, 9_700_000})
+  void aRefusedServerThatStopsIsNotAppliedForAgain(long runsForUs) {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceConfig.Builder config = SourceConfig.builder("a1").label("site", "b").gauges("load");
+    scene.world.relaysOf("b").forEach(relay -> config.relay(relay.address()));
+    SourceHost claimant = scene.world.addSource("claimant", config.build());
+    claimant.start();
+    scene.run(runsForUs);
+    assertThat(scene.catalog().rosters().latest().sources()).isEqualTo(9);
+
+    claimant.kill();
+    scene.run(8 * BEAT_US);
+
+    assertThat(answersTo("all", scene.run(15 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> isBounded(answer) && answer.members() == 8);
+  }
+
+  @Test
+  void aServerThatCameAndLeftWhileTheCatalogWasDownIsNotEnrolled() {
+    ScenarioCluster scene = new ScenarioCluster();
+    Runnable mendCatalog = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    scene.run(4 * BEAT_US);
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(2 * BEAT_US);
+    source.source().leave();
+    scene.run(2 * BEAT_US);
+    source.kill();
+
+    mendCatalog.run();
+    scene.run(8 * BEAT_US);
+
+    assertThat(answersTo("all", scene.run(2 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> isBounded(answer) && answer.members() == 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000})
+  void steadyJoinsCostOnlyTheQueriesThatSelectThemAndDoNotTolerateThem(long roundTripUs) {
+    ScenarioCluster scene =
+        new ScenarioCluster(world -> world.network().lengthenUplinks(roundTripUs));
+    scene.put("tolerant", "avg(load) within 1% tolerate 6 missing");
+    scene.put("old", "sum(load{run=\"\"}) within 1%");
+    scene.run(4 * BEAT_US);
+
+    List<Told> told = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      scene.startRun("new" + index, "a", 1);
+      told.addAll(scene.run(700_000));
+    }
+
+    assertThat(answersTo("old", told)).isNotEmpty().allMatch(ApplicantsTest::isBounded);
+    assertThat(answersTo("b", told)).isNotEmpty().allMatch(ApplicantsTest::isBounded);
+    assertThat(answersTo("tolerant", told))
+        .isNotEmpty()
+        .allMatch(answer -> answer.result().actOn() != null);
+    scene.run(3 * BEAT_US);
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> isBounded(answer) && answer.members() == 38);
   }
 
   @Test
@@ -136,7 +204,7 @@ class ApplicantsTest {
     scene.startRun("a3", "a", 2);
 
     assertThat(answersTo("second", scene.run(3 * BEAT_US)))
-        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 1);
+        .noneMatch(answer -> isBounded(answer) && answer.members() == 1);
   }
 
   @Test
@@ -155,6 +223,10 @@ class ApplicantsTest {
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
 
     assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
+  }
+
+  private static boolean isBounded(Answer answer) {
+    return answer.status() == Status.BOUNDED;
   }
 
   private static Runnable cutOff(ScenarioCluster scene, SourceHost source) {

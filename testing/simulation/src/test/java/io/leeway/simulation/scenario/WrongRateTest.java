@@ -107,6 +107,21 @@ class WrongRateTest {
     scene.run(2 * BEAT_US);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100000, 100", "300000, 220"})
+  @ExpectedToFail("Bug 210: a relay overlooks a pause that is shorter than its round trip")
+  void aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer(
+      long roundTripUs, long pauseMs) {
+    scene = new ScenarioCluster(world -> world.network().lengthenUplinks(roundTripUs));
+    startSharpSourceBesideItsRelays("");
+    scene.runPastBeat(BEAT_US / 2);
+
+    freeze(List.copyOf(scene.world.relaysOf("a")), pauseMs);
+    scene.run(4 * BEAT_US);
+
+    assertIsCounted(scene.run(5 * BEAT_US));
+  }
+
   /** The default limit of chronyd is 83,333 ppm. */
   @ParameterizedTest
   @ValueSource(longs = {-83_333, -20_000, -1_000, 1_000, 20_000, 83_333})
