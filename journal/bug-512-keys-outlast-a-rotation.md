@@ -18,3 +18,9 @@ carries and the roster records at enrolment. `aKeyThatAThiefFetchedEarlyIsNotThe
 **Attack.** The script is clean, and a review found no way to renew a key that is not enrolled. It weighed two cheaper remedies for the rest, and neither holds. If a key were given only once its id is enrolled, the thief could retire that id and keep the key.
 If a relay refused a second first key, it would forget that at a restart, and would lock out a server whose reply was lost. So the salt must be in the roster, in backups and in assignments. Tokens of the old kind must also end,
 since a thief could otherwise pose as an old agent. That has not been built.
+
+A second review worked the salt out further, and built none of it. Old tokens need not end: an agent of version 6 could ask for a salted key, and the roster could bind its id to that. But three things then need care.
+
+- A key with another salt must count as a twin, and not be refused. Otherwise a thief who enrols first, or while the server is retired, silences the real agent, and is believed where today the answer is widened.
+- So the thief could still make that server missing. And a server with a key that was made by hand, or with an agent of version 5, would gain nothing.
+- A standby of version 5 could not hear a salted key, and an agent of version 5 could not read its file after a downgrade.

@@ -10,6 +10,6 @@ The active relay says in its heartbeat whether it has an agent of version 6, and
 
 Each standby's question also began a session at the agent, which keeps four and dropped the oldest: that with the active relay. It now drops the one that it has used least lately.
 
-**Test.** `StandbyTest`, and `PacketCodecTest.standbysDoNotCostAnAgentItsSessionWithTheActiveRelay`.
+**Test.** `StandbyTest`, and `PacketCodecTest.standbysDoNotCostAnAgentItsSessionWithTheActiveRelay`. With real agents of version 5 under two upgraded relays, the status had no problem and both relays were safe to restart.
 
 **Cost.** A standby sends each agent one datagram when it starts to go deaf. Until a zone's active relay and one of its agents are upgraded, its standby is judged as in version 5.

@@ -7,6 +7,8 @@ This bug is open.
 
 **Cause.** That is how [the fix of bug 513](bug-513-open-links-keep-old-certificates.md) tells honest members from a thief with an old key. The fix is kept, since a thief's connection that outlives a rotation is worse.
 
+**What it costs.** With one of three real members down, `switch` cost an election of 0.4 s. All 214 reads during the three steps were bounded.
+
 **What was weighed.** A link shows its new certificate in a frame, with a proof that covers the connection's TLS secret. ZooKeeper's protocol has no room for such a frame, so the proof would have to go by the status port,
 and name the connection. Its sockets are the JDK's, which in version 17 tell no secret of a session. A proof that named a connection by its addresses would also vouch for a thief who sits between two members.
 
