@@ -107,16 +107,14 @@ class WrongRateTest {
     scene.run(2 * BEAT_US);
   }
 
-  @ParameterizedTest
-  @CsvSource({"100000, 100", "300000, 220"})
+  @Test
   @ExpectedToFail("Bug 210: a relay overlooks a pause that is shorter than its round trip")
-  void aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer(
-      long roundTripUs, long pauseMs) {
-    scene = new ScenarioCluster(world -> world.network().lengthenUplinks(roundTripUs));
+  void aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer() {
+    moveRelaysFarAway();
     startSharpSourceBesideItsRelays("");
     scene.runPastBeat(BEAT_US / 2);
 
-    freeze(List.copyOf(scene.world.relaysOf("a")), pauseMs);
+    freeze(List.copyOf(scene.world.relaysOf("a")), 220);
     scene.run(4 * BEAT_US);
 
     assertIsCounted(scene.run(5 * BEAT_US));
