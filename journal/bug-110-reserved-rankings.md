@@ -15,3 +15,5 @@ a ranking had taken meanwhile. And the bound of a user's older query with the pr
 
 **A second attack** found that the catalog guarded only against the put of a ranking. A coordinator's late deletion of one removed a user's query that a restore had put in its place.
 The catalog now refuses that too: `WriteOrderTest.aLateRemovalOfARankingSparesTheUsersQueryThatHasTakenItsPlace`.
+
+**A third attack**, by reading, found nothing. A user's own delete is always checked, so it is never taken for a coordinator's, and the rankings of bbc28c73 have the same owner, so they are still removed.

@@ -31,7 +31,11 @@ A second attack accepted two losses on copies of the same old disks. Both skips 
 Nobody who answers knows of the first loss, so only time can order the two. The leader now takes at least the epoch that `LossEpochs` gives for the date, and its followers take that from it.
 The test is `RollCallTest.aMemberThatReturnsAfterASecondLossOnOlderDisksUndoesNoLaterWrite`. A real member of bbc28c73 rejoined at such an epoch.
 
+A third attack had the second loss led by a member that had never restarted. Such a member takes no survey, so nobody dated the loss, and an acknowledged write was erased.
+Its followers now promise the first epoch of the day. The test is `aLossIsDatedThoughItsLeaderNeverRestarted`. By reading, the epoch cannot overflow:
+a date gives at most 2 billion, which leaves room for 1,400 more losses. A clock that was far ahead stops no later election.
+
 ## What is left
 
-The first loss still wins if its epoch was ahead of the second's date. That takes a wrong clock, or two earlier losses within a day, each of which skips a day's epochs.
+The first loss still wins if its epoch was ahead of the second's date. That takes a wrong clock, or two earlier losses within a day, each of which skips a day's epochs, or one on the same day if the second's leader never restarted.
 `thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAhead` shows it. Two such losses on one day also have the same `HistoryId`, so restart the coordinators, as the member's log says.

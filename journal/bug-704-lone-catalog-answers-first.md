@@ -28,3 +28,6 @@ A member of another ensemble of three was still believed, and a write was acknow
 Otherwise half of those addresses must show the same catalog. The test is `aNewcomerWritesNothingToAnotherEnsembleThatHasOneMembersAddress`.
 
 So a coordinator that knows the members by other names, or uses your own ZooKeeper, must reach half of them when it starts. A new coordinator started on real members of bbc28c73, with one of three stopped.
+
+A further review read the fix for a healthy cluster that could no longer start. A majority that serves is always half of the members, and a member's word is kept after its wait ends, so they need not answer together.
+Only a coordinator that is given some of the members, or can reach few of them, waits where it did not before.

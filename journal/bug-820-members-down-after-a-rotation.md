@@ -9,3 +9,5 @@
 **Test.** `MemberTlsTest.aMemberStillCountsAsServingAfterItsSessionWasRenewed`.
 
 **Cost.** None.
+
+**Attack.** A review went through each order in which the two sessions can open and end, including a renewal that fails, and found nothing.

@@ -5,6 +5,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -180,9 +181,8 @@ final class GuardedPeer extends QuorumPeer {
       Optional<StatusSurvey> survey = guard.approve((int) vote.getId());
       if (survey.isPresent()) {
         promiseAtLeast(survey.get().epochToPromise());
-        // A follower whose clock was ahead of its leader's would promise too much to follow it.
-        if (role == ServerState.LEADING && survey.get().isAtALoss()) {
-          promiseAtLeast(LossEpochs.at(Instant.now()));
+        if (survey.get().isAtALoss()) {
+          dateLoss(survey.get(), (int) vote.getId());
         }
         setCurrentVote(vote);
         setPeerState(role);
@@ -193,6 +193,20 @@ final class GuardedPeer extends QuorumPeer {
         return vote;
       }
       Thread.sleep(REELECTION_PAUSE_MS);
+    }
+  }
+
+  /**
+   * A follower whose clock was ahead would promise too much to follow its leader, so it leaves the
+   * date to the leader. But one that has not restarted takes no survey. Its followers then give the
+   * day alone, on which they agree.
+   */
+  private void dateLoss(StatusSurvey survey, int leaderId) throws IOException {
+    if (leaderId == getMyId()) {
+      promiseAtLeast(LossEpochs.at(Instant.now()));
+    } else if (survey.statuses().getOrDefault(leaderId, MemberStatus.EMPTY).stage()
+        != Stage.STARTING) {
+      promiseAtLeast(LossEpochs.at(Instant.now().truncatedTo(ChronoUnit.DAYS)));
     }
   }
 

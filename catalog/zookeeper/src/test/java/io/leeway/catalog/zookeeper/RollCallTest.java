@@ -100,6 +100,37 @@ class RollCallTest {
     }
   }
 
+  /** The second member stands for one that ran on, cut off, through a loss of the day before. */
+  @Test
+  void aLossIsDatedThoughItsLeaderNeverRestarted() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("before");
+      List<Path> old = List.of(members.copyFolder(1), members.copyFolder(2));
+      long earlierEpoch = LossEpochs.at(Instant.now().minus(Duration.ofDays(1)));
+      Files.writeString(members.files(1).resolve("acceptedEpoch"), Long.toString(earlierEpoch));
+      members.runEpoch("lost");
+      Path lost = members.copyFolder(3);
+      members.replaceFolder(1, old.get(0));
+      members.replaceFolder(2, old.get(1));
+      members.wipe(3);
+      members.start(1, 2, 3);
+      members.assertAllHave("before");
+
+      members.stop(3, 1);
+      members.wipe(1);
+      members.start(1);
+      Files.createFile(members.folder(1).resolve(VoteGuard.ACCEPT_LOSS_FILE));
+      try (Client writer = members.clientOf(1)) {
+        writer.write("after");
+      }
+      members.close();
+      members.replaceFolder(3, lost);
+      members.start(3, 2, 1);
+
+      members.assertAllHave("before", "after");
+    }
+  }
+
   @Test
   void aReaderThatIsCutOffGivesUpOnceAnotherHasReadOnAfterALoss() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 3)) {
