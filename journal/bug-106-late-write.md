@@ -29,14 +29,18 @@ Beside a coordinator of bbc28c73, keys still protected all but loads of the inve
 all new writes too, but to refuse all late ones takes only a Bloom filter. `UndatedKeys` keeps one for each token, of the writes that had a key and no `Leeway-After-Sequence`. A write that is in it, and
 whose outcome is forgotten, gets a 409. The attack also removed the check for a closed connection, and the test of an abandoned write failed as it should.
 
+**A third attack** found that the filters never emptied, which is [bug 825](bug-825-full-filter-refuses-new-writes.md). They now keep a key for at least a day. It found no other harm.
+Both libraries, and so the command line, send the header with every key, and the console sends no key, so none of their writes meets a filter. A filter depends only on the log, and is written in order,
+so replicas agree. Snapshots are stored in chunks and read with no limit on elements, so none is too large to load.
+
 **What is left.** If no try of a plain write was ever made, or it has no key, the catalog has never heard of it. When a proxy delivers it, it is the same, byte for byte, as an honest new write, and arrives in the same state.
-Only refusing every write without the header could stop it, and that would end plain HTTP. `ProxiedWritesTest` shows it. Keys from before version 6 are not in the filter.
+Only refusing every write without the header could stop it, and that would end plain HTTP. `ProxiedWritesTest` shows it. Keys from before version 6 are not in the filter,
+and nor, in a busy catalog, are those of over a day or two ago: `WriteOrderTest.aPlainTryIsRefusedHoweverLongAProxyHeldIt`.
 
 **Cost.** Version 6 of the log and the snapshot, with up to 480 KB more in a snapshot. A write takes a second round trip and two more log entries if its subject was written since the client's last reply, as for
 a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and more under contention. It gets a 503 if 16 retries all lose to writes of its own token. With 4, 8 and 32 clients
 that wrote one query without a break, that was 0%, 2% and 49% of writes. It also gets one if its connection was idle through 50,000 writes, or its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
 
-A filter takes up to 2 MB of a snapshot and 11 MB of heap. It never empties, so it refuses some of its token's new plain writes by mistake: 1 in 50,000 after 100,000 of them, 3% after a million, and 83% after five million.
-The header or a new token avoids that, and the libraries are not affected.
+A token's two filters take up to 4 MB of a snapshot and 22 MB of heap. They [refuse a few of its new plain writes by mistake](bug-825-full-filter-refuses-new-writes.md).
 
 **Tests.** `LateWritesTest`, `ProxiedWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.

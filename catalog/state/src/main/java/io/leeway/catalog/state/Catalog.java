@@ -226,6 +226,7 @@ public final class Catalog {
     if (earlier != null) {
       return earlier.recalled();
     }
+    writeOrder.ageUndatedKeys(stampUs);
     if (outcomes.size() == OUTCOMES_KEPT && writeOrder.mayRepeat(request.key())) {
       return UndatedKeys.TOO_OLD;
     }

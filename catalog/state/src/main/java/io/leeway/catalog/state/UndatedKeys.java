@@ -3,21 +3,27 @@ package io.leeway.catalog.state;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The key of every {@linkplain WriteKey#isUndated undated} write that the catalog has ever had.
- * Once such a write's outcome is forgotten, only this can tell a late try from a new write.
+ * The key of every {@linkplain WriteKey#isUndated undated} write of the last day, at least. Once
+ * such a write's outcome is forgotten, only this can tell a late try from a new write.
  *
  * <p>Each token has a Bloom filter, in which a key sets a few bits of one word. A filter never
- * misses a key. As it fills it also claims new ones, at a cost to that token alone: about 1 in
- * 50,000 after 100,000 keys, and 3% after a million.
+ * misses a key. As it fills it also claims new ones: about 1 in 50,000 after 100,000 keys, and 3%
+ * after a million. So there are two generations of filters, and the older is dropped daily.
  */
 final class UndatedKeys {
   private static final int WORD_NUMBER_BITS = 17;
   private static final int BIT_NUMBER_BITS = 6;
   private static final int BITS_PER_KEY = 6;
+  private static final long GENERATION_US = TimeUnit.DAYS.toMicros(1);
+
+  /** So few words cost little and claim next to no new keys, so they are kept at any age. */
+  private static final int HARMLESS_WORDS = 50_000;
 
   static final Outcome TOO_OLD =
       Outcome.failed(
@@ -27,7 +33,20 @@ final class UndatedKeys {
               + " Leeway-After-Sequence");
 
   /** The words that are not zero, by a hash of the token and then the word's number. */
-  private final SortedMap<Long, Long> words = new TreeMap<>();
+  private SortedMap<Long, Long> words = new TreeMap<>();
+
+  private SortedMap<Long, Long> olderWords = new TreeMap<>();
+  private long generationBeganUs;
+
+  /** A beginning that lies far ahead came from a wrong clock, and must not be waited for. */
+  void age(long stampUs) {
+    if (words.size() + olderWords.size() > HARMLESS_WORDS
+        && Math.abs(stampUs - generationBeganUs) >= GENERATION_US) {
+      olderWords = words;
+      words = new TreeMap<>();
+      generationBeganUs = stampUs;
+    }
+  }
 
   void add(WriteKey key) {
     words.merge(wordOf(key), bitsOf(key), (old, added) -> old | added);
@@ -35,7 +54,9 @@ final class UndatedKeys {
 
   boolean mayHold(WriteKey key) {
     long bits = bitsOf(key);
-    return (words.getOrDefault(wordOf(key), 0L) & bits) == bits;
+    long word = wordOf(key);
+    return (words.getOrDefault(word, 0L) & bits) == bits
+        || (olderWords.getOrDefault(word, 0L) & bits) == bits;
   }
 
   private static long wordOf(WriteKey key) {
@@ -53,12 +74,19 @@ final class UndatedKeys {
   }
 
   void write(WireWriter out) {
-    out.list(words.entrySet(), (word, o) -> o.fixed64(word.getKey()).fixed64(word.getValue()));
+    out.signed(generationBeganUs);
+    for (SortedMap<Long, Long> generation : List.of(words, olderWords)) {
+      out.list(
+          generation.entrySet(), (word, o) -> o.fixed64(word.getKey()).fixed64(word.getValue()));
+    }
   }
 
   void read(WireReader in) {
-    for (int left = in.length(); left > 0; left--) {
-      words.put(in.fixed64(), in.fixed64());
+    generationBeganUs = in.signed();
+    for (SortedMap<Long, Long> generation : List.of(words, olderWords)) {
+      for (int left = in.length(); left > 0; left--) {
+        generation.put(in.fixed64(), in.fixed64());
+      }
     }
   }
 }

@@ -65,6 +65,10 @@ public final class WriteOrder {
     };
   }
 
+  void ageUndatedKeys(long stampUs) {
+    undatedKeys.age(stampUs);
+  }
+
   /** Whether an undated write may be a try of one that the catalog has had before. */
   boolean mayRepeat(WriteKey key) {
     return key.isUndated() && undatedKeys.mayHold(key);

@@ -18,9 +18,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteOrderTest {
   private static final long NOW_US = 1_800_000_000L;
+  private static final long DAY_US = 86_400_000_000L;
 
   private final RosterScanner scanner = new RosterScanner(Progress.IGNORED);
   private Catalog catalog = new Catalog(scanner);
@@ -131,6 +133,47 @@ class WriteOrderTest {
     assertThat(apply(new Request(undated("new", ""), put("2%")))).isEqualTo(Kind.DONE);
   }
 
+  /** An hourly script that puts 5,000 queries again makes about as many writes. */
+  @Test
+  void aScriptThatWritesEveryDayMeetsNoMoreRefusalsAsTheDaysPass() {
+    for (int day = 0; day < 5; day++) {
+      assertThat(refusalsOfNewKeys(100_000, NOW_US + day * DAY_US)).isLessThan(10);
+      catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+    }
+  }
+
+  @Test
+  void aFloodMakesNoKeyForgottenWithinADayAndLeavesNoTraceAfterTwo() {
+    apply(new Request(undated("first", ""), put("50%")));
+    refusalsOfNewKeys(300_000, NOW_US);
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+    Request late = new Request(undated("first", ""), put("50%"));
+
+    assertThat(catalog.apply(late, NOW_US + DAY_US - 1).kind()).isEqualTo(Kind.CONFLICT);
+
+    refusalsOfNewKeys(1, NOW_US + DAY_US);
+    assertThat(refusalsOfNewKeys(20_000, NOW_US + 2 * DAY_US)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 825: a filter that holds many keys claims new ones too")
+  void noNewWriteIsTakenForALateTry() {
+    assertThat(refusalsOfNewKeys(200_000, NOW_US)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 106: a busy catalog forgets a plain key after a day or two")
+  void aPlainTryIsRefusedHoweverLongAProxyHeldIt() {
+    apply(new Request(undated("first", ""), put("50%")));
+    apply(request(Check.STRICT, put("1%")));
+    refusalsOfNewKeys(Catalog.OUTCOMES_KEPT + 100, NOW_US);
+    refusalsOfNewKeys(1, NOW_US + DAY_US);
+
+    Request late = new Request(undated("first", ""), put("50%"));
+
+    assertThat(catalog.apply(late, NOW_US + 2 * DAY_US).kind()).isEqualTo(Kind.CONFLICT);
+  }
+
   @Test
   void aTokensUndatedKeysAreAllKnownAndHoldUpFewOfItsNewOnesAndNoneOfAnothers() {
     UndatedKeys known = new UndatedKeys();
@@ -207,6 +250,15 @@ class WriteOrderTest {
 
   private WriteKey undated(String id, String writer) {
     return new WriteKey(id, Check.STRICT, catalog.writeSequence(), writer, true);
+  }
+
+  private int refusalsOfNewKeys(int writes, long nowUs) {
+    int refusals = 0;
+    for (int i = 0; i < writes; i++) {
+      Request request = new Request(undated("key" + keys++, ""), new DeleteQuery("none"));
+      refusals += catalog.apply(request, nowUs).kind() == Kind.CONFLICT ? 1 : 0;
+    }
+    return refusals;
   }
 
   private Kind applyPart(long begun, Command command) {
