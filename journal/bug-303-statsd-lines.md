@@ -23,3 +23,5 @@ temporality was taken to be cumulative. Each is now unknown (`OtlpSendersTest.aR
 
 **A second attack** found that a POST with no body, as a check of the port's health may send, made all of a server's series unknown and emptied OTLP's windows. It can have had no metric, and now costs nothing
 (`OtlpSendersTest.aRequestWithoutABodyHadNoMetric`). Tags that alternate, sampled changes and negative counts held, by reading. The three tests whose inputs were replaced keep every assertion.
+
+**A third attack** found that an empty body still cost every series if its type was JSON. It is now an empty request, as in protobuf, which the same test shows.

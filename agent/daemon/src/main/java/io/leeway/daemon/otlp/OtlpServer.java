@@ -84,8 +84,9 @@ final class OtlpServer implements AutoCloseable {
       byte[] body = bodyOf(exchange).readNBytes(MAX_REQUEST_BYTES + 1);
       if (body.length > MAX_REQUEST_BYTES) {
         throw new RequestSize.TooLarge();
+      } else if (body.length > 0) {
+        take(body, type, exchange);
       }
-      take(body, type, exchange);
     } catch (RequestSize.TooLarge e) {
       streams.onRequestTooLarge(Clock.SYSTEM.monotonicUs());
       reply(

@@ -332,6 +332,7 @@ class OtlpSendersTest extends OtlpFixture {
     probe.want(DEPTH);
     try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
       assertThat(post(server, "text/plain", new byte[0])).isEqualTo(415);
+      assertThat(post(server, JSON, new byte[0])).isEqualTo(200);
     }
     probe.nowUs = Clock.SYSTEM.monotonicUs();
     begin(2, "a", gauge(100, "x", 1));
