@@ -286,6 +286,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.* |
+| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.* |
+| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections is seldom known. *Open.* |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |

@@ -31,3 +31,6 @@ which `rareEventsAreNotTakenForATotalThatIsFoundAgain` and `steadyDeltasThatStar
 
 The review also read the replacement of the exact reference. Its old seeds draw what they drew, and keep their limits. Their reliable sender now promises whole collections, and the new histories do not.
 The old seeds also passed, with their limits, when that promise was taken away.
+
+**A third attack,** by reading, found nothing new. Every delta that the first rule took for a whole total is still taken for one. Honest deltas cannot restart the windows for good unless each is greater than the last or follows a zero,
+since the sum that they are compared with only grows once one has passed.

@@ -25,3 +25,6 @@ interfaces they are given (`aVirtualUplinkIsNoticedByTheAddressesThatTheKernelSe
 `interfaces` would cost far more than so rare a layout does. `aVirtualUplinkBesideACardIsNotLeftOut` is expected to fail.
 
 The test's bond member that was given a link to its master is as strict as before: every real member has one.
+
+**A third attack** ran `NextHops` on a real kernel. It took 0.06 ms with no route, 1.5 ms beside interfaces like those of containers and 2.7 ms with two next hops. It never failed, leaked no socket, and named interfaces only in the last case.
+But a host that drops 203.0.113.0/24 by a blackhole route hides its next hops, so the open case includes that.

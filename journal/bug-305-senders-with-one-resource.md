@@ -27,3 +27,6 @@ and their sum was bounded at 10 for 510. Connections now count for every sender,
 Single senders of the real SDK for Java are bounded as before, and pairs never are.
 
 The review agrees that the rest cannot be mended. Workers that open a connection for every request send, byte for byte, what one process with a shorter period could.
+
+**A third attack** tried honest senders that give their process and their start time, for 120 collections each. One that reconnected for every request was always known, except that each new series of a gauge cost `max_silence`.
+One that reconnected at every second, third or twelfth lost only that collection, and kept its windows (`OtlpConnectionsTest`). One that goes back to an older connection loses far more, which is [bug 836](bug-836-pool-of-connections.md).

@@ -60,3 +60,6 @@ A page that was sent stays open, unless it is of a max whose server another coor
 the same report, and the others would still answer `clear`. The only difference is that nobody would have been paged, which is worse.
 
 The replaced checks of pages, notices and witnesses, and the model's test on its shared cluster, were reviewed. Each asserts what it did, or more.
+
+**A third attack** read the overflow's beginning, narrowing and end for a lost firing, a loop of writes between coordinators, and a query without a tolerance that is held. It found none.
+But an overflow can outlast its incident for good, which is [bug 835](bug-835-overflow-outlasts-its-incident.md).

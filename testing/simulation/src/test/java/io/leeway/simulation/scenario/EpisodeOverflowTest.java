@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Episodes;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More groups of one alert fire, and fall silent, than the catalog keeps episodes for. */
 class EpisodeOverflowTest {
@@ -50,6 +53,39 @@ class EpisodeOverflowTest {
     fleet.runBeats(3);
     assertThat(fleet.latest("full").result().alert()).isEqualTo(AlertState.CLEAR);
     assertThat(episodes().openOverflow()).isNull();
+  }
+
+  @Test
+  void outagesThatOverlapDoNotHoldAnIncidentThatHadRoom() {
+    assertThat(afterOutagesThatOverlap(SERVERS_WITH_ROOM)).isEqualTo(AlertState.CLEAR);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 835: an overflow ends only when all its groups are clear at once")
+  void outagesThatOverlapDoNotHoldAnOverflow() {
+    assertThat(afterOutagesThatOverlap(SERVERS_WITH_ROOM + 1)).isEqualTo(AlertState.CLEAR);
+  }
+
+  /** Each site is heard in full after the incident, but some server is always missing. */
+  private AlertState afterOutagesThatOverlap(int full) {
+    List<SourceHost> ofA =
+        IntStream.range(0, full + 1).mapToObj(index -> fleet.addServer("a" + index, "a")).toList();
+    List<SourceHost> ofB = List.of(fleet.addServer("b0", "b"), fleet.addServer("b1", "b"));
+    ofA.forEach(this::recover);
+    ofB.forEach(this::recover);
+    fleet.put("full", "sum by (site, volume) (used) > 90 tolerate 22 missing");
+    for (SourceHost server : ofA.subList(0, full)) {
+      fleet.show(server, "used", "volume", fullVolumesOf(server));
+      fleet.runBeats(2);
+      fail(server);
+    }
+    ofA.subList(0, full - 1).forEach(this::recover);
+    fleet.runBeats(3);
+
+    fail(ofB.get(0));
+    recover(ofA.get(full - 1));
+    fleet.runBeats(10);
+    return requireNonNull(fleet.latest("full").result().alert());
   }
 
   private static Map<String, Double> fullVolumesOf(SourceHost server) {
