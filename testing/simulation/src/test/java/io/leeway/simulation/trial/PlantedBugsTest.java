@@ -543,6 +543,8 @@ reports[source] = new SourceReport(
   static Stream<Bug> bugsForTheSeeds() {
     Set<Bug> bugs = EnumSet.complementOf(EnumSet.copyOf(bugsWithScripts()));
     bugsOfTheLink().forEach(bugs::remove);
+    // It has a script, but the seeds must go on reaching it too.
+    bugs.add(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE);
     return bugs.stream();
   }
 
