@@ -1,0 +1,29 @@
+# The checks that changed while the bugs were mended
+
+A test, invariant or judge may be replaced only if it was wrong, and only by one as strict. Each change below was read by a reviewer who did not write it. Unless a run is named, the verdict comes from reading.
+
+## Those that were not as strict
+
+| change | verdict |
+| --- | --- |
+| The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. The audit's queries also leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. A fix of 810 must undo all this. |
+| An answer may count a server that applied after its instant (5beaa5b3, ac68a38f). | **Stricter** for a server that had applied by the instant. **Looser** for a later one: the old checks would have shown bug 811, which a record of a real cluster found instead. |
+| Six planted bugs are caught by scripts, and not by seeds (40281391). | Right, since rare seeds caught them by luck, and the same invariants must still catch them. Nothing now shows that random trials reach those six. **A seventh** was taken off the seeds without cause, and is back: seed 21 catches it. |
+| The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |
+| The inputs of five tests that asserted bugs 307 to 309 (5296e102). | It also **switched off** the fixes of bugs 312 and 315. 11872627 restored them. |
+
+## Those that are as strict, or stricter
+
+| change | why the old check was wrong |
+| --- | --- |
+| The audit allows `warming_up` for three beats after a put, and measures a round trip by a read that waits for the catalog (463d4196). | It forbade a true reason, and timed a read that makes no trip. The cap on the allowance is the same. |
+| The audit allows `source_silent` in a twin's first half second (32d3718c). | Nothing yet tells a twin from a restart. |
+| The test of bug 731 (a37adb47). | It failed before it came to the bug. When run, the new one fails with 15 for 5. |
+| The truth of a formula over an undeclared gauge (304f08d0). | It had none, and failed every such answer. |
+| A flood of episodes is of fewer and larger ones, and a restart without room is no longer expected to fail (7799a1f2). | Bug 402 was mended there. The flood fills the same room, and the test asserts more. |
+| Queries that are read as series, and the truth's labels (4b04a093, 4f9d82ec); own ranges (37f6a0ea, 94125e9d). | They judged too little, or took the product's word. |
+| Refused servers are missing from their zone's queries (33131f76, 44e8428e). | They asserted bugs 205 and 212. |
+| A ratio of 0 / 0 behind missing members (b8d8c505); an abandoned plain write (38426469). | They failed by chance. |
+| A corrected term's text (a28e4a19); a planted bug's patch (ebfb107e); a bond's member (2f616141). | The code that they quote or imitate had changed. |
+| A ranking's leaders (26c68f92); a missing member's least value (9e025ad4); corrected schemas and earlier ranges (2253fb97); the fuzzer's refusal in version 5 (631ba5a5). | They took a right outcome for a wrong one. |
+| The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4); pages and notices (1a27d79a); three inputs (3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |
