@@ -19,6 +19,7 @@ import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
@@ -181,9 +182,14 @@ public final class OwnedZone {
   }
 
   void onDeadline(long beatAtUs, long nowUs) {
-    if (relaySession != null && relaySession.zone().size() > 0 && sessionBeganAtUs < beatAtUs) {
+    if (relaySession != null && hasAgents(relaySession.zone()) && sessionBeganAtUs < beatAtUs) {
       choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
     }
+  }
+
+  /** No agent reports for a stand-in, so its silence says nothing against the relay. */
+  private static boolean hasAgents(Zone zone) {
+    return zone.members().stream().anyMatch(member -> !StandIns.isStandIn(member.id()));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +139,21 @@ class SharedIdTest {
     claimant.kill();
     scene.run(6 * BEAT_US);
     assertIsBounded("all", scene.run(2 * BEAT_US));
+  }
+
+  @Test
+  void aStandInGoesThoughItsZoneHasNoOtherServer() {
+    scene.submit(new Command.Configure(new Settings(new Timetable(32 * SECOND_US), 0)));
+    scene.world.addRelay("e", OptionalLong.empty()).start();
+    scene.world.addRelay("e", OptionalLong.empty()).start();
+    scene.run(100 * SECOND_US);
+    SourceHost claimant = scene.startRun("a1", "e", 1);
+    assertThat(answersTo("all", scene.run(100 * SECOND_US)))
+        .anyMatch(answer -> answer.reason() == Reason.DUPLICATE_SOURCE);
+
+    claimant.kill();
+    scene.run(300 * SECOND_US);
+    assertIsBounded("all", scene.run(64 * SECOND_US));
   }
 
   @Test

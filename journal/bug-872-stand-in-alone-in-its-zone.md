@@ -1,0 +1,14 @@
+# Bug 872: with a long lease, a stand-in that was alone in its zone never went
+
+**How it showed.** Seed 8722016 of `simulate --series` did not recover. Its lease was 32 s, and three stand-ins still widened the answers six minutes after their servers had stopped. No answer was wrong.
+
+**Cause.** The fix of [205](bug-205-agents-that-share-an-id.md) has the active relay retire a stand-in after two leases without its server. But a coordinator replaces a relay that passes on no report,
+and nobody reports in a zone that has only stand-ins. So the two relays took turns, and with a long lease neither was active for long enough.
+
+**Fix.** A zone that has only stand-ins keeps its active relay, as an empty one does.
+
+**Test.** `SharedIdTest.aStandInGoesThoughItsZoneHasNoOtherServer`.
+
+**What remains.** The relays still take turns in a zone whose real members are all silent. With a long lease a stand-in may then stay until one of those is heard again or all are retired.
+
+**Cost.** None. Nobody else has yet tried to break this fix.
