@@ -56,3 +56,6 @@ and [stops grouped quantiles while it is silent](bug-862-silent-server-without-t
 
 From reading alone: a query that fits an agent's [limits](../docs/series.md#limits) only without its withdrawn tests, as with a list of values of over 1,000 characters, is unavailable until the saving is restored.
 A fleet of full size has not been run with all its queries corrected.
+
+The same review read the checks that these fixes had changed. Those of a ratio, of the truth's members and labels, the planted bug and the expected text of a term are as strict as before.
+That of a query which is read as series was weaker than those of a query of gauges. It took any server's lack of a gauge for a reason, let members be counted twice, and ignored the tolerance. `GaugesAsSeries` now checks all three.
