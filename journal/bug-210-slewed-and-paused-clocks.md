@@ -35,6 +35,7 @@ so nothing waits for it. A notice's span now ends when the zone's owner received
 To hold the digest until the heartbeat comes would not help, since a late heartbeat at a lagging relay looks punctual. The owner could doubt each digest that comes late and confirm it by a round trip,
 as a relay does with reports. On a long link that would miss the deadline after every lost packet, and it has not been built.
 
-A sweep of 208 pauses of 40 to 600 ms around an instant then found no wrong answer behind a near relay. Behind a far one, a pause of over half its round trip and under all of it is **still open** too
-(`aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer`, expected to fail). The relay's next round trip overlaps what it knew, so it takes their intersection, and stays wrong until drift has widened that.
-It could compare like ends instead, as an agent does: a heartbeat that seems to have come faster than any before it would raise both ends of the relay's time.
+A sweep of 208 pauses of 40 to 600 ms around an instant then found no wrong answer behind a near relay. Behind a far one, a pause of over half its round trip and under all of it gave wrong answers
+(`aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer`). The next round trip overlapped what the relay knew, so it took their intersection, and stayed wrong until drift had widened that.
+Now a heartbeat that seems to have come over 15 ms faster than any before it raises both ends of the relay's time, and the sweep finds nothing. If the path has only become faster, the relay is less sure of the time
+until its next round trip, and each of its agents makes one too.

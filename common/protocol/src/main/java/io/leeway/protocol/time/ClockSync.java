@@ -47,6 +47,9 @@ public final class ClockSync {
   /** When that came, its sender took the time to be at least this, or something earlier. */
   private long earliestOfTeller;
 
+  /** Round trips begun before this may have spanned a short halt, and so seem too short. */
+  private long laggedAtUs = Long.MIN_VALUE;
+
   private long latestAskedAtUs;
   private boolean doubted;
   private boolean wallRefuted;
@@ -93,7 +96,19 @@ public final class ClockSync {
 
   /** Takes an echo from one of several that tell the time, some of them better than others. */
   public void onEcho(Echo echo) {
-    onEcho(echo, false);
+    if (read() != null && isPlausible(echo.time())) {
+      long nowUs = clock.monotonicUs();
+      TimeInterval known = requireNonNull(measured).at(nowUs);
+      TimeInterval fresh = echo.arrivingAt(nowUs).time();
+      boolean isShorterBothWays =
+          known.latestUs() - fresh.latestUs() > ReportTimes.SITE_ROUND_TRIP_US;
+      if (known.overlaps(fresh) && !isShorterBothWays) {
+        allowForLag(echo.time(), nowUs);
+      }
+    }
+    if (measured == null || echo.askedAtUs() >= laggedAtUs) {
+      onEcho(echo, false);
+    }
   }
 
   /**
@@ -119,7 +134,23 @@ public final class ClockSync {
       measured = null;
       return true;
     }
-    return now.time().earliestUs() - sent.latestUs() > roundTripUs + ReportTimes.SITE_ROUND_TRIP_US;
+    return allowForLag(sent, now.monotonicUs())
+        || now.time().earliestUs() - sent.latestUs() > roundTripUs + ReportTimes.SITE_ROUND_TRIP_US;
+  }
+
+  /**
+   * A message that seems to have come faster than any before it may instead show that the clocks
+   * have lagged by as much. Both ends of the time are raised, which is right in either case.
+   */
+  private boolean allowForLag(TimeInterval sent, long nowUs) {
+    TimeInterval known = requireNonNull(measured).at(nowUs);
+    long lagUs = sent.earliestUs() - known.earliestUs();
+    if (lagUs <= ReportTimes.SITE_ROUND_TRIP_US) {
+      return false;
+    }
+    measured = new TimeFix(nowUs, new TimeInterval(sent.earliestUs(), known.latestUs() + lagUs));
+    laggedAtUs = nowUs;
+    return true;
   }
 
   private void onEcho(Echo echo, boolean isOfRelay) {

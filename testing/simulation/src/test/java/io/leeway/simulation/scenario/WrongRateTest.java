@@ -108,7 +108,6 @@ class WrongRateTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 210: a relay overlooks a pause that is shorter than its round trip")
   void aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer() {
     moveRelaysFarAway();
     startSharpSourceBesideItsRelays("");
