@@ -53,10 +53,14 @@ class Result:
         return self.answer["data"].get("reason") == "catalog_unconfirmed"
 
     @cached_property
+    def later_applicants(self):
+        return self.truth.later_applicants(self.where, self.at_us, self.answer["at_us"])
+
+    @cached_property
     def rosters(self):
         possible = rosters_of(self.truth, self.where, self.answer["data"])
         # An applicant is missed once the catalog has it, even in an answer that is under way.
-        for id in self.truth.later_applicants(self.where, self.at_us, self.answer["at_us"]):
+        for id in self.later_applicants:
             if id in self.named or not self.names_all:
                 possible = possible + [[*members, id] for members in possible]
         return [members for members in possible if len(members) == self.said["members"]]
@@ -87,7 +91,8 @@ class Result:
 
     def demand(self, members):
         """(a, b) such that a true interval has lo <= a and hi >= b, wherever the missing are."""
-        members = [id for id in members if id not in self.truth.without_gauges]
+        without_values = self.truth.without_gauges.union(self.later_applicants)
+        members = [id for id in members if id not in without_values]
         if not members:
             return 0, 0
         lows, highs = self._demands(members, self.query["metric"])
