@@ -62,9 +62,10 @@ class Api:
         return call["reply"]
 
     def repeat(self, coordinator, requests, seconds):
-        """Sends them in turn on one connection, with no record. Returns how many were answered."""
+        """Sends them in turn on one connection, with no record. Returns how many were answered.
+        It waits for the last reply, since a write that is given up may still be made."""
         deadline_s, answered = time.monotonic() + seconds, 0
-        with closing(self._connect(coordinator, seconds)) as connection, suppress(*FAILURES):
+        with closing(self._connect(coordinator, 10)) as connection, suppress(*FAILURES):
             for method, path, body in itertools.cycle(requests):
                 if time.monotonic() > deadline_s:
                     break
