@@ -21,8 +21,10 @@ import java.util.Map;
  * any keys, or none.
  */
 final class MissingValues {
+  private record Assumed(Range range, boolean surelyCounts) {}
+
   private final ResolvedTerm term;
-  private final Map<Range, Integer> membersByRange = new LinkedHashMap<>();
+  private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>();
 
   MissingValues(ResolvedTerm term) {
     this.term = term;
@@ -30,7 +32,17 @@ final class MissingValues {
 
   /** Adds so many members, each of which has this range. */
   void add(Range range, int members) {
-    membersByRange.merge(term.reduction().contributionOf(range), members, Integer::sum);
+    add(range, members, true);
+  }
+
+  /** The same for applicants, which may have started after the instant, and so add nothing. */
+  void addApplicants(Range range, int members) {
+    add(range, members, false);
+  }
+
+  private void add(Range range, int members, boolean surelyCount) {
+    Assumed assumed = new Assumed(term.reduction().contributionOf(range), surelyCount);
+    membersByRange.merge(assumed, members, Integer::sum);
   }
 
   /** Returns the term's values over these members and the reported ones together. */
@@ -42,29 +54,30 @@ final class MissingValues {
     }
     Combiner combiner = new Combiner(term.question().combination());
     combiner.add(reported);
-    membersByRange.forEach((range, members) -> combiner.add(summaryOf(range, members)));
+    membersByRange.forEach((assumed, members) -> combiner.add(summaryOf(assumed, members)));
     return withPossibleKeys(combiner.summary(Listing.ALL));
   }
 
   private KeyedSummary quantileWith(KeyedSummary reported, Quantile quantile) {
     Distribution distribution = new Distribution(reported);
     membersByRange.forEach(
-        (range, members) -> {
+        (assumed, members) -> {
           if (hasOneKey()) {
-            distribution.add(range, certainOf(members), members);
+            distribution.add(assumed.range(), certainOf(assumed, members), members);
           } else {
-            distribution.addUnknown(range);
+            distribution.addUnknown(assumed.range());
           }
         });
     KeyedValue value = distribution.quantile(quantile.q());
     return value == null ? KeyedSummary.EMPTY : KeyedSummary.of(value);
   }
 
-  private KeyedSummary summaryOf(Range each, int members) {
+  private KeyedSummary summaryOf(Assumed assumed, int members) {
+    Range each = assumed.range();
     Combination combination = term.question().combination();
     Range ofAll = combination.adds() ? each.times(Range.exactly(members)) : each;
     if (hasOneKey() && !combination.keepsServersApart()) {
-      int certain = certainOf(members);
+      int certain = certainOf(assumed, members);
       Range range = certain > 0 ? ofAll : ofAll.hull(each);
       return KeyedSummary.of(new KeyedValue(Key.NONE, range.lo(), range.hi(), certain, members));
     }
@@ -78,9 +91,9 @@ final class MissingValues {
         || root.by().equals(LabelChoice.NONE);
   }
 
-  /** Only an aggregation of series can come to nothing. */
-  private int certainOf(int members) {
-    return term.term().expression() instanceof Aggregation ? 0 : members;
+  /** Only an aggregation of series, or an applicant, can come to nothing. */
+  private int certainOf(Assumed assumed, int members) {
+    return term.term().expression() instanceof Aggregation || !assumed.surelyCounts() ? 0 : members;
   }
 
   /** Leaves out the keys that no member has. */

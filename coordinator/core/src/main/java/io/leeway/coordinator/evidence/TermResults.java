@@ -149,9 +149,10 @@ final class TermResults {
             term.assumedRange(
                 metrics, byMetric.stream().map(own -> own.get(pending.get(member))).toList());
     if (metrics.stream().allMatch(metric -> zone.commonAssumedRange(metric) != null)) {
-      values.add(ranges.apply(0), pending.size());
+      values.addApplicants(ranges.apply(0), pending.size());
     } else {
-      IntStream.range(0, pending.size()).forEach(member -> values.add(ranges.apply(member), 1));
+      IntStream.range(0, pending.size())
+          .forEach(member -> values.addApplicants(ranges.apply(member), 1));
     }
     return new Part(zone, pending, Reason.NOT_ENROLLED, new Assumption(term.name(), ranges));
   }

@@ -126,6 +126,40 @@ class UncountedServersTest {
   }
 
   @Test
+  void anIntervalHoldsTheTruthWithoutAServerThatStartedAfterItsInstant() {
+    assertThat(countsFromBeforeAServerStarted())
+        .anyMatch(answer -> answer.status() == Status.WIDENED)
+        .allMatch(answer -> answer.range().lo() <= 8 && 8 <= answer.range().hi());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 811: a coordinator that confirms an instant late counts later applicants")
+  void aServerThatStartsAfterAnInstantIsNoMemberAtIt() {
+    assertThat(countsFromBeforeAServerStarted()).allMatch(answer -> answer.members() == 8);
+  }
+
+  /** One coordinator is paused at the beat, and reads the application before it answers. */
+  private List<Answer> countsFromBeforeAServerStarted() {
+    scene.put("count", "count(load < 5000) within 1");
+    scene.run(3 * BEAT_US);
+    CoordinatorHost late =
+        scene.world.coordinators().stream()
+            .filter(host -> host != scene.ownerOf("a"))
+            .findFirst()
+            .orElseThrow();
+    scene.runPastBeat(BEAT_US - 10_000);
+    Runnable resume = late.pause();
+    scene.run(60_000);
+    long startUs = scene.nowUs();
+    scene.startRun("a3", "a", 1);
+    scene.run(400_000);
+    resume.run();
+    return answersTo("count", scene.run(BEAT_US)).stream()
+        .filter(answer -> answer.timestampUs() < startUs)
+        .toList();
+  }
+
+  @Test
   void aRelabelledServerDoesNotCountUnderItsOldLabelsBetweenBeats() {
     ExporterFleet fleet = new ExporterFleet(1);
     SourceHost before = fleet.addServer("s", "a", config -> config.label("pool", "old"));
