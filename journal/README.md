@@ -285,6 +285,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
 | [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. *Open for groups.* |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
+| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.* |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.* |
