@@ -61,8 +61,15 @@ def _width(interval):
 
 
 def _width_of_the_missing(r):
-    ranges = (r.truth.own_range(id, r.query["metric"]) for id in r.named)
-    return sum(greatest - least for least, greatest in ranges)
+    return sum(_own_width(r, id) for id in r.named)
+
+
+def _own_width(r, id):
+    """An applicant may have started after the instant, and then adds nothing."""
+    least, greatest = r.truth.own_range(id, r.query["metric"])
+    if r.truth.may_be_pending(id, r.at_us, r.answer["at_us"]):
+        return max(greatest, 0) - min(least, 0)
+    return greatest - least
 
 
 def all_the_missing_are_listed(record):

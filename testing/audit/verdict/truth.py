@@ -118,7 +118,8 @@ class Truth:
 
     def may_be_pending(self, id, at_us, delivered_us):
         """Whether it can have applied before an answer was delivered, and not have counted yet."""
-        return self._joined[id][0] <= delivered_us and at_us < self._joined[id][1]
+        started_us, counted_us = self._joined.get(id, [math.inf] * 2)
+        return started_us <= delivered_us and at_us < counted_us
 
     def later_applicants(self, where, at_us, delivered_us):
         """Those that started after an answer's instant, and before it was delivered."""
