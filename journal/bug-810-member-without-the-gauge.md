@@ -6,6 +6,7 @@ This bug is open. It makes answers more cautious than was promised, and none wro
 
 In every record of a real cluster in which only some servers had the gauge `h`, `sum(h{site="a"})` had 9 members where 4 were promised, and the silence of any of the other five widened it.
 `sum(h) by (pool) / sum(den) by (pool)` had no group for a pool in which no server had `h`, where it had been 0.
+A widened answer of `sum(h{pool="p0"}) by (site)` left out a site whose only server with `h` was silent, although it named that server as missing.
 
 The promise was that such a server is no member, even while it is silent, and is counted in `excluded`. `QueryScriptsTest.aServerThatNeverHadAMetricDoesNotWidenItsQueries` shows the breach.
 

@@ -129,7 +129,8 @@ class UncountedServersTest {
   void anIntervalHoldsTheTruthWithoutAServerThatStartedAfterItsInstant() {
     assertThat(countsFromBeforeAServerStarted())
         .anyMatch(answer -> answer.status() == Status.WIDENED)
-        .allMatch(answer -> answer.range().lo() <= 8 && 8 <= answer.range().hi());
+        .map(Answer::range)
+        .allMatch(range -> range != null && range.lo() <= 8 && 8 <= range.hi());
   }
 
   @Test
