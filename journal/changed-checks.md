@@ -6,7 +6,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 
 | change | verdict |
 | --- | --- |
-| The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. The audit's queries also leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. A fix of 810 must undo all this. |
+| The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (a86790f2, f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. `SeriesPathTest`'s queries of a gauge now leave such servers out, and the audit's leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. A fix of 810 must undo all this. |
 | An answer may count a server that applied after its instant (5beaa5b3, ac68a38f). | **Stricter** for a server that had applied by the instant. **Looser** for a later one: the old checks would have shown bug 811, which a record of a real cluster found instead. |
 | Six planted bugs are caught by scripts, and not by seeds (40281391). | Right, since rare seeds caught them by luck, and the same invariants must still catch them. Nothing now shows that random trials reach those six. **A seventh** was taken off the seeds without cause, and is back: seed 21 catches it. |
 | The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |
@@ -26,4 +26,4 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | A ratio of 0 / 0 behind missing members (b8d8c505); an abandoned plain write (38426469). | They failed by chance. |
 | A corrected term's text (a28e4a19); a planted bug's patch (ebfb107e); a bond's member (2f616141). | The code that they quote or imitate had changed. |
 | A ranking's leaders (26c68f92); a missing member's least value (9e025ad4); corrected schemas and earlier ranges (2253fb97); the fuzzer's refusal in version 5 (631ba5a5). | They took a right outcome for a wrong one. |
-| The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4); pages and notices (1a27d79a); three inputs (3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |
+| The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4, 9a2bf546); pages, notices and witnesses (5ac2fb07, 1a27d79a); the agent's inputs (cb6ad03a, 3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |
