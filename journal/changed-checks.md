@@ -7,7 +7,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | change | verdict |
 | --- | --- |
 | The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (a86790f2, f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. `SeriesPathTest`'s queries of a gauge now leave such servers out, and the audit's leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. A fix of 810 must undo all this. |
-| An answer may count a server that applied after its instant (5beaa5b3, ac68a38f). | **Stricter** for a server that had applied by the instant. **Looser** for a later one: the old checks would have shown bug 811, which a record of a real cluster found instead. |
+| An answer may count a server that applied after its instant (5beaa5b3, ac68a38f). | **Stricter** for a server that had applied by the instant. **Looser** for a later one: the old checks would have shown bug 811, which a record of a real cluster found instead. The audit again demands the true value without such a server (dba14c7e), and still lets it be counted. |
 | Six planted bugs are caught by scripts, and not by seeds (40281391). | Right, since rare seeds caught them by luck, and the same invariants must still catch them. Nothing now shows that random trials reach those six. **A seventh** was taken off the seeds without cause, and is back: seed 21 catches it. |
 | The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |
 | The inputs of five tests that asserted bugs 307 to 309 (5296e102). | It also **switched off** the fixes of bugs 312 and 315. 11872627 restored them. |
@@ -18,10 +18,12 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | --- | --- |
 | The audit allows `warming_up` for three beats after a put, and measures a round trip by a read that waits for the catalog (463d4196). | It forbade a true reason, and timed a read that makes no trip. The cap on the allowance is the same. |
 | The audit allows `source_silent` in a twin's first half second (32d3718c). | Nothing yet tells a twin from a restart. |
+| The audit's attacker waits for the reply to its last put (b6419ae7). | A write that has had no reply may be made after a delete. The delete's limit is the same. |
+| The audit lets an applicant's share of a sum include zero. | It may not have started by the instant (bug 811). No other member's allowance changed. |
 | The test of bug 731 (a37adb47). | It failed before it came to the bug. When run, the new one fails with 15 for 5. |
 | The truth of a formula over an undeclared gauge (304f08d0). | It had none, and failed every such answer. |
 | A flood of episodes is of fewer and larger ones, and a restart without room is no longer expected to fail (7799a1f2). | Bug 402 was mended there. The flood fills the same room, and the test asserts more. |
-| Queries that are read as series, and the truth's labels (4b04a093, 4f9d82ec); own ranges (37f6a0ea, 94125e9d). | They judged too little, or took the product's word. |
+| Queries that are read as series, and the truth's labels (4b04a093, 4f9d82ec, c5490273); own ranges (37f6a0ea, 94125e9d). | They judged too little, or took the product's word. |
 | Refused servers are missing from their zone's queries (33131f76, 44e8428e). | They asserted bugs 205 and 212. |
 | A ratio of 0 / 0 behind missing members (b8d8c505); an abandoned plain write (38426469). | They failed by chance. |
 | A corrected term's text (a28e4a19); a planted bug's patch (ebfb107e); a bond's member (2f616141). | The code that they quote or imitate had changed. |
