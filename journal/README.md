@@ -292,7 +292,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections is seldom known. *Open.* |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
-| [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
+| [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. *Open for a zone whose servers are all silent.* |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
 | [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stops every group of a quantile, whatever it tolerates. *Open.* |

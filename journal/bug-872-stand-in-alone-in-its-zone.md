@@ -10,5 +10,6 @@ and nobody reports in a zone that has only stand-ins. So the two relays took tur
 **Test.** `SharedIdTest.aStandInGoesThoughItsZoneHasNoOtherServer`.
 
 **What remains.** The relays still take turns in a zone whose real members are all silent. With a long lease a stand-in may then stay until one of those is heard again or all are retired.
+`SharedIdTest.aStandInGoesThoughItsZonesServersAreSilent` shows it, and is expected to fail.
 
 **Cost.** None. Nobody else has yet tried to break this fix.

@@ -21,6 +21,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However many agents have one id, and wherever they are, none of them is silently left out. */
 class SharedIdTest {
@@ -154,6 +155,18 @@ class SharedIdTest {
     claimant.kill();
     scene.run(300 * SECOND_US);
     assertIsBounded("all", scene.run(64 * SECOND_US));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 872: the relays of a silent zone take turns before either has waited enough")
+  void aStandInGoesThoughItsZonesServersAreSilent() {
+    SourceHost claimant = scene.startRun("a1", "b", 1);
+    scene.submit(new Command.Configure(new Settings(new Timetable(32 * SECOND_US), 0)));
+    scene.run(64 * SECOND_US);
+    List.of(claimant, scene.source("b1"), scene.source("b2")).forEach(SourceHost::kill);
+    scene.run(300 * SECOND_US);
+
+    assertThat(scene.catalog().rosters().isEnrolled("a1@b~duplicate")).isFalse();
   }
 
   @Test
