@@ -301,3 +301,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
 | [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.* |
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
+| [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
+| [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off can bring a retired server back. *Open.* |

@@ -37,3 +37,5 @@ that its server could have claimed, and goes when the server stops. A hostile zo
   To assume no range of applicants would open both ends of every sum at each join.
 - *A relabelled server* counts once at every instant, under the roster's labels: its gauges count under the old ones for a beat or two, and its series are missing there. It is not missing under the new ones meanwhile
   (`aRelabelledServerIsMissedUnderItsNewLabels`). As an applicant there too, it would be a member of two groups of one answer, against the promise that it counts once.
+
+**A further attack.** Scripts against the repeated applications found [880](bug-880-new-server-at-a-replaced-relay.md) and [881](bug-881-repeated-application-of-a-retired-server.md). A server that is retired a second after it joined stays retired. One that changes its zone during an outage may be a duplicate afterwards, as it would be without the outage.

@@ -16,3 +16,5 @@ The machine was too busy for those servers to be heard. This limit and [those on
 
 The limit did not follow the heap, although a relay inside an agent has only 128 MB. A relay now tells its heap in its heartbeats, and is given one member for each 20 bytes, up to the 12 million.
 One that has not told, as in version 5, is taken to have 64 MB. `RelayMemoryTest.aRelayIsGivenNoMoreMembersThanItsHeapHoldsAndALargerOneTakesTheRest` shows this.
+
+A further review, by reading only, looked at a relay that has not told its heap, or is of version 5, and found nothing.

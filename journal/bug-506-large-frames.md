@@ -16,3 +16,5 @@ terms with many keys are `over_limit`. A link may have up to 64 MiB unsent for 3
 A second review broke that: the limit on keys is for each zone, and seven zones within it made a partial of 80 MB. To split it would not help, since a link allows only 64 MiB unsent.
 `PartialRoom` now keeps an instant's keys within 32 MiB, and the terms with the most are `over_limit` (`PartialSizeTest.longKeysInManyZonesStillFitAFrameAndASmallTermLosesNothing`).
 Where the keys might pass that, they are encoded once more to measure them.
+
+A further review, by reading only, looked for an entry that overflows and is still sent, or is sent twice, and found none.

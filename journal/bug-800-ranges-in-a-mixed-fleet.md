@@ -31,3 +31,5 @@ The members of a zone that is silent as a whole are only counted, and still leav
 
 A review, by reading, looked for a missing member with more than one series, or with none. An `or`, an offset and a server without the query's labels all keep the open range, and a sum still allows for no series at all.
 A server that is joining keeps the open range too, for a beat or two.
+
+**A further attack.** A script with a negative range held every possible sum, count, minimum, mean and median while a server was silent, and an alert on a count stayed unknown. If no server that reports passes its test, such a count is unavailable, and not widened.

@@ -16,3 +16,5 @@ and that case is far less likely than a script that runs for weeks.
 That is less harm than a lost write, so the filter stays. `noNewWriteIsTakenForALateTry` shows it.
 
 **Tests.** `WriteOrderTest.aScriptThatWritesEveryDayMeetsNoMoreRefusalsAsTheDaysPass` and `aFloodMakesNoKeyForgottenWithinADayAndLeavesNoTraceAfterTwo`.
+
+A further review, by reading only, found only what is said above: two stamps that differ by a day, as from one wrong clock, drop both generations.

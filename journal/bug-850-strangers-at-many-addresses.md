@@ -13,3 +13,5 @@ Against 2,000 addresses it kept one. The strangers needed only 200 new connectio
 
 **Attack.** Closing the host whose connections have waited longest in all was tried in a model, and lost 136 of 200 honest ones. A flood from over 1,000 addresses can still outrun a handshake,
 if it makes 1,000 connections while that lasts.
+
+A further review, by reading only, checked that the oldest connection loses among hosts with equally many, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `SlowQueriesTest.recordingManyGroupsThatFireAtOnceDoesNotTakeAllTheCoordinatorsTime`. The first beats now take 2.4 times the work of later ones, by the memory that they allocate.
 
 **Cost.** While such a query is being written, another coordinator's mistaken end of one of its episodes is put right up to a beat later.
+
+A further review, by reading only, looked for a query that is not held against the catalog after its last write, and found none.

@@ -24,3 +24,5 @@ It also has a query that was [put before its servers](bug-801-members-of-an-earl
 Such a query is evaluated twice while one of its groups lacks too many.
 
 The groups still share their members. So while a label is withdrawn, one missing server widens every group, and a tolerance must hold over the whole query too.
+
+**A further attack.** Scripts tried twelve shapes of query, with and without an unlabelled server: nested aggregates, rankings, ratios, renamed labels and other tests of the label. That server made none usable that was not so without it.

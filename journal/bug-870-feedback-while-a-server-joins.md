@@ -13,3 +13,5 @@ since nobody then had to be named. Since the fix of [212](bug-212-pending-and-re
 **Cost.** None beyond the tuning that the failure also skipped.
 
 **Attack.** A review, by reading, found no other use of a peer's summary. One that is taken now lists exactly the members of the covered zones, or is of a term that lacks nobody.
+
+A further review, by reading only, found no feedback that fits and is now passed over, except while a server joins.

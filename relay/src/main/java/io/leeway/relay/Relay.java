@@ -100,7 +100,9 @@ public final class Relay implements StateMachine, Link.Listener {
       standbyCheck.onAgentHeard(sender, clock.monotonicUs(), assignment.timetable());
     }
     TimeFix now = time.read();
-    if (assignment != null && !assignment.active() && isReport(datagram)) {
+    // A relay that has lost its owner may have been replaced, and cannot pass on an application.
+    boolean cannotEnrol = !assignedOnThisLink && sender != null && sender.position() < 0;
+    if (assignment != null && (!assignment.active() || cannotEnrol) && isReport(datagram)) {
       // The active relay contacts only enrolled sources, so any other must be told to look for it.
       port.send(from, new StandbyReply(datagram.source()));
     }
