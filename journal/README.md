@@ -162,144 +162,144 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 
 | entry | bug |
 | --- | --- |
-| [bug-401-colliding-label-names.md](bug-401-colliding-label-names.md) | 401: one exporter's label names stopped every page |
 | [101](bug-101-two-deleted-metrics.md) | Deleting any two metrics stopped every answer. |
 | [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |
-| [501](bug-501-unfinished-requests.md) | Unfinished requests with no token made a coordinator run out of memory. |
-| [502](bug-502-negative-packet-number.md) | Two datagrams under one server's key halted a relay. |
-| [504](bug-504-rankings-fill-a-relay.md) | A dozen rankings made a relay run out of memory. |
-| [bug-208-bucket-of-zeros](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
-| [bug-216-too-few-leaders](bug-216-too-few-leaders.md) | A bounded ranking listed fewer than k leaders although more existed. |
-| [bug-223-unlabelled-leader-and-least-observation](bug-223-unlabelled-leader-and-least-observation.md) | A leader with no labels had no interval in a scrape, and a quantile 0 had a value where Prometheus has none. |
-| [bug-507-zone-with-many-keys](bug-507-zone-with-many-keys.md) | A zone with more keys than a summary holds was never covered. |
-| [bug-508-quantile-with-a-large-summary](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. |
-| [bug-517-nan-in-a-ranking](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
-| [bug-607-three-small-faults-of-cells](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.* |
-| [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
-| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. |
-| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |
 | [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
 | [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
+| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. |
+| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. |
+| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |
 | [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
 | [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |
-| [503](bug-503-slow-caller-holds-a-port.md) | One connection with no certificate kept catalog members from rejoining. |
-| [115](bug-115-torn-write.md) | A catalog member did not start after a torn write, and its folder was never synced. |
-| [505](bug-505-members-fill-a-relay.md) | Admitted queries of one gauge made a relay run out of memory. |
-| [506](bug-506-large-frames.md) | An outage, long keys or a large plan made frames that broke healthy links. |
-| [510](bug-510-parked-frames.md) | One relay could park 512 MB of frames on a coordinator. |
-| [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |
-| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. |
+| [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
 | [111](bug-111-late-change-alters-the-past.md) | A change of the roster that was committed late took effect in the past. |
+| [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |
+| [113](bug-113-backup-cannot-be-restored.md) | A backup could not be restored as it was. |
+| [114](bug-114-upgrade-deletes-a-query.md) | The upgrade from 0.1.0 deleted a query. |
+| [115](bug-115-torn-write.md) | A catalog member did not start after a torn write, and its folder was never synced. |
+| [116](bug-116-name-lookup-is-fatal.md) | A name that could not be looked up at a start stopped a member or a coordinator for good. |
+| [117](bug-117-prune-from-an-empty-file.md) | `apply --prune` on an empty file deleted every query. |
+| [118](bug-118-accepted-loss-has-no-end.md) | `accept-loss` waived later roll calls, and a member that returned could undo later writes. |
+| [119](bug-119-bootstrap.md) | The packaged catalog founded an empty one if its volume was missing. |
+| [119](bug-119-settings.md) | Two changes of different settings lost one. |
+| [120](bug-120-end-of-the-log.md) | The catalog's log ended at 2^31 entries. |
+| [201](bug-201-lost-gauge.md) | A server that lost a gauge dropped out of bounded sums and rankings. |
+| [202](bug-202-meaning-of-labels.md) | Other servers' labels decided what a query's labels meant. |
+| [203](bug-203-gauge-hides-series.md) | One server's gauge hid everyone's series of the same name. |
+| [204](bug-204-put-before-the-servers.md) | A query that was put before any agent enrolled dropped its tests of labels. |
+| [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
+| [206](bug-206-ratio-of-different-servers.md) | An average or a ratio divided over different servers, and was usable. |
+| [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
+| [208](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
+| [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
+| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. |
+| [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
+| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.*. |
+| [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
+| [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
+| [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
+| [216](bug-216-too-few-leaders.md) | A bounded ranking listed fewer than k leaders although more existed. |
+| [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |
+| [218](bug-218-unconfirmed-leaders.md) | A ranking's leaders kept closed intervals without the catalog. |
+| [219](bug-219-dropped-groups-linger.md) | The Prometheus query API showed groups that an answer had dropped. |
+| [220](bug-220-relabelled-server.md) | A relabelled server counted under its old labels in queries of series. |
+| [221](bug-221-lease-change-side-effects.md) | A change of the lease ended a window early, listed healthy servers as silent, and emptied a beat. |
+| [222](bug-222-missing-counted-twice.md) | `missing` could be too high, or name too few. |
+| [222](bug-222-notice-of-a-replaced-query.md) | A notice could be about a replaced query. |
+| [223](bug-223-unlabelled-leader-and-least-observation.md) | A leader with no labels had no interval in a scrape, and a quantile 0 had a value where Prometheus has none. |
 | [301](bug-301-late-totals.md) | A total that appeared late counted as one step's rise. |
 | [302](bug-302-micrometer-gauges.md) | A Micrometer gauge that threw or hung was left out. |
 | [303](bug-303-statsd-lines.md) | StatsD lines were dropped or misread. |
 | [304](bug-304-second-uplink.md) | `[host]` counted one of two uplinks. |
 | [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. |
-| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. |
-| [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
-| [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
-| [bug-608-untrue-examples-and-figures](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.* |
-| [bug-610-seeds-that-fail-a-wrong-check](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
-| [bug-611-false-offences](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.* |
-| [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
-| [603](bug-603-bystanders-on-long-links.md) | Open: answers are widened with no fault on long, lossy links. |
-| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. |
-| [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
-| [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
-| [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
-| [113](bug-113-backup-cannot-be-restored.md) | A backup could not be restored as it was. |
-| [117](bug-117-prune-from-an-empty-file.md) | `apply --prune` on an empty file deleted every query. |
-| [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
-| [219](bug-219-dropped-groups-linger.md) | The Prometheus query API showed groups that an answer had dropped. |
-| [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
-| [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
-| [116](bug-116-name-lookup-is-fatal.md) | A name that could not be looked up at a start stopped a member or a coordinator for good. |
-| [118](bug-118-accepted-loss-has-no-end.md) | `accept-loss` waived later roll calls, and a member that returned could undo later writes. |
-| [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.* |
-| [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
-| [119](bug-119-bootstrap.md) | The packaged catalog founded an empty one if its volume was missing. |
-| [120](bug-120-end-of-the-log.md) | The catalog's log ended at 2^31 entries. |
-| [bug-402-silence-resolves-a-page.md](bug-402-silence-resolves-a-page.md) | 402: silence resolved a page |
-| [bug-403-page-lost-with-its-server.md](bug-403-page-lost-with-its-server.md) | 403: a page was lost with its server |
-| [bug-404-for-fires-on-spikes.md](bug-404-for-fires-on-spikes.md) | 404: `for` fired on single spikes |
-| [bug-405-expired-verdicts.md](bug-405-expired-verdicts.md) | 405: a coordinator posted verdicts that had expired. *Partly open.* |
-| [bug-406-clusters-resolve-each-other.md](bug-406-clusters-resolve-each-other.md) | 406: two clusters resolved each other's pages |
-| [bug-408-all-clear-without-a-catalog.md](bug-408-all-clear-without-a-catalog.md) | 408: a coordinator without a catalog said that nothing was firing |
-| [bug-409-former-ranking.md](bug-409-former-ranking.md) | 409: a page blamed servers by its former expression |
-| [bug-218-unconfirmed-leaders.md](bug-218-unconfirmed-leaders.md) | 218: a ranking's leaders kept closed intervals without the catalog |
-| [bug-222-notice-of-a-replaced-query.md](bug-222-notice-of-a-replaced-query.md) | 222: a notice could be about a replaced query |
-| [201](bug-201-lost-gauge.md) | A server that lost a gauge dropped out of bounded sums and rankings. |
-| [202](bug-202-meaning-of-labels.md) | Other servers' labels decided what a query's labels meant. |
-| [203](bug-203-gauge-hides-series.md) | One server's gauge hid everyone's series of the same name. |
-| [204](bug-204-put-before-the-servers.md) | A query that was put before any agent enrolled dropped its tests of labels. |
-| [206](bug-206-ratio-of-different-servers.md) | An average or a ratio divided over different servers, and was usable. |
-| [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
-| [220](bug-220-relabelled-server.md) | A relabelled server counted under its old labels in queries of series. |
-| [512](bug-512-keys-outlast-a-rotation.md) | A key that was never enrolled could be renewed through rotations. |
-| [513](bug-513-open-links-keep-old-certificates.md) | New pins and dropped keys did not apply to open links. |
-| [514](bug-514-foreign-sites.md) | Without security, the API obeyed any Host and Origin. |
-| [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
-| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. |
-| [521](bug-521-crowding-out.md) | A token or a key could crowd out others. |
-| [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
 | [306](bug-306-wild-total.md) | One wild value spoiled a total's rate for good. |
 | [307](bug-307-nginx-own-requests.md) | `[nginx]` took clients' requests for its own. |
 | [308](bug-308-own-up-series.md) | An input's own `up` series were dropped. |
 | [309](bug-309-stale-values.md) | Dead or stale values stayed bounded. |
+| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. |
 | [311](bug-311-pages-and-offsets.md) | A slow exporter, a cut page, a page that was no page, many timers and an offset each gave a wrong value. |
+| [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
 | [313](bug-313-large-reports.md) | Many grouped queries took a server out of every query. |
 | [314](bug-314-input-memory.md) | Inputs within the limits made the daemon run out of memory. |
 | [315](bug-315-host-troubles.md) | The library never recovered from a passing fault in its host. |
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
-| [112](bug-112-coordinator-after-accept-loss.md) | After `accept-loss`, a coordinator that was not restarted darkened its zones, and could make another's answer wrong. |
-| [bug-407-wide-incident-never-fires.md](bug-407-wide-incident-never-fires.md) | 407: an alert on each series with a `for` never fired in a wide incident |
-| [114](bug-114-upgrade-deletes-a-query.md) | The upgrade from 0.1.0 deleted a query. |
-| [119](bug-119-settings.md) | Two changes of different settings lost one. |
-| [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
-| [221](bug-221-lease-change-side-effects.md) | A change of the lease ended a window early, listed healthy servers as silent, and emptied a beat. |
+| [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
+| [401](bug-401-colliding-label-names.md) | One exporter's label names stopped every page. |
+| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. |
+| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. |
+| [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
+| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.*. |
+| [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
+| [407](bug-407-wide-incident-never-fires.md) | An alert on each series with a `for` never fired in a wide incident. |
+| [408](bug-408-all-clear-without-a-catalog.md) | A coordinator without a catalog said that nothing was firing. |
+| [409](bug-409-former-ranking.md) | A page blamed servers by its former expression. |
+| [501](bug-501-unfinished-requests.md) | Unfinished requests with no token made a coordinator run out of memory. |
+| [502](bug-502-negative-packet-number.md) | Two datagrams under one server's key halted a relay. |
+| [503](bug-503-slow-caller-holds-a-port.md) | One connection with no certificate kept catalog members from rejoining. |
+| [504](bug-504-rankings-fill-a-relay.md) | A dozen rankings made a relay run out of memory. |
+| [505](bug-505-members-fill-a-relay.md) | Admitted queries of one gauge made a relay run out of memory. |
+| [506](bug-506-large-frames.md) | An outage, long keys or a large plan made frames that broke healthy links. |
+| [507](bug-507-zone-with-many-keys.md) | A zone with more keys than a summary holds was never covered. |
+| [508](bug-508-quantile-with-a-large-summary.md) | A quantile whose bins did not fit in a summary was open for ever. |
 | [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |
+| [510](bug-510-parked-frames.md) | One relay could park 512 MB of frames on a coordinator. |
+| [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |
+| [512](bug-512-keys-outlast-a-rotation.md) | A key that was never enrolled could be renewed through rotations. |
+| [513](bug-513-open-links-keep-old-certificates.md) | New pins and dropped keys did not apply to open links. |
+| [514](bug-514-foreign-sites.md) | Without security, the API obeyed any Host and Origin. |
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
+| [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
+| [517](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
+| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. |
+| [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
+| [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
+| [521](bug-521-crowding-out.md) | A token or a key could crowd out others. |
+| [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
+| [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.*. |
+| [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
+| [603](bug-603-bystanders-on-long-links.md) | Open: answers are widened with no fault on long, lossy links. |
+| [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
+| [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
+| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.*. |
+| [608](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.*. |
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
-| [720](bug-720-lapse-by-a-wrong-clock.md) | A lease that lapsed while the time was ahead kept its server out until that time came. |
-| [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
-| [722](bug-722-notice-of-the-future.md) | A notice could be dated in the future. |
-| [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
-| [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
-| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.* |
-| [217](bug-217-sleep-and-step-back.md) | A coordinator that slept and was stepped back served an expired answer. |
-| [222](bug-222-missing-counted-twice.md) | `missing` could be too high, or name too few. |
+| [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
+| [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.*. |
+| [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
 | [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |
 | [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
 | [703](bug-703-dropped-write-comes-back.md) | A catalog member served a write that the others had dropped. |
 | [704](bug-704-lone-catalog-answers-first.md) | A new coordinator took a lone catalog at one member's address for its own. |
-| [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
-| [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
+| [710](bug-710-busy-common-pool.md) | Java requests failed while the common pool was busy. |
+| [720](bug-720-lapse-by-a-wrong-clock.md) | A lease that lapsed while the time was ahead kept its server out until that time came. |
+| [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
+| [722](bug-722-notice-of-the-future.md) | A notice could be dated in the future. |
 | [730](bug-730-hidden-gauge.md) | A server that joined changed a plain aggregate from a gauge to the series of its name. |
-| [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels choose between a gauge and series of its name. *Open.* |
+| [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels choose between a gauge and series of its name. *Open.*. |
 | [732](bug-732-group-without-the-label.md) | One server without a label stopped grouped quantiles and rankings. |
 | [733](bug-733-diluted-tolerance.md) | Servers without a gauge diluted a tolerated share. |
 | [734](bug-734-alert-changes-its-groups.md) | An alert's groups changed their labels when a server joined. |
-| [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
 | [740](bug-740-relabelled-between-beats.md) | A relabelled server counted under its old labels between beats. |
+| [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
-| [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. *Open for groups.* |
-| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.* |
-| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.* |
+| [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. *Open for groups.*. |
+| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.*. |
+| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.*. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
-| [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.* |
-| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.* |
-| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections is seldom known. *Open.* |
-| [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
-| [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
-| [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. *Open for a zone whose servers are all silent.* |
-| [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
-| [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
-| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stops every group of a quantile, whatever it tolerates. *Open.* |
+| [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.*. |
+| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.*. |
+| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections is seldom known. *Open.*. |
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
 | [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
-| [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.* |
+| [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.*. |
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
+| [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
+| [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
+| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stops every group of a quantile, whatever it tolerates. *Open.*. |
+| [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
+| [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
+| [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. *Open for a zone whose servers are all silent.*. |
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
-| [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off can bring a retired server back. *Open.* |
+| [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off can bring a retired server back. *Open.*. |
