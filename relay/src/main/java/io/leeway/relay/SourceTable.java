@@ -7,6 +7,7 @@ import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetSocketAddress;
@@ -25,9 +26,6 @@ final class SourceTable {
 
   /** A source that is not on the roster is forgotten after this many leases of silence. */
   private static final int UNENROLLED_LEASES = 3;
-
-  /** One whose application has had no answer is kept for an hour, to outlast an outage. */
-  private static final long APPLICANTS_KEPT_US = 3_600_000_000L;
 
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
   private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
@@ -148,7 +146,9 @@ final class SourceTable {
             source ->
                 source.position() < 0
                     && source.heardAtUs()
-                        < (source.isApplying() ? nowUs - APPLICANTS_KEPT_US : cutoffUs));
+                        < (source.isApplying()
+                            ? nowUs - CatalogTimes.APPLICANTS_KEPT_US
+                            : cutoffUs));
   }
 
   /**

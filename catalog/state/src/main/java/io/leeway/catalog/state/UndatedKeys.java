@@ -1,12 +1,12 @@
 package io.leeway.catalog.state;
 
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The key of every {@linkplain WriteKey#isUndated undated} write of the last day, at least. Once
@@ -20,7 +20,6 @@ final class UndatedKeys {
   private static final int WORD_NUMBER_BITS = 17;
   private static final int BIT_NUMBER_BITS = 6;
   private static final int BITS_PER_KEY = 6;
-  private static final long GENERATION_US = TimeUnit.DAYS.toMicros(1);
 
   /** So few words cost little and claim next to no new keys, so they are kept at any age. */
   private static final int HARMLESS_WORDS = 50_000;
@@ -41,7 +40,7 @@ final class UndatedKeys {
   /** A beginning that lies far ahead came from a wrong clock, and must not be waited for. */
   void age(long stampUs) {
     if (words.size() + olderWords.size() > HARMLESS_WORDS
-        && Math.abs(stampUs - generationBeganUs) >= GENERATION_US) {
+        && Math.abs(stampUs - generationBeganUs) >= CatalogTimes.KEY_GENERATION_US) {
       olderWords = words;
       words = new TreeMap<>();
       generationBeganUs = stampUs;

@@ -13,6 +13,14 @@ public final class CatalogTimes {
    */
   public static final long RETRY_US = 300_000;
 
+  /**
+   * A relay keeps a source whose application has had no answer for an hour, to outlast an outage.
+   */
+  public static final long APPLICANTS_KEPT_US = 3_600_000_000L;
+
+  /** A generation of the keys of plain writes lasts a day. */
+  public static final long KEY_GENERATION_US = 86_400_000_000L;
+
   /** What each of its bytes adds to the wait for an entry, and the most that they add. */
   private static final long ENTRY_BYTE_US = 20;
 
