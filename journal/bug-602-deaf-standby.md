@@ -12,6 +12,9 @@ Comparing hashes of the two relays' keys would have been cheaper, but would not 
 
 **Tests.** `RedundancyTest.aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey`, which also shows the recovery, and `SourceTest.itAnswersAStandbyAndGoesOnReportingToItsRelay`.
 
+That test later failed now and then. While a zone's first server is only applying, it is in no digest, so the zone passed for one whose servers are all down.
+A standby that hears nobody is now `starting` for five beats after a relay has found an agent.
+
 **Cost.** One datagram each way for each zone every two beats, which adds a quarter of a percent to what 200 sources send. The heartbeat has one more field in version 6.
 A standby that hears some agents but not others is still taken to be ready.
 

@@ -52,6 +52,9 @@ public final class OwnedZone {
   /** After so many beats a relay has been sent the agents' addresses, and knows the time. */
   private static final int BEATS_TO_START = 2;
 
+  /** After so many beats an agent that the relay has found is enrolled, and in its digests. */
+  private static final int BEATS_TO_ENROL = 5;
+
   private final int number;
   private final TokenBucket spikeBudget;
   private final TokenBucket digestBudget;
@@ -68,6 +71,7 @@ public final class OwnedZone {
   private Timetable timetable = Timetable.DEFAULT;
 
   private long sessionBeganAtUs;
+  private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 
   /**
    * A link can outlive this object, so session numbers come from outside and are never used twice.
@@ -171,7 +175,10 @@ public final class OwnedZone {
     return spikeBudget.tryTake(nowUs);
   }
 
-  void onDirectory(RelayConnection from, AgentAddresses news) {
+  void onDirectory(RelayConnection from, AgentAddresses news, long nowUs) {
+    if (!news.listings().isEmpty()) {
+      agentsFoundAtUs = nowUs;
+    }
     for (Listing listing : news.listings()) {
       boolean room = directory.size() < 2 * Zone.MAX_SOURCES;
       if (directory.containsKey(listing.source()) ? from == active : room) {
@@ -247,9 +254,13 @@ public final class OwnedZone {
         active != null
             && active.status().hearing() == Hearing.AGENTS
             && isRecent(choice.sourcesHeardAtUs(), active, nowUs);
-    return relay.status().hearing() == Hearing.NOBODY && agentsWouldAnswer
-        ? Duty.DEAF
-        : Duty.STANDBY;
+    if (relay.status().hearing() != Hearing.NOBODY) {
+      return Duty.STANDBY;
+    } else if (agentsWouldAnswer) {
+      return Duty.DEAF;
+    }
+    boolean agentsMayBeJoining = nowUs - agentsFoundAtUs < BEATS_TO_ENROL * timetable.beatUs();
+    return agentsMayBeJoining ? Duty.STARTING : Duty.STANDBY;
   }
 
   private boolean isRecent(long atUs, RelayConnection relay, long nowUs) {

@@ -303,7 +303,7 @@ public final class RelayManager {
       }
 
     } else if (frame instanceof AgentAddresses directory) {
-      ownedZone.onDirectory(connection, directory);
+      ownedZone.onDirectory(connection, directory, nowUs);
     } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
       rosterUpdater.onApplications(connection.hello().zone(), applications, nowUs);
     } else if (frame instanceof GaugeStatistics statistics) {
