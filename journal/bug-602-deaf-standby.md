@@ -12,8 +12,9 @@ Comparing hashes of the two relays' keys would have been cheaper, but would not 
 
 **Tests.** `RedundancyTest.aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey`, which also shows the recovery, and `SourceTest.itAnswersAStandbyAndGoesOnReportingToItsRelay`.
 
-That test later failed now and then. While a zone's first server is only applying, it is in no digest, so the zone passed for one whose servers are all down.
-A standby that hears nobody is now `starting` for five beats after a relay has found an agent.
+That test failed once on a busy machine, with both relays called safe. Fourteen more runs did not repeat it, so **its cause is not proven.** By reading, a zone passes for one whose servers are all down
+while its first server is only applying, and also after a single beat at which no server was heard. For the first case, a standby that hears nobody is now `starting` for five beats after a relay has found an agent.
+That change has no test of its own. The second case is not mended, and has no test yet.
 
 **Cost.** One datagram each way for each zone every two beats, which adds a quarter of a percent to what 200 sources send. The heartbeat has one more field in version 6.
 A standby that hears some agents but not others is still taken to be ready.
