@@ -39,3 +39,5 @@ that its server could have claimed, and goes when the server stops. A hostile zo
   (`aRelabelledServerIsMissedUnderItsNewLabels`). As an applicant there too, it would be a member of two groups of one answer, against the promise that it counts once.
 
 **A further attack.** Scripts against the repeated applications found [880](bug-880-new-server-at-a-replaced-relay.md) and [881](bug-881-repeated-application-of-a-retired-server.md). A server that is retired a second after it joined stays retired. One that changes its zone during an outage may be a duplicate afterwards, as it would be without the outage.
+
+The status named a refused server only after the beat's deadline, and so later than an answer did, which failed `StolenCredentialTest` now and then. It now looks at the latest roster too.

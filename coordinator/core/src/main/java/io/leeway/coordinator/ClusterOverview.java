@@ -4,6 +4,7 @@ import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param usableAnswers how many may be acted on, the bounded ones included
  * @param outOfRange the metrics whose declared ranges are exceeded
  * @param slowedQueries those whose {@code every} would poll too much, and their answers a beat
+ * @param latestRoster which answers may already go by, while the zones are of an earlier beat
  */
 public record ClusterOverview(
     String coordinator,
@@ -31,7 +33,8 @@ public record ClusterOverview(
     List<CoordinatorStatus> coordinators,
     List<ZoneState> zones,
     List<Breach> outOfRange,
-    Map<String, Integer> slowedQueries) {
+    Map<String, Integer> slowedQueries,
+    Roster latestRoster) {
 
   /**
    * Automatic retirement.

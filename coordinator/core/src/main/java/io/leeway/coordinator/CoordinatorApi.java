@@ -340,7 +340,8 @@ public final class CoordinatorApi {
         coordinatorStatuses,
         zones,
         rounds.outliers().breaches(silentSources.roster()),
-        catalog().slowedQueries());
+        catalog().slowedQueries(),
+        catalog().rosters().latest());
   }
 
   /** Empty if there is no such query. It draws on the same budget as an explanation. */

@@ -133,10 +133,13 @@ record StatusJson(
   }
 
   private static Stream<String> standIns(ClusterOverview overview) {
-    return overview.zones().stream()
-        .flatMap(state -> state.zone().members().stream())
+    return Stream.concat(
+            overview.zones().stream().map(ZoneState::zone),
+            overview.latestRoster().zones().stream())
+        .flatMap(zone -> zone.members().stream())
         .map(Member::id)
         .filter(StandIns::isStandIn)
+        .distinct()
         .limit(MAX_STAND_INS)
         .map(id -> id + " is missing, since " + whyRefused(id));
   }

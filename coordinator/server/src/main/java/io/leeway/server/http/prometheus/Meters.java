@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.roster.Roster;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.redundancy.Redundancy;
 import io.micrometer.core.instrument.Counter;
@@ -58,7 +59,8 @@ public final class Meters implements AnswerListener {
           List.of(),
           List.of(),
           List.of(),
-          Map.of());
+          Map.of(),
+          Roster.EMPTY);
 
   private int openStreams;
 
