@@ -250,13 +250,11 @@ public final class OwnedZone {
     if (!started) {
       return Duty.STARTING;
     }
-    boolean agentsWouldAnswer =
-        active != null
-            && active.status().hearing() == Hearing.AGENTS
-            && isRecent(choice.sourcesHeardAtUs(), active, nowUs);
-    if (relay.status().hearing() != Hearing.NOBODY) {
+    if (relay.status().hearing() != Hearing.NOBODY
+        || active == null
+        || active.status().hearing() != Hearing.AGENTS) {
       return Duty.STANDBY;
-    } else if (agentsWouldAnswer) {
+    } else if (isRecent(choice.sourcesHeardAtUs(), active, nowUs)) {
       return Duty.DEAF;
     }
     boolean agentsMayBeJoining = nowUs - agentsFoundAtUs < BEATS_TO_ENROL * timetable.beatUs();
