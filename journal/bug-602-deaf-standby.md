@@ -12,9 +12,10 @@ Comparing hashes of the two relays' keys would have been cheaper, but would not 
 
 **Tests.** `RedundancyTest.aRelayIsNotSafeToRestartWhileItsPartnerLacksTheZonesKey`, which also shows the recovery, and `SourceTest.itAnswersAStandbyAndGoesOnReportingToItsRelay`.
 
-That test failed once on a busy machine, with both relays called safe. Fourteen more runs did not repeat it, so **its cause is not proven.** By reading, a zone passes for one whose servers are all down
-while its first server is only applying, and also after a single beat at which no server was heard. For the first case, a standby that hears nobody is now `starting` for five beats after a relay has found an agent.
-That change has no test of its own. The second case is not mended, and has no test yet.
+**A second cause.** That test failed once on a busy machine, with both relays called safe. The simulation gave the same symptom. After one beat at which no server is heard, the standby takes over even if it is deaf,
+and any active relay was taken to be ready. The rule is now the same for both: a relay that has not shown that it hears agents is not ready, unless the zone has shown no sign of one for five beats.
+So a relay that has just taken over is `starting` until it passes on a report, and the one that it replaced is until its next heartbeat. `StandbyTest` shows a silent beat, a standby that starts at twelve
+moments of the servers' enrolment, and a zone whose servers are all down. It also found [bug 990](bug-990-deaf-relay-in-a-new-zone.md).
 
 **Cost.** One datagram each way for each zone every two beats, which adds a quarter of a percent to what 200 sources send. The heartbeat has one more field in version 6.
 A standby that hears some agents but not others is still taken to be ready.

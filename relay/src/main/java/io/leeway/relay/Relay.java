@@ -98,6 +98,8 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     if (assignment != null && sender != null && sender.position() >= 0) {
       standbyCheck.onAgentHeard(sender, clock.monotonicUs(), assignment.timetable());
+    } else if (assignment != null && datagram instanceof Hello) {
+      standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
     TimeFix now = time.read();
     // A relay that has lost its owner may have been replaced, and cannot pass on an application.
@@ -148,7 +150,7 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.noteHearing(
         isActive()
             ? standbyCheck.hearingWhileActive(sourceTable.roster().size())
-            : standbyCheck.hearing());
+            : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && isActive()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));

@@ -27,7 +27,11 @@ final class StandbyCheck {
   private static final int MISSES_UNTIL_ALL_ARE_ASKED = 2;
   private static final int MISSES_UNTIL_DEAF = MISSES_UNTIL_ALL_ARE_ASKED + 1;
 
+  /** Longer than all those rounds take. It counts where there is no agent to ask. */
+  private static final int BEATS_UNTIL_DEAF = 5;
+
   private final DatagramPort port;
+  private long deafAtUs = Long.MIN_VALUE;
   private long askAtUs = Long.MIN_VALUE;
 
   /** It includes the round that is under way. A new relay begins as if it had missed one. */
@@ -44,8 +48,8 @@ final class StandbyCheck {
   }
 
   /** Returns what to tell of a relay that stands by. */
-  Hearing hearing() {
-    boolean isDeaf = lastHeard == null || unansweredRounds > MISSES_UNTIL_DEAF;
+  Hearing hearing(long nowUs) {
+    boolean isDeaf = nowUs >= deafAtUs || unansweredRounds > MISSES_UNTIL_DEAF;
     return isDeaf ? Hearing.NOBODY : Hearing.AGENTS;
   }
 
@@ -60,7 +64,13 @@ final class StandbyCheck {
 
   void onAgentHeard(SourceState source, long nowUs, Timetable timetable) {
     lastHeard = source;
+    onHello(nowUs, timetable);
+  }
+
+  /** Any agent shows that the key and the port work, even one that is not enrolled. */
+  void onHello(long nowUs, Timetable timetable) {
     unansweredRounds = 0;
+    deafAtUs = nowUs + BEATS_UNTIL_DEAF * timetable.beatUs();
     askAtUs = nowUs + BEATS_BETWEEN_CHECKS * timetable.beatUs();
   }
 

@@ -42,7 +42,7 @@ public record SurveyReply(
     ACTIVE,
     /** It could take over now. */
     STANDBY,
-    /** It may not have the roster, the time or the agents' addresses yet. */
+    /** It may not have the roster, the time or the agents' addresses yet, or hear any agent. */
     STARTING,
     /** It stands by, but hears no agent, although the active relay does. */
     DEAF

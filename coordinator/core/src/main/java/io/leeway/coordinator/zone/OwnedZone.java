@@ -73,6 +73,9 @@ public final class OwnedZone {
   private long sessionBeganAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 
+  /** When the active relay last found an agent while the zone had no members. */
+  private long enrollingSinceUs = Long.MIN_VALUE / 2;
+
   /**
    * A link can outlive this object, so session numbers come from outside and are never used twice.
    */
@@ -178,6 +181,10 @@ public final class OwnedZone {
   void onDirectory(RelayConnection from, AgentAddresses news, long nowUs) {
     if (!news.listings().isEmpty()) {
       agentsFoundAtUs = nowUs;
+      if (from == active && relaySession != null && !hasAgents(relaySession.zone())) {
+        enrollingSinceUs = nowUs;
+        choice.excuseSilence();
+      }
     }
     for (Listing listing : news.listings()) {
       boolean room = directory.size() < 2 * Zone.MAX_SOURCES;
@@ -189,9 +196,26 @@ public final class OwnedZone {
   }
 
   void onDeadline(long beatAtUs, long nowUs) {
-    if (relaySession != null && hasAgents(relaySession.zone()) && sessionBeganAtUs < beatAtUs) {
+    if (relaySession != null
+        && sessionBeganAtUs < beatAtUs
+        && (hasAgents(relaySession.zone()) || doesOnlyAStandbyHearAgents(nowUs))) {
       choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
     }
+  }
+
+  /** Only the active relay enrols agents, so a deaf one would keep a new zone empty for ever. */
+  private boolean doesOnlyAStandbyHearAgents(long nowUs) {
+    return doesAStandbyHearAgents() && !isWithinEnrolment(enrollingSinceUs, nowUs);
+  }
+
+  private boolean doesAStandbyHearAgents() {
+    return relays().stream()
+        .filter(relay -> relay != active && !relay.status().active())
+        .anyMatch(relay -> relay.status().hearing() == Hearing.AGENTS);
+  }
+
+  private boolean isWithinEnrolment(long sinceUs, long nowUs) {
+    return nowUs - sinceUs < BEATS_TO_ENROL * timetable.beatUs();
   }
 
   /** No agent reports for a stand-in, so its silence says nothing against the relay. */
@@ -244,21 +268,28 @@ public final class OwnedZone {
     if (!isRecent(relay.heardAtUs(), relay, nowUs) || relay.status().rosterHash().isEmpty()) {
       return Duty.STARTING;
     } else if (relay == active) {
-      return Duty.ACTIVE;
+      // A standby takes over after any beat at which nobody is heard, even if it is deaf.
+      boolean isUnproven = relays().size() > 1 && !choice.hasActiveHeardSources();
+      return isUnproven && mayAgentsBeUp(nowUs) ? Duty.STARTING : Duty.ACTIVE;
     }
     boolean started = nowUs - relay.arrivedAtUs() >= BEATS_TO_START * timetable.beatUs();
-    if (!started) {
+    if (!started || relay.status().active()) {
       return Duty.STARTING;
     }
     if (relay.status().hearing() != Hearing.NOBODY
         || active == null
-        || active.status().hearing() != Hearing.AGENTS) {
+        || active.status().hearing() == Hearing.UNKNOWN) {
       return Duty.STANDBY;
-    } else if (isRecent(choice.sourcesHeardAtUs(), active, nowUs)) {
+    } else if (active.status().active() && isRecent(choice.sourcesHeardAtUs(), active, nowUs)) {
       return Duty.DEAF;
     }
-    boolean agentsMayBeJoining = nowUs - agentsFoundAtUs < BEATS_TO_ENROL * timetable.beatUs();
-    return agentsMayBeJoining ? Duty.STARTING : Duty.STANDBY;
+    return mayAgentsBeUp(nowUs) ? Duty.STARTING : Duty.STANDBY;
+  }
+
+  /** If none is, a relay that hears nobody is as good as any, and holds up no restart. */
+  private boolean mayAgentsBeUp(long nowUs) {
+    return doesAStandbyHearAgents()
+        || isWithinEnrolment(Math.max(agentsFoundAtUs, choice.sourcesHeardAtUs()), nowUs);
   }
 
   private boolean isRecent(long atUs, RelayConnection relay, long nowUs) {

@@ -51,8 +51,18 @@ final class RelayChoice {
     return sourcesHeardAtUs;
   }
 
+  /** Whether the active relay has passed on a report since it was made so. */
+  boolean hasActiveHeardSources() {
+    return sourcesHeardAtUs >= activatedAtUs;
+  }
+
   void onSourcesHeard(long nowUs) {
     sourcesHeardAtUs = nowUs;
+    silentBeat = null;
+  }
+
+  /** The active relay has no report to pass on yet, but it does hear agents. */
+  void excuseSilence() {
     silentBeat = null;
   }
 

@@ -3,6 +3,7 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.frame.SurveyReply.Duty;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.StandbyReply;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby is called deaf when it could not take over, and at no other time. */
 class StandbyTest {
@@ -32,11 +35,7 @@ class StandbyTest {
   @Test
   void aBlockedPortShowsWithinFourBeatsAndUntilItIsOpened() {
     startStandby();
-    Runnable unblock =
-        fleet
-            .world
-            .network()
-            .impair((from, to) -> from instanceof SourceHost && to == standby, Conditions.CUT);
+    Runnable unblock = cutServersFrom(standby);
 
     assertThat(dutiesDuring(4)).endsWith(Duty.DEAF);
     assertThat(dutiesDuring(10)).containsOnly(Duty.DEAF);
@@ -44,6 +43,52 @@ class StandbyTest {
     unblock.run();
     fleet.runBeats(2);
     assertThat(dutiesDuring(10)).containsOnly(Duty.STANDBY);
+  }
+
+  /** Such a beat also makes the standby active for a while, although it hears nobody. */
+  @Test
+  void aBeatAtWhichNoServerIsHeardDoesNotMakeADeafStandbyReady() {
+    cutServersFrom(standby);
+    startStandby();
+    Runnable mend =
+        fleet.world.network().impair((from, to) -> from instanceof SourceHost, Conditions.CUT);
+    List<Duty> duties = dutiesDuring(2);
+    mend.run();
+    duties.addAll(dutiesDuring(15));
+
+    assertThat(duties).containsOnly(Duty.DEAF, Duty.STARTING).endsWith(Duty.DEAF);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void aDeafStandbyThatStartsWhileTheServersEnrolIsNeverReady(int looksBeforeItStarts) {
+    cutServersFrom(standby);
+    fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + looksBeforeItStarts * LOOK_US);
+
+    standby.start();
+
+    assertThat(dutiesDuring(15)).containsOnly(Duty.DEAF, Duty.STARTING).endsWith(Duty.DEAF);
+  }
+
+  @Test
+  void aNewZoneWhoseFirstActiveRelayIsDeafIsTakenOver() {
+    cutServersFrom(standby);
+    standby.start();
+
+    fleet.runBeats(6);
+
+    Catalog catalog = fleet.world.coordinators().get(0).coordinatorApi().catalog();
+    assertThat(catalog.rosters().latest().sources()).isEqualTo(servers.size());
+  }
+
+  @Test
+  void aZoneWhoseServersAreAllDownHoldsUpNoRestartForLong() {
+    startStandby();
+
+    servers.forEach(Host::kill);
+    fleet.runBeats(10);
+
+    assertThat(dutiesDuring(20)).isSubsetOf(Duty.STANDBY, Duty.ACTIVE).isNotEmpty();
   }
 
   @Test
@@ -87,6 +132,13 @@ class StandbyTest {
     return message instanceof StandbyReply
         ? List.of()
         : List.of(Datagram.WIRE.decode(ByteBuffer.wrap(bytes)));
+  }
+
+  private Runnable cutServersFrom(RelayHost relay) {
+    return fleet
+        .world
+        .network()
+        .impair((from, to) -> from instanceof SourceHost && to == relay, Conditions.CUT);
   }
 
   private void startStandby() {
