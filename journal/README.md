@@ -244,7 +244,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [509](bug-509-relay-fills-the-roster.md) | One relay could fill every coordinator's heap through the roster. |
 | [510](bug-510-parked-frames.md) | One relay could park 512 MB of frames on a coordinator. |
 | [511](bug-511-moves-hold-the-thread.md) | One relay could hold its coordinator's thread for seconds. |
-| [512](bug-512-keys-outlast-a-rotation.md) | A key that was never enrolled could be renewed through rotations. |
+| [512](bug-512-keys-outlast-a-rotation.md) | A key that was never enrolled could be renewed through rotations, and a join token fetched the key of a server that was yet to be added. |
 | [513](bug-513-open-links-keep-old-certificates.md) | New pins and dropped keys did not apply to open links. |
 | [514](bug-514-foreign-sites.md) | Without security, the API obeyed any Host and Origin. |
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |

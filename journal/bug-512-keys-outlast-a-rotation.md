@@ -1,7 +1,5 @@
 # Bug 512: a key that was never enrolled could be renewed through rotations
 
-This bug is mended in part.
-
 **How it showed.** A server that was not enrolled made itself a join token for 50 years, and fetched its new key during a rotation.
 
 **Cause.** A token for one id was derived from that id's own key.
@@ -12,15 +10,23 @@ This bug is mended in part.
 
 **Cost.** Tokens that were made with `--id` before the change are refused, and relays from before it refuse the new ones.
 
-**What is left.** A token for any id still fetches the key of a server that is yet to be added, since a key depends only on its zone and its id. To end that, each first key needs a salt, which every packet
-carries and the roster records at enrolment. `aKeyThatAThiefFetchedEarlyIsNotTheOneThatTheServerGets` shows it.
+**Attack.** The script is clean, and a review found no way to renew a key that is not enrolled.
 
-**Attack.** The script is clean, and a review found no way to renew a key that is not enrolled. It weighed two cheaper remedies for the rest, and neither holds. If a key were given only once its id is enrolled, the thief could retire that id and keep the key.
-If a relay refused a second first key, it would forget that at a restart, and would lock out a server whose reply was lost. So the salt must be in the roster, in backups and in assignments. Tokens of the old kind must also end,
-since a thief could otherwise pose as an old agent. That has not been built.
+## The key of a server that was yet to be added
 
-A second review worked the salt out further, and built none of it. Old tokens need not end: an agent of version 6 could ask for a salted key, and the roster could bind its id to that. But three things then need care.
+**How it showed.** A token for any id fetched the key of an id before its server joined. The thief could then report any value for that server.
 
-- A key with another salt must count as a twin, and not be refused. Otherwise a thief who enrols first, or while the server is retired, silences the real agent, and is believed where today the answer is widened.
-- So the thief could still make that server missing. And a server with a key that was made by hand, or with an agent of version 5, would gain nothing.
-- A standby of version 5 could not hear a salted key, and an agent of version 5 could not read its file after a downgrade.
+**Cause.** A key depended only on its zone and its id.
+
+**Fix.** Each key that a token for any id fetches has a random salt. Its packets name the salt, the relay puts it in the application, and the roster keeps it, as backups do. For an enrolled id a relay believes
+and renews only the key with that salt, or the one with none, which only an operator or a token for that id can get. Any other key counts as a twin. It is not simply dropped, because a thief may enrol while the real server is retired,
+and would then be believed while the real agent went unheard. The new tokens have another secret than the old, so a thief cannot pose as an old agent to get the key with no salt.
+
+Two cheaper remedies fail. If a key were given only once its id is enrolled, the thief could retire that id and keep the key. If a relay refused a second first key, it would forget that at a restart, and would lock out a server whose reply was lost.
+
+**Tests.** `JoinTest.aKeyThatWasFetchedBeforeItsServerEnrolledCannotSpeakForIt` has a real thief, `JoinServerTest.aKeyThatAThiefFetchedEarlyIsNotTheOneThatTheServerGets` and `onlyTheKeyThatAnIdEnrolledWithIsRenewed`
+check the exchange, `SaltedKeysTest` the packets, and `SourceTableTest.aKeyThatLostTheRaceToEnrolCanNeitherRelabelNorRetireTheSource` the relay.
+
+**Cost.** A packet of such a key has 8 more bytes. Agents and relays of version 5 can use neither the new tokens nor their keys. Keys get no salt until the catalog has version 6, and each zone starts one new session when it does.
+The thief can still make the server missing, as the threat model allows. A server that is given a key with no salt in place of its salted one is missing for a beat or two, as if it were relabelled.
+If a backup that is restored has an id under an earlier key, that server needs a token for its id.

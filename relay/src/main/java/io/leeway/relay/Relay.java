@@ -91,9 +91,19 @@ public final class Relay implements StateMachine, Link.Listener {
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
 
+  /** Takes a datagram whose key has no salt, or that is not sealed. */
   public void onDatagram(InetSocketAddress from, Datagram datagram) {
+    onDatagram(from, datagram, 0);
+  }
+
+  /** Takes a datagram, and the salt of the key that sealed it. */
+  public void onDatagram(InetSocketAddress from, Datagram datagram, long salt) {
     SourceState sender = sourceTable.find(datagram.source());
     if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
+      return;
+    }
+    if (assignment != null && sender != null && !sender.admits(salt)) {
+      sender.onOtherKey(clock.monotonicUs(), assignment.timetable());
       return;
     }
     if (assignment != null && sender != null && sender.position() >= 0) {
@@ -118,12 +128,17 @@ public final class Relay implements StateMachine, Link.Listener {
     if (now == null || assignment == null || !assignment.active()) {
       return;
     }
-    if (datagram instanceof Report report) {
+    if (datagram instanceof Hello hello) {
+      onHello(from, hello, salt, assignment, now);
+    } else if (sender != null && sender.saidHelloWithOtherKey(salt)) {
+      if (isReport(datagram)) {
+        long beatUs = assignment.timetable().beatAfter(now.time().earliestUs());
+        port.send(from, new ReportRequest(datagram.source(), beatUs, true));
+      }
+    } else if (datagram instanceof Report report) {
       onReport(from, report, assignment, now);
     } else if (datagram instanceof Fragment fragment) {
       onFragment(from, fragment, assignment, now);
-    } else if (datagram instanceof Hello hello) {
-      onHello(from, hello, assignment, now);
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     }
@@ -178,7 +193,15 @@ public final class Relay implements StateMachine, Link.Listener {
     SourceState source = sourceTable.find(id);
     boolean enrolled = source != null && source.position() >= 0;
     boolean reporting = source != null && source.isAwaited(now.monotonicUs());
-    return new SourceStatus(now.time().latestUs(), isActive(), enrolled, reporting);
+    boolean recordsSalts = assignment != null && assignment.recordsSalts();
+    return new SourceStatus(
+        now.time().latestUs(), isActive(), enrolled, reporting, saltOf(id), recordsSalts);
+  }
+
+  /** Returns the salt of the key that a source enrolled with, or 0 if it is not enrolled. */
+  public long saltOf(String id) {
+    SourceState source = sourceTable.find(id);
+    return source == null || source.position() < 0 ? 0 : source.enrolledSalt();
   }
 
   public RelayState state() {
@@ -200,15 +223,16 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.closeLinks();
   }
 
-  private void onHello(InetSocketAddress from, Hello hello, Assignment assigned, TimeFix now) {
+  private void onHello(
+      InetSocketAddress from, Hello hello, long salt, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.admit(hello.source(), nowUs);
     if (source == null) {
       return;
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
-    if (!source.isCurrent(hello.incarnation())) {
-      Incarnation newcomer = Incarnation.of(hello, sourceTable.intern(hello.gauges()));
+    if (!source.isCurrent(hello.incarnation()) || source.saidHelloWithOtherKey(salt)) {
+      Incarnation newcomer = Incarnation.of(hello, sourceTable.intern(hello.gauges()), salt);
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
     }
     sourceTable.locate(source, from);

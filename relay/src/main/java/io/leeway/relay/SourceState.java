@@ -9,6 +9,7 @@ import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Dating;
@@ -39,10 +40,14 @@ final class SourceState {
   record Incarnation(
       long id, Member member, long fingerprint, List<String> gauges, AgentExpressions expressions) {
     /** Takes the hello's gauges as {@link SourceTable#intern} returned them. */
-    static Incarnation of(Hello hello, List<String> gauges) {
+    static Incarnation of(Hello hello, List<String> gauges, long salt) {
       Member member =
           new Member(
-              hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()));
+              hello.source(),
+              hello.labels(),
+              hello.limits(),
+              MemberMetrics.of(hello.gauges()),
+              salt);
       return new Incarnation(
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
@@ -73,6 +78,7 @@ final class SourceState {
   private boolean leaving;
   private boolean joining;
   private int position = -1;
+  private long enrolledSalt;
 
   SourceState(String id, long nowUs) {
     this.id = id;
@@ -92,6 +98,39 @@ final class SourceState {
   void place(int newPosition) {
     position = newPosition;
     joining &= position < 0;
+  }
+
+  long enrolledSalt() {
+    return enrolledSalt;
+  }
+
+  /** Takes the roster's salt, and forgets the runs of agents whose keys it shuts out. */
+  void bind(long salt) {
+    enrolledSalt = salt;
+    if (current != null && !admits(current.member().salt())) {
+      current = null;
+      previous = null;
+      leaving = false;
+      lastHeard.forget();
+    }
+  }
+
+  /** Returns whether a key with this salt may speak for the source. */
+  boolean admits(long salt) {
+    return position < 0 || SourceStatus.admits(enrolledSalt, salt);
+  }
+
+  /**
+   * Someone has another key for this id. The real server may be either of the two, so they count as
+   * twins.
+   */
+  void onOtherKey(long nowUs, Timetable timetable) {
+    twins.markTwinned(nowUs, timetable);
+  }
+
+  /** An incarnation's number is no secret, so only the key that said its hello may use it. */
+  boolean saidHelloWithOtherKey(long salt) {
+    return current != null && current.member().salt() != salt;
   }
 
   @Nullable InetSocketAddress address() {
@@ -132,10 +171,10 @@ final class SourceState {
   }
 
   void replaceIncarnation(Incarnation newcomer, long nowUs, Timetable timetable) {
-    if (current != null) {
+    if (current != null && current.id() != newcomer.id()) {
       twins.onReplaced(current.id(), newcomer.id(), nowUs, timetable);
     }
-    previous = current;
+    previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
     current = newcomer;
     leaving = false;
     canEcho = false;

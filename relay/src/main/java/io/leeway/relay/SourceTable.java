@@ -66,6 +66,7 @@ final class SourceTable {
     roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
+      roster.get(position).bind(sources.get(position).salt());
     }
   }
 

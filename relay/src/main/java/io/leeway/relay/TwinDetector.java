@@ -80,7 +80,7 @@ final class TwinDetector {
     return nowUs - atUs < 2 * timetable.leaseUs();
   }
 
-  private void markTwinned(long nowUs, Timetable timetable) {
+  void markTwinned(long nowUs, Timetable timetable) {
     twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
   }
 }

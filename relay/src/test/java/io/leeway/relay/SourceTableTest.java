@@ -21,7 +21,7 @@ class SourceTableTest {
   @Test
   void aRetiredSourceAppliesAgainOnlyIfItIsHeardAfterwards() {
     Incarnation run =
-        Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of());
+        Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of(), 0);
     sourceTable.assign(List.of(new Enrolled("s", run.fingerprint(), Limits.NONE)), 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
     state.replaceIncarnation(run, 0, Timetable.DEFAULT);
@@ -36,9 +36,28 @@ class SourceTableTest {
   }
 
   @Test
+  void aKeyThatLostTheRaceToEnrolCanNeitherRelabelNorRetireTheSource() {
+    SourceState state = requireNonNull(sourceTable.admit("s", 0));
+    Hello hello = new Hello("s", 1, 0, false, new TreeMap<>(), List.of());
+    Incarnation own = Incarnation.of(hello, List.of(), 7);
+    state.replaceIncarnation(own, 0, Timetable.DEFAULT);
+    assertThat(state.saidHelloWithOtherKey(8)).isTrue();
+    state.replaceIncarnation(Incarnation.of(hello, List.of(), 8), 0, Timetable.DEFAULT);
+    state.onHeard(0, 10);
+    state.noteLeaving(true);
+
+    List<Enrolled> roster =
+        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), 7));
+    sourceTable.assign(roster, 20);
+
+    assertThat(sourceTable.rosterRequests(roster, 0, 20).split()).isEmpty();
+    assertThat(List.of(0L, 7L, 8L)).filteredOn(state::admits).containsExactly(0L, 7L);
+  }
+
+  @Test
   void onlyNewsOfTheRosterOrOfAnAddressNeedsABatch() {
     Incarnation run =
-        Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of());
+        Incarnation.of(new Hello("s", 1, 0, false, new TreeMap<>(), List.of()), List.of(), 0);
     List<Enrolled> roster = List.of(new Enrolled("s", run.fingerprint(), Limits.NONE));
     sourceTable.assign(roster, 0);
     SourceState state = requireNonNull(sourceTable.find("s"));

@@ -15,6 +15,7 @@ import java.util.List;
  *
  * @param active false for the relay that stands by
  * @param spreadUs over how long after a beat the whole fleet reports
+ * @param recordsSalts whether the catalog has version 6, and so keeps the salt of a source's key
  */
 public record Assignment(
     long session,
@@ -22,24 +23,37 @@ public record Assignment(
     Timetable timetable,
     long spreadUs,
     List<Metric> metrics,
-    List<Enrolled> sources)
+    List<Enrolled> sources,
+    boolean recordsSalts)
     implements Frame {
+
+  public Assignment(
+      long session,
+      boolean active,
+      Timetable timetable,
+      long spreadUs,
+      List<Metric> metrics,
+      List<Enrolled> sources) {
+    this(session, active, timetable, spreadUs, metrics, sources, false);
+  }
 
   /**
    * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
    *
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
+   * @param salt that of the key that it enrolled with
    */
-  public record Enrolled(String id, long fingerprint, Limits limits, List<String> lostGauges) {
+  public record Enrolled(
+      String id, long fingerprint, Limits limits, List<String> lostGauges, long salt) {
     /** Of a source that has lost no gauge. */
     public Enrolled(String id, long fingerprint, Limits limits) {
-      this(id, fingerprint, limits, List.of());
+      this(id, fingerprint, limits, List.of(), 0);
     }
 
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
       if (out.version() >= Versions.V6) {
-        out.texts(lostGauges);
+        out.texts(lostGauges).unsigned(salt);
       }
     }
 
@@ -48,12 +62,13 @@ public record Assignment(
           in.text(),
           in.unsigned(),
           Limits.read(in),
-          in.version() >= Versions.V6 ? in.texts() : List.of());
+          in.version() >= Versions.V6 ? in.texts() : List.of(),
+          in.version() >= Versions.V6 ? in.unsigned() : 0);
     }
   }
 
   public Assignment withSources(List<Enrolled> roster) {
-    return new Assignment(session, active, timetable, spreadUs, metrics, roster);
+    return new Assignment(session, active, timetable, spreadUs, metrics, roster, recordsSalts);
   }
 
   @Override
@@ -64,6 +79,9 @@ public record Assignment(
         .unsigned(spreadUs)
         .list(metrics, Metric::write);
     out.list(sources, Enrolled::write);
+    if (out.version() >= Versions.V6) {
+      out.flag(recordsSalts);
+    }
   }
 
   static Assignment read(WireReader in) {
@@ -73,6 +91,7 @@ public record Assignment(
         new Timetable(in.unsigned()),
         Math.max(ReportTimes.SPREAD_US, Math.min(ReportTimes.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
-        in.list(Enrolled::read));
+        in.list(Enrolled::read),
+        in.version() >= Versions.V6 && in.flag());
   }
 }

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A relay's UDP socket, and the one place where its datagrams are sealed and opened. */
@@ -23,6 +24,12 @@ public final class UdpPort implements DatagramPort {
   /** Enough for a full zone and as many again that are asking to join. */
   private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
 
+  /** Takes the datagrams that are authentic. */
+  public interface Receiver {
+    /** Takes a datagram, and the salt of the key that sealed it. */
+    void onDatagram(InetSocketAddress from, Datagram datagram, long salt);
+  }
+
   private final @Nullable Supplier<KeyRing> zoneKeys;
   private final PacketCodec codec;
   private final UdpSocket socket;
@@ -30,7 +37,8 @@ public final class UdpPort implements DatagramPort {
   private final TrafficCounter traffic;
   private final MalformedInput malformedInput;
   private @Nullable JoinServer joins;
-  private BiConsumer<InetSocketAddress, Datagram> receiver = (from, datagram) -> {};
+  private Receiver receiver = (from, datagram, salt) -> {};
+  private ToLongFunction<String> enrolledSalts = source -> 0;
 
   /**
    * Binds the port. Datagrams wait in the socket until {@link #start}.
@@ -49,7 +57,12 @@ public final class UdpPort implements DatagramPort {
     codec =
         zoneKeys == null
             ? PacketCodec.plain(this::transmit)
-            : PacketCodec.atRelay(zoneKeys, MAX_SOURCES, Clock.SYSTEM, this::transmit);
+            : PacketCodec.atRelay(
+                zoneKeys,
+                source -> enrolledSalts.applyAsLong(source),
+                MAX_SOURCES,
+                Clock.SYSTEM,
+                this::transmit);
     malformedInput = loops.malformedInput();
     try {
       socket = new UdpSocket(listen, runner);
@@ -70,7 +83,13 @@ public final class UdpPort implements DatagramPort {
 
   /** Begins to deliver datagrams. Call it on the loop. */
   public void start(BiConsumer<InetSocketAddress, Datagram> started) {
+    start((from, datagram, salt) -> started.accept(from, datagram), source -> 0);
+  }
+
+  /** Begins to deliver datagrams to a relay, which knows the salt of each enrolled source's key. */
+  public void start(Receiver started, ToLongFunction<String> salts) {
     receiver = started;
+    enrolledSalts = salts;
     socket.start(this::receive);
   }
 
@@ -108,7 +127,7 @@ public final class UdpPort implements DatagramPort {
           datagram instanceof Report || datagram instanceof Fragment || datagram instanceof Move;
       traffic.received(bytes.limit(), carriesValue ? 1 : 0);
       if (datagram != null) {
-        receiver.accept(from, datagram);
+        receiver.onDatagram(from, datagram, PacketCodec.claimedSalt(bytes));
       }
     } catch (RuntimeException e) {
       malformedInput.note(from, e);

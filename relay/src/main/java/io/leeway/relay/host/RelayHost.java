@@ -133,7 +133,7 @@ public final class RelayHost implements AutoCloseable {
     supervisor = relay;
     links.start(relay);
     port.serveJoins(new ServedZone(relay, credentials));
-    port.start(relay::onDatagram);
+    port.start(relay::onDatagram, relay::saltOf);
     runner.start(() -> poll(relay));
     return this;
   }

@@ -37,8 +37,12 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     this.relay = newRelay.get();
   }
 
-  void onDatagram(InetSocketAddress from, Datagram datagram) {
-    deliver(running -> running.onDatagram(from, datagram));
+  void onDatagram(InetSocketAddress from, Datagram datagram, long salt) {
+    deliver(running -> running.onDatagram(from, datagram, salt));
+  }
+
+  long saltOf(String source) {
+    return relay == null ? 0 : relay.saltOf(source);
   }
 
   @Nullable SourceStatus statusOf(String source) {

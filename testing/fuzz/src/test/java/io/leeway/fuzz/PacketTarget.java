@@ -21,6 +21,7 @@ final class PacketTarget implements Target {
   private final PacketCodec relay =
       PacketCodec.atRelay(
           () -> zoneKeys,
+          id -> 0,
           1,
           Clock.SYSTEM,
           (to, packet) -> {

@@ -14,9 +14,13 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
-/** A source on the roster. */
+/**
+ * A source on the roster.
+ *
+ * @param salt that of the key that it enrolled with, or 0 if that key has none
+ */
 public record Member(
-    String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics) {
+    String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics, long salt) {
 
   public Member {
     Names.checkSource(id, labels);
@@ -26,12 +30,16 @@ public record Member(
     labels = Collections.unmodifiableSortedMap(shared);
   }
 
+  public Member(String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics) {
+    this(id, labels, limits, metrics, 0);
+  }
+
   public Member(String id, SortedMap<String, String> labels) {
     this(id, labels, Limits.NONE, MemberMetrics.ANY);
   }
 
   public Member withMetrics(MemberMetrics others) {
-    return new Member(id, labels, limits, others);
+    return new Member(id, labels, limits, others, salt);
   }
 
   /** Gives it these labels. It keeps its others, in order of name, for as long as there is room. */
@@ -43,7 +51,7 @@ public record Member(
             both.putIfAbsent(name, value);
           }
         });
-    return new Member(id, both, limits, metrics);
+    return new Member(id, both, limits, metrics, salt);
   }
 
   /** What is assumed of its value while it is missing: the metric's range, up to its own limit. */
@@ -59,11 +67,14 @@ public record Member(
 
   /**
    * Lets a relay notice that an agent is not as it was enrolled, without holding the roster. It
-   * covers only what the agent declares.
+   * covers only what the agent declares, and its salt.
    */
   public long fingerprint() {
     WireWriter out = new WireWriter();
     limits.write(out.text(id).labels(labels).flag(metrics.open()).texts(metrics.declared()));
+    if (salt != 0) {
+      out.unsigned(salt);
+    }
     CRC32C checksum = new CRC32C();
     checksum.update(out.toBytes());
     return checksum.getValue();
@@ -72,11 +83,19 @@ public record Member(
   public void write(WireWriter out) {
     limits.write(out.text(id).labels(labels));
     metrics.write(out);
+    if (out.version() >= Versions.V6) {
+      out.unsigned(salt);
+    }
   }
 
   public static Member read(WireReader in) {
     return in.version() >= Versions.BASELINE
-        ? new Member(in.text(), in.labels(), Limits.read(in), MemberMetrics.read(in))
+        ? new Member(
+            in.text(),
+            in.labels(),
+            Limits.read(in),
+            MemberMetrics.read(in),
+            in.version() >= Versions.V6 ? in.unsigned() : 0)
         : new Member(in.text(), in.labels());
   }
 }

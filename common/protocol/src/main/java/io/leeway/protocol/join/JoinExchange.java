@@ -53,7 +53,8 @@ public final class JoinExchange {
             NONCES.nextLong(),
             credential.token(),
             credential.rotationStep(),
-            keyPair == null ? null : keyPair.getPublic().getEncoded());
+            keyPair == null ? null : keyPair.getPublic().getEncoded(),
+            credential.salt());
     this.request = Envelope.seal(Envelope.REQUEST, fields::write, credential.secret());
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param nonce makes each request's tag, which the reply repeats, differ from all others
  * @param token null if the request is authenticated with the source's own key
  * @param publicKey what to encrypt keys to, or null if none are wanted
+ * @param salt that of the source's own key. It is left out if it is 0, as version 5 expects
  */
 record JoinRequest(
     String source,
@@ -19,7 +20,8 @@ record JoinRequest(
     long nonce,
     JoinToken.@Nullable Claims token,
     int rotationStep,
-    byte @Nullable [] publicKey) {
+    byte @Nullable [] publicKey,
+    long salt) {
 
   /** More than the longest reply, so that a relay never sends more than it was sent. */
   private static final int PADDING_BYTES = 400;
@@ -32,6 +34,9 @@ record JoinRequest(
     out.bytes(new byte[PADDING_BYTES]).text(source).labels(labels).fixed64(nonce);
     out.optional(token, JoinToken.Claims::write).unsigned(rotationStep);
     out.optional(publicKey, (key, o) -> o.bytes(key));
+    if (salt != 0) {
+      out.unsigned(salt);
+    }
   }
 
   static JoinRequest read(WireReader in) {
@@ -42,6 +47,7 @@ record JoinRequest(
         in.fixed64(),
         in.optional(JoinToken.Claims::read),
         in.index(),
-        in.optional(WireReader::bytes));
+        in.optional(WireReader::bytes),
+        in.hasRemaining() ? in.unsigned() : 0);
   }
 }

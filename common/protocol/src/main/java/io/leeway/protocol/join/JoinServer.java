@@ -10,6 +10,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,11 @@ public final class JoinServer {
 
   /** A stranger can aim these at any address, by forging the sender's. */
   static final int REFUSALS_PER_SECOND = 100;
+
+  private static final SecureRandom SALTS = new SecureRandom();
+
+  /** A salt is less than this, so that any reader of a backup's JSON keeps it exactly. */
+  private static final long SALT_LIMIT = 1L << 53;
 
   /** What the relay knows of its zone. */
   public interface Zone {
@@ -90,7 +96,9 @@ public final class JoinServer {
       return token == null ? List.of(Credential.NONE.secret()) : List.of();
     }
     if (token == null) {
-      return keys.forSource(request.source()).keys().stream().map(KeyRing.Key::secret).toList();
+      return keys.forSource(request.source(), request.salt()).keys().stream()
+          .map(KeyRing.Key::secret)
+          .toList();
     }
     boolean forAnother = token.source() != null && !token.source().equals(request.source());
     return forAnother ? List.of() : token.secrets(keys);
@@ -101,6 +109,9 @@ public final class JoinServer {
     SourceStatus status = zone.statusOf(request.source());
     if (status == null) {
       return new JoinReply(tag, Verdict.NO_COORDINATOR, "", null);
+    }
+    if (!status.admits(request.salt())) {
+      return new JoinReply(tag, Verdict.WRONG_KEY, "", null);
     }
     String refusedLabel = zone.refusedLabel(request.labels()).orElse("");
     Verdict verdict = judge(request.token(), status, refusedLabel);
@@ -113,11 +124,24 @@ public final class JoinServer {
     if (!(joining ? joins : renewals).tryTake(request.source(), clock.monotonicUs())) {
       return new JoinReply(tag, Verdict.BUSY, "", null);
     }
-    EncryptedKeys granted = EncryptedKeys.encrypt(keys.forSource(request.source()), publicKey, tag);
+    KeyRing ring = keys.forSource(request.source(), saltToGrant(request, status));
+    EncryptedKeys granted = EncryptedKeys.encrypt(ring, publicKey, tag);
     if (joining) {
       LOG.log(Level.INFO, "Gave {0} at {1} its key, for a join token", request.source(), from);
     }
     return new JoinReply(tag, verdict, label, granted);
+  }
+
+  /**
+   * No two requests with a token for any id get the same key, so a thief cannot fetch the one that
+   * a server will get later. A renewed key keeps its salt.
+   */
+  private static long saltToGrant(JoinRequest request, SourceStatus status) {
+    JoinToken.Claims token = request.token();
+    if (token == null) {
+      return request.salt();
+    }
+    return token.isSalted() && status.recordsSalts() ? SALTS.nextLong(1, SALT_LIMIT) : 0;
   }
 
   private static Verdict judge(

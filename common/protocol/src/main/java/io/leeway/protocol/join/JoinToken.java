@@ -26,8 +26,18 @@ public record JoinToken(Claims claims, SecretKey secret) {
    * What a token allows.
    *
    * @param source the one id that it is for, which may be in use; null for any id that is not
+   * @param isSalted whether each key that it fetches has a salt of its own. That is so of every
+   *     token for any id, unless version 5 made it
    */
-  public record Claims(long expiresAtSeconds, @Nullable String source) {
+  public record Claims(long expiresAtSeconds, @Nullable String source, boolean isSalted) {
+    private static final int ANY_ID = 0;
+    private static final int ONE_ID = 1;
+    private static final int ANY_ID_SALTED = 2;
+
+    public Claims(long expiresAtSeconds, @Nullable String source) {
+      this(expiresAtSeconds, source, source == null);
+    }
+
     public Claims {
       if (source != null) {
         Names.checkText("source id", source);
@@ -41,17 +51,24 @@ public record JoinToken(Claims claims, SecretKey secret) {
     List<SecretKey> secrets(KeyRing zoneKeys) {
       String scope =
           source == null ? "" : " " + zoneKeys.revocations().getOrDefault(source, 0) + " " + source;
-      return zoneKeys.keys().stream()
-          .map(key -> key.derive("join " + expiresAtSeconds + scope).secret())
-          .toList();
+      String purpose = (isSalted ? "join salted " : "join ") + expiresAtSeconds + scope;
+      return zoneKeys.keys().stream().map(key -> key.derive(purpose).secret()).toList();
     }
 
     void write(WireWriter out) {
-      out.unsigned(expiresAtSeconds).optional(source, (id, o) -> o.text(id));
+      out.unsigned(expiresAtSeconds);
+      if (source == null) {
+        out.octet(isSalted ? ANY_ID_SALTED : ANY_ID);
+      } else {
+        out.octet(ONE_ID).text(source);
+      }
     }
 
     static Claims read(WireReader in) {
-      return new Claims(in.unsigned(), in.optional(WireReader::text));
+      long expiresAtSeconds = in.unsigned();
+      int kind = in.octet();
+      WireReader.require(kind <= ANY_ID_SALTED, "an unknown kind of token");
+      return new Claims(expiresAtSeconds, kind == ONE_ID ? in.text() : null, kind == ANY_ID_SALTED);
     }
   }
 

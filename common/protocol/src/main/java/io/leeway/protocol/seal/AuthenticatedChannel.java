@@ -10,7 +10,8 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,8 @@ final class AuthenticatedChannel implements PacketCodec {
 
   private final Side side;
   private final String source;
-  private final Supplier<KeyRing> keys;
+  private final LongFunction<KeyRing> keysBySalt;
+  private final LongSupplier expectedSalt;
   private final Clock clock;
   private final Socket socket;
 
@@ -49,12 +51,24 @@ final class AuthenticatedChannel implements PacketCodec {
   /** This end's nonce in the next session. Nothing has been accepted under it. */
   private long offer = NONCES.nextLong();
 
+  /**
+   * Creates one end.
+   *
+   * @param keysBySalt derives a relay's keys. A source has one ring, whatever salt is asked for
+   * @param expectedSalt that of the key to try with a peer that has not been heard
+   */
   AuthenticatedChannel(
-      Side side, String source, Supplier<KeyRing> keys, Clock clock, Socket socket) {
+      Side side,
+      String source,
+      LongFunction<KeyRing> keysBySalt,
+      LongSupplier expectedSalt,
+      Clock clock,
+      Socket socket) {
     this.clock = clock;
     this.side = side;
     this.source = source;
-    this.keys = keys;
+    this.keysBySalt = keysBySalt;
+    this.expectedSalt = expectedSalt;
     this.socket = socket;
   }
 
@@ -63,20 +77,21 @@ final class AuthenticatedChannel implements PacketCodec {
     codec
         .encode(to, datagram)
         .map(body -> new SentDatagram(body, clock.monotonicUs(), 0))
-        .ifPresent(sent -> transmit(to, sessionWith(to).next(sent)));
+        .ifPresent(sent -> transmit(sessionWith(to), sent));
   }
 
   @Override
   public @Nullable Datagram receive(InetSocketAddress from, ByteBuffer bytes) {
-    Packet packet = Packet.open(bytes, side, keys.get());
+    KeyRing keys = keysBySalt.apply(Packet.claimedSalt(bytes));
+    Packet packet = Packet.open(bytes, side, keys);
     if (packet.isChallenge()) {
-      onChallenge(packet);
+      onChallenge(packet, keys.salt());
       return null;
     }
-    Session session = sessionOf(packet, from);
+    Session session = sessionOf(packet, from, keys.salt());
     if (session == null) {
       require(replayCache.note(packet.senderNonce(), packet.number()), REPEATED);
-      transmit(from, Packet.challenge(offer, packet.senderNonce(), source));
+      socket.send(from, Packet.challenge(offer, packet.senderNonce(), source).seal(side, keys));
       return null;
     }
     session.take(packet.number());
@@ -86,20 +101,20 @@ final class AuthenticatedChannel implements PacketCodec {
   }
 
   /** A challenge ends the session that it names, so it has an effect only once. */
-  private void onChallenge(Packet challenge) {
-    Session refused = withOwnNonce(challenge.receiverNonce());
+  private void onChallenge(Packet challenge, long salt) {
+    Session refused = withOwnNonce(challenge.receiverNonce(), salt);
     SentDatagram sent = refused == null ? null : refused.last();
     if (refused != null && sent != null && sent.mayBeResent(clock.monotonicUs())) {
-      transmit(refused.peer(), begin(challenge.senderNonce(), refused.peer()).next(sent.resent()));
+      transmit(begin(challenge.senderNonce(), refused.peer(), salt), sent.resent());
     }
   }
 
   /** Null if the sender must first answer a challenge at this address. */
-  private @Nullable Session sessionOf(Packet packet, InetSocketAddress from) {
+  private @Nullable Session sessionOf(Packet packet, InetSocketAddress from, long salt) {
     if (packet.receiverNonce() == offer) {
-      return begin(packet.senderNonce(), from);
+      return begin(packet.senderNonce(), from, salt);
     }
-    Session session = withOwnNonce(packet.receiverNonce());
+    Session session = withOwnNonce(packet.receiverNonce(), salt);
     if (session == null || session.peerNonce() != packet.senderNonce()) {
       return null;
     }
@@ -107,29 +122,38 @@ final class AuthenticatedChannel implements PacketCodec {
     return session.peer().equals(from) ? session : null;
   }
 
-  private @Nullable Session withOwnNonce(long ownNonce) {
+  private @Nullable Session withOwnNonce(long ownNonce, long salt) {
     for (Session session : sessions) {
-      if (session.ownNonce() == ownNonce) {
+      if (session.ownNonce() == ownNonce && session.salt() == salt) {
         return session;
       }
     }
     return null;
   }
 
-  /** For a new peer, starts a session that the peer does not know and will challenge. */
+  /**
+   * For a new peer, or once this end has a key with another salt, starts a session that the peer
+   * does not know and will challenge.
+   */
   private Session sessionWith(InetSocketAddress peer) {
     for (Session session : sessions) {
-      if (session.peer().equals(peer)) {
+      if (session.peer().equals(peer) && isUsable(session)) {
         sessions.remove(session);
         sessions.add(session);
         return session;
       }
     }
-    return add(new Session(NONCES.nextLong(), 0, peer));
+    return add(new Session(NONCES.nextLong(), 0, peer, expectedSalt.getAsLong()));
   }
 
-  private Session begin(long peerNonce, InetSocketAddress peer) {
-    Session session = new Session(offer, peerNonce, peer);
+  /** A relay's first guess at a salt stands only for as long as it would guess the same. */
+  private boolean isUsable(Session session) {
+    return (side == Side.RELAY && session.peerNonce() != 0)
+        || session.salt() == expectedSalt.getAsLong();
+  }
+
+  private Session begin(long peerNonce, InetSocketAddress peer, long salt) {
+    Session session = new Session(offer, peerNonce, peer, salt);
     offer = NONCES.nextLong();
     return add(session);
   }
@@ -153,7 +177,7 @@ final class AuthenticatedChannel implements PacketCodec {
     }
   }
 
-  private void transmit(InetSocketAddress to, Packet packet) {
-    socket.send(to, packet.seal(side, keys.get()));
+  private void transmit(Session session, SentDatagram sent) {
+    socket.send(session.peer(), session.next(sent).seal(side, keysBySalt.apply(session.salt())));
   }
 }

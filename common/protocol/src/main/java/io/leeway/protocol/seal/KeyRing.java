@@ -26,15 +26,18 @@ import javax.crypto.spec.SecretKeySpec;
  * be accepted everywhere before it is used anywhere.
  *
  * <p>As text, each key is a line with its generation, its 32 bytes in base64 and its expiry. Each
- * revocation is a line {@code revoked COUNT ID}.
+ * revocation is a line {@code revoked COUNT ID}, and a salt is a line {@code salt NUMBER}.
  *
  * @param revocations in a zone's ring, how often the key of each source has been revoked
+ * @param salt in a source's ring, what makes it differ from every other ring that a join token has
+ *     fetched for the same id. It is no secret, and is 0 in a ring that was made for a named id
  */
-public record KeyRing(List<Key> keys, Map<String, Integer> revocations) {
+public record KeyRing(List<Key> keys, Map<String, Integer> revocations, long salt) {
   private static final int KEY_BYTES = 32;
   private static final Pattern KEY_LINE =
       Pattern.compile("(\\d{1,8}) ([A-Za-z0-9+/]{43}=)(?: (\\S+))?");
   private static final Pattern REVOCATION_LINE = Pattern.compile("revoked (\\d{1,9}) (.+)");
+  private static final Pattern SALT_LINE = Pattern.compile("salt (\\d{1,18})");
   private static final String NOT_A_KEY = "this is not a key that 'leeway keys' made";
 
   /** A forged packet is tried against each. */
@@ -93,7 +96,7 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations) {
   }
 
   public KeyRing(List<Key> keys) {
-    this(keys, Map.of());
+    this(keys, Map.of(), 0);
   }
 
   public KeyRing {
@@ -111,15 +114,19 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations) {
   public static KeyRing parse(String text) {
     List<Key> keys = new ArrayList<>();
     Map<String, Integer> revocations = new HashMap<>();
+    long salt = 0;
     for (String line : text.lines().filter(line -> !line.isBlank()).toList()) {
       Matcher revocation = REVOCATION_LINE.matcher(line);
-      if (revocation.matches()) {
+      Matcher salted = SALT_LINE.matcher(line.strip());
+      if (salted.matches()) {
+        salt = Long.parseLong(salted.group(1));
+      } else if (revocation.matches()) {
         revocations.put(revocation.group(2), Integer.valueOf(revocation.group(1)));
       } else {
         keys.add(Key.parse(line.strip()));
       }
     }
-    return new KeyRing(keys, revocations);
+    return new KeyRing(keys, revocations, salt);
   }
 
   /** The key that seals. */
@@ -141,9 +148,15 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations) {
    * From a zone's keys, those of one of its sources. They reveal nothing about other sources' keys.
    */
   public KeyRing forSource(String id) {
+    return forSource(id, 0);
+  }
+
+  /** Returns a source's keys with this salt, which reveal nothing about those with any other. */
+  public KeyRing forSource(String id, long sourceSalt) {
     Integer revoked = revocations.get(id);
     String purpose = revoked == null ? "source " + id : "reissue " + revoked + " " + id;
-    return new KeyRing(keys.stream().map(key -> key.derive(purpose)).toList());
+    String salted = sourceSalt == 0 ? purpose : "salt " + sourceSalt + " " + purpose;
+    return new KeyRing(keys.stream().map(key -> key.derive(salted)).toList(), Map.of(), sourceSalt);
   }
 
   /** A zone's ring in which this source has new keys, and every other has the same as before. */
@@ -151,15 +164,15 @@ public record KeyRing(List<Key> keys, Map<String, Integer> revocations) {
     Names.checkText("source id", source);
     Map<String, Integer> more = new HashMap<>(revocations);
     more.merge(source, 1, Integer::sum);
-    return new KeyRing(keys, more);
+    return new KeyRing(keys, more, salt);
   }
 
   /**
    * The secret text that {@link #parse} reads. The keys are last, so no part of it is a ring that
-   * lacks a revocation.
+   * lacks a revocation or its salt.
    */
   public String text() {
-    StringBuilder text = new StringBuilder();
+    StringBuilder text = new StringBuilder(salt == 0 ? "" : "salt " + salt + "\n");
     new TreeMap<>(revocations)
         .forEach((source, count) -> text.append("revoked " + count + " " + source + "\n"));
     return text + keys.stream().map(Key::line).collect(joining());

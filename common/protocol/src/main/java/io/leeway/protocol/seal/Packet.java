@@ -16,11 +16,13 @@ import java.util.Arrays;
  *
  * <pre>
  * | 0x80 + side (1) | sender's nonce (8) | receiver's nonce (8) | number (8) | body | tag (16) |
+ * | 0x82 + side (1) | sender's nonce (8) | receiver's nonce (8) | number (8) | body | salt (8) | tag (16) |
  * </pre>
  *
- * The tag is the first half of the HMAC-SHA-256 of all that is before it. The body is an encoded
- * datagram, which begins with a header and then its source's id. A challenge has the number 0, and
- * a body of a zeroed header and the id, so it is never longer than the packet that it answers.
+ * The second form is for a key with a {@linkplain KeyRing#salt salt}. The tag is the first half of
+ * the HMAC-SHA-256 of all that is before it. The body is an encoded datagram, which begins with a
+ * header and then its source's id. A challenge has the number 0, and a body of a zeroed header and
+ * the id, so it is never longer than the packet that it answers.
  *
  * @param number counts the sender's packets in this session, from 1
  */
@@ -30,6 +32,8 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
 
   /** No version of a plain datagram has this bit. */
   private static final int SEALED = 0x80;
+
+  private static final int SALTED = 0x02;
 
   private static final int BYTES_BEFORE_ID = MessageCodec.HEADER_BYTES;
 
@@ -43,15 +47,17 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
   }
 
   byte[] seal(Side sender, KeyRing keys) {
-    ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.remaining() + TAG_BYTES);
-    out.put(mark(sender)).putLong(senderNonce).putLong(receiverNonce).putLong(number);
+    ByteBuffer out =
+        ByteBuffer.allocate(HEADER_BYTES + body.remaining() + saltBytes(keys) + TAG_BYTES);
+    out.put(mark(sender, keys)).putLong(senderNonce).putLong(receiverNonce).putLong(number);
     out.put(body.duplicate());
+    if (keys.salt() != 0) {
+      out.putLong(keys.salt());
+    }
     return out.put(tag(keys.inUse(), out.slice(0, out.position()))).array();
   }
 
-  /**
-   * The id that sealed or plain bytes claim, which is all that is read before the tag is checked.
-   */
+  /** Returns the id that sealed or plain bytes claim. The tag has not been checked. */
   static String claimedSource(ByteBuffer bytes) {
     int lengthAt = (isSealed(bytes) ? HEADER_BYTES : 0) + BYTES_BEFORE_ID;
     require(lengthAt < bytes.limit(), "it is too short");
@@ -64,6 +70,16 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     return new String(id, UTF_8);
   }
 
+  /** Returns the salt of the key that the bytes claim to be sealed with, or 0 if there is none. */
+  static long claimedSalt(ByteBuffer bytes) {
+    if (!isSealed(bytes) || (bytes.get(0) & SALTED) == 0) {
+      return 0;
+    }
+    int saltAt = bytes.limit() - TAG_BYTES - Long.BYTES;
+    require(saltAt > HEADER_BYTES, "it is too short");
+    return bytes.getLong(saltAt);
+  }
+
   static boolean isSealed(ByteBuffer bytes) {
     return bytes.limit() > 0 && (bytes.get(0) & SEALED) != 0;
   }
@@ -71,14 +87,16 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
   /** Throws unless the other end sealed these bytes with one of the keys. */
   static Packet open(ByteBuffer bytes, Side receiver, KeyRing keys) {
     int tagAt = bytes.limit() - TAG_BYTES;
-    require(isSealed(bytes) && tagAt > HEADER_BYTES, "it is not sealed, so its sender has no key");
+    int bodyEnd = tagAt - saltBytes(keys);
+    require(
+        isSealed(bytes) && bodyEnd > HEADER_BYTES, "it is not sealed, so its sender has no key");
     Side sender = receiver == Side.RELAY ? Side.SOURCE : Side.RELAY;
-    require(bytes.get(0) == mark(sender), "it was not sealed for this end");
+    require(bytes.get(0) == mark(sender, keys), "it was not sealed for this end");
     byte[] claimed = new byte[TAG_BYTES];
     bytes.get(tagAt, claimed);
     for (KeyRing.Key key : keys.keys()) {
       if (MessageDigest.isEqual(claimed, tag(key, bytes.slice(0, tagAt)))) {
-        ByteBuffer fields = bytes.slice(1, tagAt - 1);
+        ByteBuffer fields = bytes.slice(1, bodyEnd - 1);
         Packet packet =
             new Packet(fields.getLong(), fields.getLong(), fields.getLong(), fields.slice());
         require(packet.number >= 0, "its number is negative");
@@ -88,8 +106,12 @@ record Packet(long senderNonce, long receiverNonce, long number, ByteBuffer body
     throw new MalformedMessageException("it is forged, or sealed with the wrong key");
   }
 
-  private static byte mark(Side sender) {
-    return (byte) (SEALED | sender.ordinal());
+  private static byte mark(Side sender, KeyRing keys) {
+    return (byte) (SEALED | (keys.salt() == 0 ? 0 : SALTED) | sender.ordinal());
+  }
+
+  private static int saltBytes(KeyRing keys) {
+    return keys.salt() == 0 ? 0 : Long.BYTES;
   }
 
   private static byte[] tag(KeyRing.Key key, ByteBuffer covered) {

@@ -10,6 +10,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns datagrams into packets and back. It belongs to its socket's thread. */
@@ -28,12 +29,22 @@ public interface PacketCodec extends DatagramPort {
   @Nullable Datagram receive(InetSocketAddress from, ByteBuffer packet);
 
   static PacketCodec atSource(String id, Supplier<KeyRing> sourceKeys, Clock clock, Socket socket) {
-    return new AuthenticatedChannel(Side.SOURCE, id, sourceKeys, clock, socket);
+    return new AuthenticatedChannel(
+        Side.SOURCE, id, salt -> sourceKeys.get(), () -> sourceKeys.get().salt(), clock, socket);
   }
 
+  /**
+   * Opens the packets of every key of a source, whatever its salt.
+   *
+   * @param enrolledSalts by id, the salts of the keys to seal with until a source has been heard
+   */
   static PacketCodec atRelay(
-      Supplier<KeyRing> zoneKeys, int maxSources, Clock clock, Socket socket) {
-    return new ZonePacketCodec(zoneKeys, maxSources, clock, socket);
+      Supplier<KeyRing> zoneKeys,
+      ToLongFunction<String> enrolledSalts,
+      int maxSources,
+      Clock clock,
+      Socket socket) {
+    return new ZonePacketCodec(zoneKeys, enrolledSalts, maxSources, clock, socket);
   }
 
   /** No authentication: accepts datagrams from anyone. */
@@ -56,5 +67,10 @@ public interface PacketCodec extends DatagramPort {
   /** The source that a packet names, unverified. For a socket that several sources share. */
   static String claimedSource(ByteBuffer packet) {
     return Packet.claimedSource(packet);
+  }
+
+  /** Returns the salt that a packet names. Once the packet has been opened, it is its key's. */
+  static long claimedSalt(ByteBuffer packet) {
+    return Packet.claimedSalt(packet);
   }
 }

@@ -9,14 +9,16 @@ final class Session {
   private final long ownNonce;
   private final long peerNonce;
   private final InetSocketAddress peer;
+  private final long salt;
   private long sent;
   private @Nullable SentDatagram last;
   private final ReplayWindow received = new ReplayWindow(Long.SIZE);
 
-  Session(long ownNonce, long peerNonce, InetSocketAddress peer) {
+  Session(long ownNonce, long peerNonce, InetSocketAddress peer, long salt) {
     this.ownNonce = ownNonce;
     this.peerNonce = peerNonce;
     this.peer = peer;
+    this.salt = salt;
   }
 
   long ownNonce() {
@@ -29,6 +31,11 @@ final class Session {
 
   InetSocketAddress peer() {
     return peer;
+  }
+
+  /** Returns the salt of the key that its packets are sealed with. */
+  long salt() {
+    return salt;
   }
 
   long highest() {

@@ -18,10 +18,14 @@ public final class SourceKeys implements Supplier<KeyRing> {
 
   @Override
   public KeyRing get() {
+    return withSalt(0);
+  }
+
+  KeyRing withSalt(long salt) {
     KeyRing latest = zoneKeys.get();
-    if (latest != derivedFrom) {
+    if (latest != derivedFrom || salt != derived.salt()) {
       derivedFrom = latest;
-      derived = latest.forSource(source);
+      derived = latest.forSource(source, salt);
     }
     return derived;
   }

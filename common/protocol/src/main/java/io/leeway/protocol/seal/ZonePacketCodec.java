@@ -7,11 +7,13 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A relay's authenticated channels, one for each source of its zone. */
 final class ZonePacketCodec implements PacketCodec {
   private final Supplier<KeyRing> zoneKeys;
+  private final ToLongFunction<String> enrolledSalts;
   private final Clock clock;
   private final Socket socket;
   private final int maxSources;
@@ -19,9 +21,15 @@ final class ZonePacketCodec implements PacketCodec {
   /** Least recently used first. Evicting one only costs that source a challenge. */
   private final Map<String, AuthenticatedChannel> bySource = new LinkedHashMap<>(16, 0.75f, true);
 
-  ZonePacketCodec(Supplier<KeyRing> zoneKeys, int maxSources, Clock clock, Socket socket) {
+  ZonePacketCodec(
+      Supplier<KeyRing> zoneKeys,
+      ToLongFunction<String> enrolledSalts,
+      int maxSources,
+      Clock clock,
+      Socket socket) {
     this.clock = clock;
     this.zoneKeys = zoneKeys;
+    this.enrolledSalts = enrolledSalts;
     this.maxSources = maxSources;
     this.socket = socket;
   }
@@ -40,7 +48,7 @@ final class ZonePacketCodec implements PacketCodec {
       return known.receive(from, bytes);
     }
     // Checked before anything is kept, so that forgeries take up no room.
-    Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source));
+    Packet.open(bytes, Side.RELAY, zoneKeys.get().forSource(source, Packet.claimedSalt(bytes)));
     return addChannel(source).receive(from, bytes);
   }
 
@@ -54,7 +62,12 @@ final class ZonePacketCodec implements PacketCodec {
     }
     AuthenticatedChannel channel =
         new AuthenticatedChannel(
-            Side.RELAY, source, new SourceKeys(zoneKeys, source), clock, socket);
+            Side.RELAY,
+            source,
+            new SourceKeys(zoneKeys, source)::withSalt,
+            () -> enrolledSalts.applyAsLong(source),
+            clock,
+            socket);
     bySource.put(source, channel);
     return channel;
   }

@@ -59,6 +59,8 @@ class PacketCodecTest {
   void theLargestDatagramFitsAnIpv6Packet() {
     Packet largest = new Packet(1, 2, 3, ByteBuffer.allocate(Datagram.MAX_BYTES));
     assertThat(40 + 8 + largest.seal(Side.SOURCE, zone).length).isLessThanOrEqualTo(1_500);
+    assertThat(40 + 8 + largest.seal(Side.SOURCE, zone.forSource("s1", 7)).length)
+        .isLessThanOrEqualTo(1_500);
   }
 
   @Test

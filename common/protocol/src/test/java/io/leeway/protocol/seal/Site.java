@@ -48,6 +48,7 @@ final class Site implements Clock {
   }
 
   long nowUs;
+  long enrolledSalt;
   final List<Flight> recording = new ArrayList<>();
   final Deque<Flight> inFlight = new ArrayDeque<>();
   private final Map<InetSocketAddress, Host> hosts = new HashMap<>();
@@ -67,7 +68,9 @@ final class Site implements Clock {
   }
 
   Host relay(int port, Supplier<KeyRing> zoneKeys) {
-    return new Host(port, socket -> PacketCodec.atRelay(zoneKeys, MAX_SOURCES, this, socket));
+    return new Host(
+        port,
+        socket -> PacketCodec.atRelay(zoneKeys, id -> enrolledSalt, MAX_SOURCES, this, socket));
   }
 
   Host agent(int port, String id, Supplier<KeyRing> keys) {

@@ -105,7 +105,7 @@ public final class Authority {
           KeyRing before = zoneKeys(zone);
           int newest = before.keys().stream().mapToInt(KeyRing.Key::generation).max().orElseThrow();
           saveZoneKeys(
-              zone, new KeyRing(List.of(KeyRing.Key.random(newest + 1)), before.revocations()));
+              zone, new KeyRing(List.of(KeyRing.Key.random(newest + 1)), before.revocations(), 0));
         });
     return folder.zoneKey(zone);
   }
@@ -181,7 +181,7 @@ public final class Authority {
     KeyRing before = zoneKeys(zone);
     List<KeyRing.Key> keys =
         step.apply(before.keys(), KeyRing.Key::generation, KeyRing.Key::random);
-    saveZoneKeys(zone, new KeyRing(keys, before.revocations()));
+    saveZoneKeys(zone, new KeyRing(keys, before.revocations(), 0));
   }
 
   private void applyToCertificates(Rotation step) throws IOException {

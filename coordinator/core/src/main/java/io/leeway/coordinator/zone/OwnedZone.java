@@ -26,6 +26,7 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
+import io.leeway.protocol.wire.Versions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,7 @@ public final class OwnedZone {
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
   private Timetable timetable = Timetable.DEFAULT;
+  private boolean recordsSalts;
 
   private long sessionBeganAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
@@ -228,7 +230,8 @@ public final class OwnedZone {
    *
    * @return whether a new session has begun
    */
-  boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
+  boolean assign(
+      Zone zone, List<Metric> metrics, Timetable newTimetable, int catalogVersion, long nowUs) {
     choice.choose(nowUs);
     if (choice.active() != active) {
       active = choice.active();
@@ -241,11 +244,13 @@ public final class OwnedZone {
         relaySession == null
             || relaySession.zone().version() != zone.version()
             || !relaySession.metrics().equals(metrics)
-            || !timetable.equals(newTimetable);
+            || !timetable.equals(newTimetable)
+            || recordsSalts != (catalogVersion >= Versions.V6);
     if (begins) {
       relaySession =
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
+      recordsSalts = catalogVersion >= Versions.V6;
       sessionBeganAtUs = nowUs;
 
       assigned.clear();
@@ -306,9 +311,16 @@ public final class OwnedZone {
                         member.id(),
                         member.fingerprint(),
                         member.limits(),
-                        member.metrics().former().stream().filter(declared::contains).toList()))
+                        member.metrics().former().stream().filter(declared::contains).toList(),
+                        member.salt()))
             .toList();
     return new Assignment(
-        requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);
+        requireNonNull(relaySession).id(),
+        isActive,
+        timetable,
+        spreadUs,
+        metrics,
+        sources,
+        recordsSalts);
   }
 }

@@ -380,7 +380,8 @@ public final class RelayManager {
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       boolean began =
-          ownedZone.assign(zone, roster.metrics(), catalog.settings().timetable(), nowUs);
+          ownedZone.assign(
+              zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
         relaySessions.remove(ownedZone.number());

@@ -53,7 +53,7 @@ final class Backup {
     }
   }
 
-  /** Its limits and metrics may be left out. */
+  /** Its limits, metrics and salt may be left out. */
   static final class SavedSource {
     @JsonProperty final String id;
     @JsonProperty final SortedMap<String, String> labels;
@@ -65,6 +65,10 @@ final class Backup {
 
     /** Null if it may have any. */
     @JsonProperty @Nullable List<String> metrics;
+
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    long salt;
 
     @JsonCreator
     SavedSource(
@@ -79,6 +83,7 @@ final class Backup {
       this.labels = member.labels();
       this.limits = member.limits().byMetric();
       this.metrics = member.metrics().open() ? null : member.metrics().names();
+      this.salt = member.salt();
     }
 
     Member member() {
@@ -86,7 +91,8 @@ final class Backup {
           id,
           labels,
           Limits.of(limits),
-          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics));
+          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics),
+          salt);
     }
   }
 

@@ -14,6 +14,8 @@ import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.RandomCommands;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.Clock;
 import io.leeway.server.http.request.Json;
 import java.io.ByteArrayInputStream;
@@ -54,6 +56,17 @@ class RandomBackupsTest {
           .as("seed " + seed)
           .isEqualTo(withoutRevision(saved));
     }
+  }
+
+  @Test
+  void aRestoredSourceKeepsTheSaltOfItsKey() throws IOException {
+    Member salted = new Member("a", new TreeMap<>(), Limits.NONE, MemberMetrics.ANY, 1L << 52);
+    LoneReplica original = newCluster();
+    commit(original, new Command.Enrol("z", List.of(salted)), NOW_US);
+
+    Backup backup = Json.read(new ByteArrayInputStream(save(original)), Backup.class);
+
+    assertThat(backup.zones().get(0).members()).containsExactly(salted);
   }
 
   @Test
