@@ -57,7 +57,9 @@ class JoinTest {
       Files.delete(dir.resolve("join.token"));
       cluster.authority.rotateZone(ZONE, Rotation.ADD);
       cluster.authority.rotateZone(ZONE, Rotation.SWITCH);
-      KeyRing switched = KeyRing.parse(Files.readString(cluster.keys.zoneKey(ZONE))).forSource(ID);
+      KeyRing switched =
+          KeyRing.parse(Files.readString(cluster.keys.zoneKey(ZONE)))
+              .forSource(ID, ownKeys().salt());
       SourceConfig renewing = config(cluster, "own.key").build();
       await(
           () -> JoinClient.ask(renewing, Purpose.GET_KEYS).get(0).outcome(),
@@ -76,22 +78,35 @@ class JoinTest {
   }
 
   @Test
+  void aKeyThatWasFetchedBeforeItsServerEnrolledCannotSpeakForIt() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      SourceConfig.Builder thief = fetchAKeyAsAThief(cluster);
+      try (Agent ignored = startAndAwaitAnswer(cluster, 10)) {
+        assertThat(check(thief)).isEqualTo(Verdict.ID_IN_USE);
+      }
+      List<Answer> answers = new CopyOnWriteArrayList<>();
+      cluster.admin.watch(List.of("all"), answers::add);
+
+      try (Agent liar = Agent.start(thief.build())) {
+        liar.gauge(LOAD.name()).set(90);
+        await(() -> answers.stream().filter(JoinTest::lacksItsMember).count(), n -> n >= 4);
+      }
+
+      assertThat(answers)
+          .noneMatch(answer -> answer.bounded().filter(sum -> sum.lo() > 50).isPresent());
+      startAndAwaitAnswer(cluster, 20).close();
+    }
+  }
+
+  @Test
   void revokingAZoneShutsOutAKeyThatWasFetchedBeforeItsServerEnrolled() throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {
       cluster.admin.putQuery("all", "sum(load) within 1");
-      writeToken(cluster, null);
-      Path stolenToken = Files.copy(dir.resolve("join.token"), dir.resolve("stolen.token"));
-      SourceConfig.Builder thief =
-          config(cluster, "thief.key").keyFile(dir.resolve("thief.key"), stolenToken);
-      KeyRing fetched =
-          await(
-                  () -> JoinClient.ask(thief.build(), Purpose.GET_KEYS).get(0).outcome(),
-                  offer -> offer.keys() != null)
-              .keys();
-      Files.writeString(dir.resolve("thief.key"), requireNonNull(fetched).text());
+      SourceConfig.Builder thief = fetchAKeyAsAThief(cluster);
 
       try (Agent running = startAndAwaitAnswer(cluster, 10)) {
-        assertThat(check(thief)).isEqualTo(Verdict.ENROLLED);
+        assertThat(check(thief)).isEqualTo(Verdict.ID_IN_USE);
 
         cluster.authority.revokeZone(ZONE);
         writeToken(cluster, ID);
@@ -136,6 +151,24 @@ class JoinTest {
         answer.bounded().ifPresent(sum -> assertThat(1.0 * SOURCES).isBetween(sum.lo(), sum.hi()));
       }
     }
+  }
+
+  private SourceConfig.Builder fetchAKeyAsAThief(SecureCluster cluster) throws Exception {
+    writeToken(cluster, null);
+    Path stolenToken = Files.copy(dir.resolve("join.token"), dir.resolve("stolen.token"));
+    SourceConfig.Builder thief =
+        config(cluster, "thief.key").keyFile(dir.resolve("thief.key"), stolenToken);
+    KeyRing fetched =
+        await(
+                () -> JoinClient.ask(thief.build(), Purpose.GET_KEYS).get(0).outcome(),
+                offer -> offer.keys() != null)
+            .keys();
+    Files.writeString(dir.resolve("thief.key"), requireNonNull(fetched).text());
+    return thief;
+  }
+
+  private static boolean lacksItsMember(Answer answer) {
+    return answer.members() == 1 && answer.bounded().isEmpty();
   }
 
   private static JoinExchange exchange(String id, Credential credential) {

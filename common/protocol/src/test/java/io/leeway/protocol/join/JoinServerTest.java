@@ -22,9 +22,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What SECURITY.md says of join tokens and of renewal, under attack. */
 class JoinServerTest implements JoinServer.Zone, Clock {
@@ -40,10 +40,26 @@ class JoinServerTest implements JoinServer.Zone, Clock {
       new JoinServer(() -> zoneKeys, this, this, (to, packet) -> replies.add(packet));
   private boolean linked = true;
   private boolean active = true;
+  private boolean recordsSalts = true;
+  private long enrolledSalt;
   private long nowUs;
 
   @Test
   void aTokenGetsTheKeyOfANewId() {
+    KeyRing granted = requireNonNull(ask("new", token).keys());
+    assertThat(granted.salt()).isPositive();
+    assertThat(granted).isEqualTo(zoneKeys.forSource("new", granted.salt()));
+  }
+
+  @Test
+  void aTokenOfVersion5OrACatalogOfVersion5GivesAKeyWithNoSalt() {
+    JoinToken.Claims old = new JoinToken.Claims(EXPIRY_US / 1_000_000, null, false);
+    SecretKey secret = zoneKeys.inUse().derive("join " + old.expiresAtSeconds()).secret();
+    assertThat(ask("new", new Credential(secret, old, 0)).keys())
+        .isEqualTo(zoneKeys.forSource("new"));
+    assertRefused("new", new Credential(token.secret(), old, 0), Verdict.WRONG_KEY);
+
+    recordsSalts = false;
     assertThat(ask("new", token).keys()).isEqualTo(zoneKeys.forSource("new"));
   }
 
@@ -101,11 +117,26 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   }
 
   @Test
-  @ExpectedToFail("Bug 512: a join token fetches the key of a server that is yet to be added")
   void aKeyThatAThiefFetchedEarlyIsNotTheOneThatTheServerGets() {
     KeyRing stolen = ask("future", token).keys();
 
     assertThat(ask("future", token(zoneKeys, "future")).keys()).isNotNull().isNotEqualTo(stolen);
+    assertThat(ask("future", token).keys()).isNotNull().isNotEqualTo(stolen);
+  }
+
+  @Test
+  void onlyTheKeyThatAnIdEnrolledWithIsRenewed() {
+    KeyRing stolen = requireNonNull(ask("future", token).keys());
+    KeyRing own = requireNonNull(ask("future", token).keys());
+    enrolled.add("future");
+    enrolledSalt = own.salt();
+    zoneKeys = new KeyRing(List.of(zoneKeys.inUse(), KeyRing.Key.random(2)));
+
+    assertRefused("future", Credential.of(stolen).get(0), Verdict.WRONG_KEY);
+    KeyRing disguised = new KeyRing(stolen.keys(), Map.of(), own.salt());
+    assertRefused("future", Credential.of(disguised).get(0), Verdict.WRONG_KEY);
+    assertThat(ask("future", Credential.of(own).get(0)).keys())
+        .isEqualTo(zoneKeys.forSource("future", own.salt()));
   }
 
   @Test
@@ -218,7 +249,9 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     zoneKeys = new KeyRing(List.of(KeyRing.Key.random(99_999_998), KeyRing.Key.random(99_999_999)));
     EncryptedKeys keys =
         EncryptedKeys.encrypt(
-            zoneKeys, EncryptedKeys.newKeyPair().getPublic().getEncoded(), new byte[32]);
+            zoneKeys.forSource("s", 1L << 53),
+            EncryptedKeys.newKeyPair().getPublic().getEncoded(),
+            new byte[32]);
     JoinReply longest = new JoinReply(new byte[32], Verdict.ENROLLED, "x".repeat(100), keys);
     JoinExchange shortest = new JoinExchange("s", new TreeMap<>(), Credential.NONE, Purpose.CHECK);
     assertThat(Envelope.seal(Envelope.REPLY, longest::write, token.secret()).bytes())
@@ -262,7 +295,13 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   @Override
   public @Nullable SourceStatus statusOf(String source) {
     return linked
-        ? new SourceStatus(nowUs, active, enrolled.contains(source), reporting.contains(source))
+        ? new SourceStatus(
+            nowUs,
+            active,
+            enrolled.contains(source),
+            reporting.contains(source),
+            enrolledSalt,
+            recordsSalts)
         : null;
   }
 
