@@ -11,6 +11,10 @@ before the log, so a backup can always be restored.
 **Tests.** `RosterRequestFloodTest.anApplicationThatNoAgentCouldHaveMadeIsIgnored` and `aZoneWhoseSourcesShareNoNamesFillsUpSoonerAndHindersNoOther`.
 
 **Cost.** A zone of over 5,400 sources is measured once for each of its versions that meets an application. A zone whose servers share hardly any labels holds about 10,000
-of them and not 20,000, and the coordinator's log says so. The limit is for each zone, so the relays of many zones together can still take too much.
+of them and not 20,000, and the coordinator's log says so.
 
 **Attack.** A review checked that every hello of a real agent makes an application that is taken, and repeated the flood with a real relay. It found nothing.
+
+**Many zones together.** That limit was for each zone, so 32 zones could still fill a coordinator's 2 GB. Now, once the whole roster takes a sixth of the smallest coordinator's heap, a zone enrols more only while it has
+less than an equal share of another twelfth. `RosterRequestFloodTest.manyZonesTogetherCannotFillTheHeapAndASmallOneStillGrows` failed before. The cost is that honest zones above that share then enrol nobody either,
+until the made-up servers are retired or the heaps are raised. By this estimate 60,000 servers with ten labels each take about 45 MB, so they need heaps of 300 MB. A catalog member's heap is not known to coordinators, and was not tried with such a roster.

@@ -1,6 +1,8 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
@@ -9,11 +11,13 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Limits the heap that one zone's relays can take at every coordinator by enrolling sources. It
- * goes by the roster, so neither a restart nor a move of the zone gives a relay any more.
+ * Limits the heap that relays can take at every coordinator by enrolling sources, in one zone and
+ * in all together. It goes by the roster, so neither a restart nor a move of the zone gives a relay
+ * any more.
  */
 final class RosterLimits {
   /** The largest zone needs under half of this if its servers share their names and values. */
@@ -22,12 +26,21 @@ final class RosterLimits {
   /** No member that fits a hello takes more than this. */
   private static final long MAX_MEMBER_BYTES = 12 << 10;
 
+  /** The roster is crowded once it takes one part in so many of the smallest coordinator's heap. */
+  private static final int PARTS_OF_THE_HEAP = 6;
+
   private static final int MEMBER_BYTES = 250;
   private static final int MAP_ENTRY_BYTES = 40;
   private static final int REFERENCE_BYTES = 4;
   private static final int STRING_BYTES = 52;
 
   private final Map<Zone, Long> bytesByZone = new WeakHashMap<>();
+  private final Map<Roster, Long> bytesByRoster = new WeakHashMap<>();
+  private final Supplier<Catalog> catalog;
+
+  RosterLimits(Supplier<Catalog> catalog) {
+    this.catalog = catalog;
+  }
 
   /** Whether an agent's hello could have led to this application. */
   static boolean fitsAHello(Member applicant) {
@@ -38,9 +51,30 @@ final class RosterLimits {
         && encoded.toBytes().length <= Datagram.MAX_BYTES;
   }
 
+  /**
+   * In a crowded roster, zones have equal shares of half as much again, so small ones still grow.
+   */
   boolean isFull(Zone zone) {
-    return zone.size() * MAX_MEMBER_BYTES > MAX_ZONE_BYTES
-        && bytesByZone.computeIfAbsent(zone, RosterLimits::measure) > MAX_ZONE_BYTES;
+    Roster roster = catalog.get().rosters().latest();
+    long heapBytes =
+        catalog.get().placement().heapBytes().values().stream().reduce(Long.MAX_VALUE, Math::min);
+    long crowdedBytes = heapBytes / PARTS_OF_THE_HEAP;
+    return takesMoreThan(zone, MAX_ZONE_BYTES)
+        || (takesMoreThan(zone, crowdedBytes / 2 / roster.zones().size())
+            && bytesOf(roster) > crowdedBytes);
+  }
+
+  private boolean takesMoreThan(Zone zone, long bytes) {
+    return zone.size() * MAX_MEMBER_BYTES > bytes && bytesOf(zone) > bytes;
+  }
+
+  private long bytesOf(Roster roster) {
+    return bytesByRoster.computeIfAbsent(
+        roster, first -> roster.zones().stream().mapToLong(this::bytesOf).sum());
+  }
+
+  private long bytesOf(Zone zone) {
+    return bytesByZone.computeIfAbsent(zone, RosterLimits::measure);
   }
 
   /** Members intern their strings, so each counts once. */

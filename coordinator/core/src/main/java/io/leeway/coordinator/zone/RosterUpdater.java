@@ -77,11 +77,12 @@ public final class RosterUpdater {
   private final Set<String> proposed = new HashSet<>();
 
   private final Map<String, Allowance> allowances = new HashMap<>();
-  private final RosterLimits limits = new RosterLimits();
+  private final RosterLimits limits;
   private final TokenBucket warnings;
 
   public RosterUpdater(CatalogReplica replica, long nowUs) {
     this.replica = replica;
+    this.limits = new RosterLimits(replica::catalog);
     this.warnings = new TokenBucket(10, 0.1, nowUs);
   }
 

@@ -3,6 +3,7 @@ package io.leeway.coordinator.zone;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
@@ -88,6 +89,27 @@ class RosterRequestFloodTest {
     List<Zone> zones = replica.catalog().rosters().latest().zones();
     assertThat(zones.get(0).size()).isBetween(9_000, 12_000);
     assertThat(zones.get(1).size()).isEqualTo(14_000);
+  }
+
+  @Test
+  void manyZonesTogetherCannotFillTheHeapAndASmallOneStillGrows() {
+    replica.submit("", new Command.Announce("c", "c:1", "c:2"), outcome -> {});
+    replica.submit("", new Command.DeclareHeap("c", 24 << 20), outcome -> {});
+    apply("modest", "first", 0);
+    for (int from = 0; from < 1_000; from += 50) {
+      for (String zone : List.of("a", "b", "c", "d", "e", "f")) {
+        List<Member> joining =
+            IntStream.range(from, from + 50).mapToObj(n -> heavy(zone + n, zone + n)).toList();
+        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), 0);
+        applyAllEntries();
+      }
+    }
+    apply("modest", "later", 0);
+    applyAllEntries();
+
+    // Each takes about 6 kB, so the 6,000 that applied would take more than the whole heap.
+    assertThat(replica.catalog().rosters().latest().sources()).isBetween(600, 1_000);
+    assertThat(replica.catalog().rosters().zoneOf("later")).isNotNull();
   }
 
   @Test
