@@ -407,6 +407,7 @@ public final class Relay implements StateMachine, Link.Listener {
     TimeFix now = time.read();
     if (frame instanceof Plan plan) {
       current.checker().follow(plan);
+      memory.onMembers(current.checker().columns().memberBytes());
       requireNonNull(expressions).follow(current.checker().columns(), clock.monotonicUs());
       collectors.onPlan(plan);
       for (int position :

@@ -8,8 +8,9 @@ import java.util.stream.Stream;
 
 /**
  * Limits the memory that a zone's reports of series keep, with their dictionaries, to a quarter of
- * the heap. Three parts of that go to whoever comes first. The fourth is shared equally, so no
- * source can take the room of a small one. Pieces of reports that wait for others have a fifth.
+ * the heap that the members of subjects leave. Three parts of that go to whoever comes first. The
+ * fourth is shared equally, so no source can take the room of a small one. Pieces of reports that
+ * wait for others have a fifth.
  */
 final class ReportMemory {
   private static final int PARTS_OF_THE_HEAP = 16;
@@ -18,7 +19,7 @@ final class ReportMemory {
   /** What is kept is counted afresh so many times while one part arrives. */
   private static final int COUNTS_PER_PART = 4;
 
-  private final long partBytes;
+  private final long heapBytes;
   private final SourceTable sources;
   private final Function<SourceState, Stream<Readings>> collected;
 
@@ -26,13 +27,22 @@ final class ReportMemory {
   private long keptBytes;
 
   private long arrivedBytes;
+  private long partBytes;
 
   /** Takes a function that gives a source's readings at the instants that are being collected. */
   ReportMemory(
       long heapBytes, SourceTable sources, Function<SourceState, Stream<Readings>> collected) {
+    this.heapBytes = heapBytes;
     this.partBytes = heapBytes / PARTS_OF_THE_HEAP;
     this.sources = sources;
     this.collected = collected;
+  }
+
+  /**
+   * Takes note of what the members of the zone's subjects take. A fifth of the room always stays.
+   */
+  void onMembers(long memberBytes) {
+    partBytes = Math.max(heapBytes / 5, heapBytes - memberBytes) / PARTS_OF_THE_HEAP;
   }
 
   /** Returns whether there is room for a report's readings, and if so counts them. */

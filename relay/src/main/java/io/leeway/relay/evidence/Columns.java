@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * room that is left, since they were admitted without these expressions.
  */
 public final class Columns {
+  /** A member of a gauge's subject is also in a filter, which follows it between beats. */
+  private static final int BYTES_PER_MEMBER_OF_A_GAUGE = 16;
+
   private final List<Column> columns = new ArrayList<>();
   private final Map<Long, Integer> indexById = new HashMap<>();
   private final int[] columnBySubject;
@@ -32,6 +35,8 @@ public final class Columns {
 
   /** By source, how many those are. Every report asks, so they are kept in one array. */
   private final int[] orderedCounts;
+
+  private long memberBytes;
 
   /**
    * Takes over the columns that an earlier version of the layout had too, since each is costly to
@@ -48,6 +53,9 @@ public final class Columns {
       int index = indexOf(subject.question().expression(), earlier);
       columnBySubject[number] = index;
       Column column = columns.get(index);
+      memberBytes +=
+          (long) subject.sources().size()
+              * (column.isEvaluatedByAgents() ? Integer.BYTES : BYTES_PER_MEMBER_OF_A_GAUGE);
       for (int at = 0; column.isEvaluatedByAgents() && at < subject.sources().size(); at++) {
         int source = subject.sources().get(at);
         if (column.isCorrected()) {
@@ -74,6 +82,11 @@ public final class Columns {
   public boolean isOrderedOf(int source, long expression) {
     Integer column = indexById.get(expression);
     return column != null && orderedBySource[source].get(column);
+  }
+
+  /** Returns about how much of the heap the members of the layout's subjects take. */
+  public long memberBytes() {
+    return memberBytes;
   }
 
   List<Column> all() {

@@ -80,7 +80,8 @@ public final class DigestChecker {
 
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
-    return new TrueTallies(reports, layout, columns, outliers, budget, listings);
+    ZoneBudget left = budget.besides(columns.memberBytes());
+    return new TrueTallies(reports, layout, columns, outliers, left, listings);
   }
 
   /**

@@ -21,4 +21,10 @@ public record ZoneBudget(int values, int cells) {
   public static ZoneBudget ofHeap(long heapBytes) {
     return new ZoneBudget(VALUES, (int) Math.min(MAX_CELLS, heapBytes / HEAP_BYTES_PER_CELL));
   }
+
+  /** Returns the budget once so much of the heap is taken. A fifth of its cells always stay. */
+  ZoneBudget besides(long takenBytes) {
+    return new ZoneBudget(
+        values, (int) Math.max(cells / 5, cells - takenBytes / HEAP_BYTES_PER_CELL));
+  }
 }

@@ -17,6 +17,8 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A relay keeps no more of its zone's reports than its heap allows. */
@@ -116,6 +118,39 @@ class RelayMemoryTest {
     fleet.runBeats(4);
 
     assertBoundedAround(fleet.latest("q49"), SERVERS);
+  }
+
+  /** Either limit alone allows more than half of the heap. */
+  @ParameterizedTest(name = "{0} keys of {1} characters")
+  @CsvSource({"200, 1", "1, 700"})
+  void seriesHaveOnlyTheRoomThatTheMembersOfSubjectsLeave(int keys, int length) {
+    fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES / 4).start();
+    fleet.declare(new Metric("load", "", 0, 100, 1));
+    for (int n = 0; n < SERVERS; n++) {
+      SourceHost server = fleet.addServer("s" + n, "a", config -> config.gauges("load"));
+      server.set(0, 50);
+      String suffix = "x".repeat(length);
+      fleet.show(
+          server,
+          "m",
+          "k",
+          IntStream.range(0, n < SERVERS / keys + 1 ? keys : 0)
+              .boxed()
+              .collect(Collectors.toMap(key -> key + suffix, key -> 1.0)));
+    }
+    fleet.put("series", "count(sum by (k) (m)) within 1");
+    fleet.runBeats(6);
+    assertBoundedAround(fleet.latest("series"), keys);
+
+    for (int n = 0; n < 440; n++) {
+      fleet.submit(new Command.PutQuery("q" + n, Query.parse("count(load > " + n + ") within 1")));
+    }
+    fleet.runBeats(6);
+    assertThat(fleet.latest("series").reason()).isEqualTo(Reason.OVER_LIMIT);
+
+    IntStream.range(0, 440).forEach(n -> fleet.submit(new Command.DeleteQuery("q" + n)));
+    fleet.runBeats(10);
+    assertBoundedAround(fleet.latest("series"), keys);
   }
 
   @Test
