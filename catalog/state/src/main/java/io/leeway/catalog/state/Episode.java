@@ -82,6 +82,20 @@ public record Episode(
     return new Episode(group, version, afterUs, firedUs, Map.of(), true, endedUs);
   }
 
+  /** Returns the same version, without the members that another does not excuse. */
+  Episode excusingNoMoreThan(Episode other) {
+    Map<String, Set<String>> both = new TreeMap<>();
+    excused.forEach(
+        (value, members) -> {
+          Set<String> common = new TreeSet<>(members);
+          common.retainAll(other.excused.getOrDefault(value, Set.of()));
+          if (!common.isEmpty()) {
+            both.put(value, common);
+          }
+        });
+    return new Episode(group, version, afterUs, firedUs, both, true, endedUs);
+  }
+
   /** What it counts for against the limits of {@link Episodes}, in bytes. */
   public long size() {
     long size = BYTES_PER_EPISODE + sizeOf(group.keySet()) + sizeOf(group.values());

@@ -1,6 +1,7 @@
 package io.leeway.catalog.state;
 
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Query;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -31,20 +32,27 @@ public final class Episodes {
    *
    * @param overflow one episode, without labels, for all the groups that fired and found no room.
    *     There is always room for it
+   * @param scope the groups that the overflow stands for
    */
   public record OfQuery(
       SortedMap<Labels, Episode> open,
       SortedMap<Labels, Episode> ended,
-      @Nullable Episode overflow) {
+      @Nullable Episode overflow, OverflowScope scope) {
     public static final OfQuery NONE =
         new OfQuery(Collections.emptySortedMap(), Collections.emptySortedMap());
 
     public OfQuery(SortedMap<Labels, Episode> open, SortedMap<Labels, Episode> ended) {
-      this(open, ended, null);
+      this(open, ended, null, OverflowScope.NONE);
     }
 
     public @Nullable Episode openOverflow() {
       return overflow != null && overflow.isOpen() ? overflow : null;
+    }
+
+    /** Returns the overflow if it is open, and the query's group is within its scope. */
+    public @Nullable Episode overflowOf(Query query, Map<String, String> group) {
+      OverflowScope divided = scope.dividedBy(query.expression().by());
+      return divided.open().get(divided.slotOf(group)) ? overflow : null;
     }
 
     public @Nullable Episode get(Labels labels) {
@@ -61,6 +69,7 @@ public final class Episodes {
     final SortedMap<Labels, Episode> ended = new TreeMap<>();
     long openBytes;
     @Nullable Episode overflow;
+    OverflowScope scope = OverflowScope.NONE;
 
     /** Null if it has changed since a copy was last asked for. */
     @Nullable OfQuery copy;
@@ -85,7 +94,7 @@ public final class Episodes {
       return OfQuery.NONE;
     } else if (entry.copy == null) {
       entry.copy =
-          new OfQuery(new TreeMap<>(entry.open), new TreeMap<>(entry.ended), entry.overflow);
+          new OfQuery(new TreeMap<>(entry.open), new TreeMap<>(entry.ended), entry.overflow, entry.scope);
     }
     return entry.copy;
   }
@@ -102,13 +111,17 @@ public final class Episodes {
     return hasRoomFor(query, episode, 2) ? episode : brief;
   }
 
-  /** Returns a query's new overflow as it would be kept, which may be without its excused. */
-  public Episode fitOverflow(Episode overflow) {
-    long listBytes = listBytesOf(overflow);
-    boolean fits =
-        listBytes <= MAX_BYTES_PER_EPISODE
-            && overflowListBytes(Episode::isOpen) + listBytes <= MAX_OVERFLOW_LIST_BYTES;
-    return fits ? overflow : briefOf(overflow);
+  /** Returns a query's next overflow as it would be kept. Its list grows only if there is room. */
+  public Episode fitOverflow(StandingQuery query, Episode next) {
+    Entry entry = byQuery.get(query.id());
+    Episode old = entry == null || entry.scope.open().isEmpty() ? null : entry.overflow;
+    long growth = listBytesOf(next) - (old == null ? 0 : listBytesOf(old));
+    if (growth <= 0
+        || (listBytesOf(next) <= MAX_BYTES_PER_EPISODE
+            && overflowListBytes(Episode::isOpen) + growth <= MAX_OVERFLOW_LIST_BYTES)) {
+      return next;
+    }
+    return old == null ? briefOf(next) : next.excusingNoMoreThan(old);
   }
 
   private long overflowListBytes(Predicate<Episode> chosen) {
@@ -140,8 +153,8 @@ public final class Episodes {
       if (query == null || query.sinceUs() != change.sinceUs()) {
         continue;
       }
-      if (change.isOverflow()) {
-        recordOverflow(query, change.episode());
+      if (change.scope() != null) {
+        recordOverflow(query, change.episode(), change.scope());
       } else {
         record(query, change.episode());
       }
@@ -163,10 +176,10 @@ public final class Episodes {
     out.list(
         byQuery.entrySet(),
         (query, o) ->
-            o.text(query.getKey())
+            query.getValue().scope.write(o.text(query.getKey())
                 .text(query.getValue().owner)
                 .list(query.getValue().all(), Episode::write)
-                .list(Stream.ofNullable(query.getValue().overflow).toList(), Episode::write));
+                .optional(query.getValue().overflow, Episode::write)));
   }
 
   void read(WireReader in) {
@@ -175,7 +188,8 @@ public final class Episodes {
       Entry entry = new Entry(in.text());
       byQuery.put(query, entry);
       in.list(Episode::read).forEach(episode -> add(entry, episode));
-      in.list(Episode::read).forEach(overflow -> entry.overflow = overflow);
+      entry.overflow = in.optional(Episode::read);
+      entry.scope = OverflowScope.read(in);
     }
   }
 
@@ -193,14 +207,15 @@ public final class Episodes {
     }
   }
 
-  private void recordOverflow(StandingQuery query, Episode next) {
+  private void recordOverflow(StandingQuery query, Episode next, OverflowScope scope) {
     Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
     Episode old = entry.overflow;
     if (next.version() != (old == null ? 1 : old.version() + 1)) {
       return;
     }
     byQuery.put(query.id(), entry);
-    entry.overflow = old != null && old.isOpen() ? next : fitOverflow(next);
+    entry.overflow = fitOverflow(query, next);
+    entry.scope = scope;
     entry.copy = null;
     if (overflowListBytes(any -> true) > MAX_OVERFLOW_LIST_BYTES) {
       for (Entry other : byQuery.values()) {

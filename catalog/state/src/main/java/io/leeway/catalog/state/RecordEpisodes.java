@@ -4,6 +4,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator begins, narrows or ends some of the {@link Episodes}. */
 public record RecordEpisodes(List<Change> changes) implements Command {
@@ -12,15 +13,20 @@ public record RecordEpisodes(List<Change> changes) implements Command {
    * the catalog has. So whatever was decided on an older state is ignored.
    *
    * @param sinceUs the query's
-   * @param isOverflow whether the episode is the query's {@link Episodes.OfQuery#overflow}
+   * @param scope null unless the episode is the query's {@link Episodes.OfQuery#overflow}
    */
-  public record Change(String query, long sinceUs, boolean isOverflow, Episode episode) {
+  public record Change(String query, long sinceUs, @Nullable OverflowScope scope, Episode episode) {
     public static Change of(StandingQuery query, Episode episode) {
-      return new Change(query.id(), query.sinceUs(), false, episode);
+      return new Change(query.id(), query.sinceUs(), null, episode);
     }
 
-    public static Change ofOverflow(StandingQuery query, Episode overflow) {
-      return new Change(query.id(), query.sinceUs(), true, overflow);
+    public static Change ofOverflow(StandingQuery query, Episode overflow, OverflowScope scope) {
+      return new Change(query.id(), query.sinceUs(), scope, overflow);
+    }
+
+    /** About what it adds to a write, in bytes. */
+    public long size() {
+      return episode.size() + (scope == null ? 0 : scope.size());
     }
   }
 
@@ -35,11 +41,11 @@ public record RecordEpisodes(List<Change> changes) implements Command {
         changes,
         (change, o) ->
             change.episode.write(
-                o.text(change.query).signed(change.sinceUs).flag(change.isOverflow)));
+                o.text(change.query).signed(change.sinceUs).optional(change.scope, OverflowScope::write)));
   }
 
   static RecordEpisodes read(WireReader in) {
     return new RecordEpisodes(
-        in.list(i -> new Change(i.text(), i.signed(), i.flag(), Episode.read(i))));
+        in.list(i -> new Change(i.text(), i.signed(), i.optional(OverflowScope::read), Episode.read(i))));
   }
 }

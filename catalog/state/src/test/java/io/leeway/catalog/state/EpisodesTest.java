@@ -12,6 +12,7 @@ import io.leeway.catalog.state.RecordEpisodes.Change;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.RosterScanner;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +126,10 @@ class EpisodesTest {
 
   private void recordOverflow(String id, Episode overflow) {
     StandingQuery query = Objects.requireNonNull(catalog.queries().get(id));
-    apply(new RecordEpisodes(List.of(Change.ofOverflow(query, overflow))));
+    BitSet open = new BitSet();
+    open.set(0, overflow.isOpen());
+    OverflowScope scope = new OverflowScope(List.of(), open, new BitSet());
+    apply(new RecordEpisodes(List.of(Change.ofOverflow(query, overflow, scope))));
   }
 
   private static Episode episode(String site) {

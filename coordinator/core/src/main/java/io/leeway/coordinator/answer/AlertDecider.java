@@ -26,7 +26,7 @@ final class AlertDecider {
   private final EpisodeHolders holders = new EpisodeHolders();
   private @Nullable Episode episode;
 
-  /** The query's open overflow, which stands for an episode that this value may have had. */
+  /** The query's open overflow, if it stands for an episode that this value may have had. */
   private @Nullable Episode overflow;
 
   /** Whether the alert was clear when its condition last held, since its wait was running. */

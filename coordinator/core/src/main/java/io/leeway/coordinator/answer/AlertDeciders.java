@@ -55,7 +55,7 @@ public final class AlertDeciders {
   private @Nullable Episode overflow;
 
   /**
-   * Takes the open episodes of these members, and their query's open overflow. Each episode has a
+   * Takes the open episodes of these members, and the overflow if it stands for them. Each episode has a
    * group in every evaluation from now on.
    */
   void follow(Map<Labels, Episode> open, @Nullable Episode openOverflow) {

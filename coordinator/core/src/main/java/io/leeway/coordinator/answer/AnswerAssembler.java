@@ -69,7 +69,7 @@ public final class AnswerAssembler {
   }
 
   /** Tells each group of members of its open episodes. All groups have the same label names. */
-  private static void shareOut(Episodes.OfQuery recorded, List<Part> parts) {
+  private void shareOut(Episodes.OfQuery recorded, List<Part> parts) {
     Map<Labels, Map<Labels, Episode>> byMembers = new TreeMap<>();
     Set<String> shared = parts.isEmpty() ? Set.of() : parts.get(0).labels().keySet();
     for (Episode episode : recorded.open().values()) {
@@ -85,7 +85,7 @@ public final class AnswerAssembler {
       part.deciders()
           .get()
           .follow(
-              byMembers.getOrDefault(Labels.of(part.labels()), Map.of()), recorded.openOverflow());
+              byMembers.getOrDefault(Labels.of(part.labels()), Map.of()), recorded.overflowOf(standing.query(), part.labels()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.episode;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
 
 import io.leeway.catalog.state.Catalog;
@@ -12,6 +13,7 @@ import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
@@ -121,10 +123,15 @@ public final class EpisodeRecorder implements AnswerListener {
         changes.add(Change.of(query, kept));
       }
     }
-    Episode overflow = Overflow.next(query.query(), answer, recorded, refused);
-    if (overflow != null) {
-      Episode kept = recorded.openOverflow() != null ? overflow : episodes.fitOverflow(overflow);
-      changes.add(0, Change.ofOverflow(query, kept));
+    if ((recorded.openOverflow() != null || !refused.isEmpty())
+        && answer.reason() != Reason.CATALOG_UNCONFIRMED) {
+      Overflow overflow = new Overflow(query, answer, episodes);
+      Map<Boolean, List<Episode>> byEnded = refused.stream().collect(partitioningBy(overflow::hasEnded));
+      byEnded.getOrDefault(true, List.of()).forEach(known::forget);
+      Change change = overflow.next(byEnded.getOrDefault(false, List.of()));
+      if (change != null) {
+        changes.add(0, change);
+      }
     }
     return changes;
   }
@@ -146,7 +153,7 @@ public final class EpisodeRecorder implements AnswerListener {
       Iterator<Change> rest = Objects.requireNonNull(due.remove(query));
       Change change = rest.next();
       changes.add(change);
-      bytes += change.episode().size();
+      bytes += change.size();
       if (rest.hasNext()) {
         due.put(query, rest);
       }

@@ -5,118 +5,221 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.Episodes;
+import io.leeway.catalog.state.OverflowScope;
+import io.leeway.catalog.state.RecordEpisodes.Change;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers;
-import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Labels;
-import io.leeway.model.query.Query;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Works out how an answer changes a query's overflow, the one episode of all its groups that fired
- * and found no room for their own. Nothing says which they were, so it stands for every group that
- * has no open episode, and ends when all of those are clear at once.
+ * and found no room for their own. Only the slots of its {@link OverflowScope} say which they were,
+ * so it stands for every group of an open slot that has no open episode.
+ *
+ * <pre>
+ * the slot   its groups in the answer          the slot becomes
+ * closed     one has fired and found no room   open, and its missing members are excused
+ * open       all are clear, or there are none  closed. The overflow ends with its last slot
+ * open       any other                         open, and those that reported are no longer excused
+ * </pre>
  */
 final class Overflow {
-  private Overflow() {}
+  private final StandingQuery query;
+  private final Answer answer;
+  private final Episodes episodes;
+  private final @Nullable Episode recorded;
+  private final OverflowScope scope;
+  private final Map<Labels, Answer.Group> groups;
+
+  /** For each slot, the results of the groups that the overflow stands for while it is open. */
+  private final Map<Integer, List<Result>> bySlot = new HashMap<>();
+
+  Overflow(StandingQuery query, Answer answer, Episodes episodes) {
+    Episodes.OfQuery ofQuery = episodes.of(query.id());
+    this.query = query;
+    this.answer = answer;
+    this.episodes = episodes;
+    this.recorded = ofQuery.overflow();
+    this.scope = ofQuery.scope().dividedBy(query.query().expression().by());
+    this.groups = QueryEpisodes.groupsOf(query.query(), answer);
+    answer.unlisted().others().forEach(others -> add(others.labels(), others.result()));
+    groups.forEach(
+        (labels, group) -> {
+          // A group's own episode takes over, unless it had to leave out its list.
+          Episode own = ofQuery.open().get(labels);
+          if (own == null || own.omitsExcused()) {
+            add(group.labels(), group.result());
+          }
+        });
+  }
 
   /**
-   * Returns the overflow that should replace the recorded one, or null if that should stay.
+   * Whether the closing of its slot has shown that a firing is over. It has if it is later, and
+   * overlooked none of the members that hold the firing.
+   */
+  boolean hasEnded(Episode refused) {
+    if (recorded == null
+        || !scope.ended().get(scope.slotOf(refused.group()))
+        || isBefore(recorded.lastEndUs(), refused.firedUs() + 1, answer.timestampUs())) {
+      return false;
+    }
+    List<String> holders = holdersOf(refused).toList();
+    return recorded.excused().values().stream().allMatch(ids -> Collections.disjoint(ids, holders));
+  }
+
+  /**
+   * Returns the change to the recorded overflow, or null if that should stay.
    *
    * @param refused the episodes that this coordinator would begin, if there were room
    */
-  static @Nullable Episode next(
-      Query query, Answer answer, Episodes.OfQuery recorded, List<Episode> refused) {
-    Episode open = recorded.openOverflow();
-    if ((open == null && refused.isEmpty()) || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
-      return null;
-    }
-    Map<Labels, Answer.Group> groups = QueryEpisodes.groupsOf(query, answer);
+  @Nullable Change next(List<Episode> refused) {
+    long instantUs = answer.timestampUs();
+    BitSet firing = new BitSet();
     Set<String> holders = new HashSet<>();
     for (Episode episode : refused) {
-      Answer.Group group = groups.get(episode.labels());
-      Result result = group == null ? answer.result() : group.result();
-      result.coverage().missing().besides(episode.excused()).forEach(holders::add);
+      firing.set(scope.slotOf(episode.group()));
+      holdersOf(episode).forEach(holders::add);
     }
-    if (open == null) {
-      return begin(recorded.overflow(), refused, holders, answer);
+    Map<String, Set<String>> excused = Map.of();
+    BitSet closed = new BitSet();
+    long endUs = instantUs;
+    if (recorded != null && recorded.isOpen()) {
+      excused = without(holders, recorded.excused());
+      if (isBefore(recorded.firedUs(), instantUs + 1, instantUs)) {
+        excused = QueryEpisodes.stillMissing(excused, answer.result());
+      }
+      for (int slot : minus(scope.open(), firing).stream().toArray()) {
+        OptionalLong ofSlotUs = endOf(slot, recorded);
+        closed.set(slot, ofSlotUs.isPresent());
+        endUs = Math.min(endUs, ofSlotUs.orElse(endUs));
+      }
     }
-    Episode ended = refused.isEmpty() ? end(open, recorded, groups, answer) : null;
-    return ended == null ? narrow(open, holders, answer) : ended;
-  }
-
-  private static @Nullable Episode begin(
-      @Nullable Episode ended, List<Episode> refused, Set<String> holders, Answer answer) {
-    long instantUs = answer.timestampUs();
-    // An end has shown that a firing is over if it is later, and overlooked none of its holders.
-    if (ended != null
-        && refused.stream().noneMatch(it -> isBefore(ended.endedUs(), it.firedUs() + 1, instantUs))
-        && ended.excused().values().stream().allMatch(ids -> Collections.disjoint(ids, holders))) {
+    BitSet opened = minus(firing, scope.open());
+    if (!opened.isEmpty()) {
+      excused = without(holders, withMissingOf(opened, refused, excused));
+    } else if (recorded == null
+        || !recorded.isOpen()
+        || (closed.isEmpty() && excused.equals(recorded.excused()))) {
       return null;
     }
-    MissingMembers missing = answer.result().coverage().missing();
-    Map<String, Set<String>> excused =
-        missing.count() > QueryEpisodes.MAX_EXCUSED
-            ? Map.of()
-            : without(holders, missing.byValue());
-    return Episode.after(ended, Collections.emptySortedMap(), instantUs, excused);
+    return changeTo(opened, closed, endUs, excused);
   }
 
-  private static @Nullable Episode narrow(Episode open, Set<String> holders, Answer answer) {
+  private Change changeTo(
+      BitSet opened, BitSet closed, long endUs, Map<String, Set<String>> excused) {
     long instantUs = answer.timestampUs();
-    Map<String, Set<String>> excused = without(holders, open.excused());
-    if (isBefore(open.firedUs(), instantUs + 1, instantUs)) {
-      excused = QueryEpisodes.stillMissing(excused, answer.result());
+    BitSet open = minus(scope.open(), closed);
+    open.or(opened);
+    long firedUs = recorded == null ? Episode.NEVER : recorded.firedUs();
+    if (!opened.isEmpty()) {
+      // A later date makes every coordinator forget whom it has found innocent.
+      firedUs = isBefore(firedUs, instantUs, instantUs) ? instantUs : firedUs + 1;
     }
-    return excused.equals(open.excused()) ? null : open.excusing(excused);
+    long lastEndUs = recorded == null ? Episode.NEVER : recorded.lastEndUs();
+    Episode next =
+        new Episode(
+            Collections.emptySortedMap(),
+            recorded == null ? 1 : recorded.version() + 1,
+            closed.isEmpty() ? lastEndUs : endUs,
+            firedUs,
+            excused,
+            false,
+            open.isEmpty() ? endUs : Episode.OPEN);
+    // An overflow that begins again no longer says whom its end overlooked.
+    BitSet endedBefore = scope.open().isEmpty() ? new BitSet() : minus(scope.ended(), opened);
+    return Change.ofOverflow(
+        query,
+        episodes.fitOverflow(query, next),
+        new OverflowScope(scope.by(), open, closed.isEmpty() ? endedBefore : closed));
   }
 
-  private static @Nullable Episode end(
-      Episode open, Episodes.OfQuery recorded, Map<Labels, Answer.Group> groups, Answer answer) {
+  /** Returns the instant by which the end of an open slot is dated, if the answer ends it. */
+  private OptionalLong endOf(int slot, Episode open) {
     if (QueryEpisodes.hidesGroups(answer) && !QueryEpisodes.hasNoMembers(Labels.NONE, answer)) {
-      return null;
+      return OptionalLong.empty();
     }
-    List<Result> results = new ArrayList<>();
-    answer.unlisted().others().forEach(others -> results.add(others.result()));
-    groups.forEach(
-        (labels, group) -> {
-          if (standsFor(open, recorded.open().get(labels))) {
-            results.add(group.result());
-          }
-        });
     long endUs = answer.timestampUs();
-    Map<String, Set<String>> overlooked = Map.of();
-    for (Result result : results) {
+    for (Result result : bySlot.getOrDefault(slot, List.of())) {
       if (result.alert() != AlertState.CLEAR) {
-        return null;
+        return OptionalLong.empty();
       }
       AlertDecision.Failure failure = requireNonNull(result.alertDecision()).failure();
       if (failure != null) {
         if (failure.overflowVersion() != open.version()) {
-          return null;
+          return OptionalLong.empty();
         }
         endUs = Math.min(endUs, failure.atUs());
-        overlooked = open.excused();
       }
     }
     return isBefore(open.firedUs(), endUs, answer.timestampUs())
-        ? open.endedAt(endUs, overlooked)
-        : null;
+        ? OptionalLong.of(endUs)
+        : OptionalLong.empty();
   }
 
-  /** A group's own episode takes over from the overflow, unless it had to leave out its list. */
-  private static boolean standsFor(Episode overflow, @Nullable Episode own) {
-    return own == null || (own.omitsExcused() && own.firedUs() >= overflow.firedUs());
+  /** Excuses whom the new slots lack too, but nobody who holds a slot that was open before. */
+  private Map<String, Set<String>> withMissingOf(
+      BitSet opened, List<Episode> refused, Map<String, Set<String>> excused) {
+    Map<String, Set<String>> lacked = new TreeMap<>();
+    missingIn(opened).forEach(missing -> addAll(lacked, missing.byValue()));
+    refused.stream()
+        .filter(episode -> opened.get(scope.slotOf(episode.group())))
+        .forEach(episode -> addAll(lacked, episode.excused()));
+    Set<String> holders = new HashSet<>();
+    missingIn(scope.open()).flatMap(missing -> missing.besides(excused)).forEach(holders::add);
+    Map<String, Set<String>> all = without(holders, lacked);
+    addAll(all, excused);
+    return all;
+  }
+
+  private Stream<MissingMembers> missingIn(BitSet slots) {
+    return slots.stream()
+        .boxed()
+        .flatMap(slot -> bySlot.getOrDefault(slot, List.of()).stream())
+        .map(result -> result.coverage().missing())
+        .distinct();
+  }
+
+  /** The rest of its slot, or else the whole answer, stands in for a group that is hidden. */
+  private Stream<String> holdersOf(Episode refused) {
+    Answer.Group group = groups.get(refused.labels());
+    List<Result> results =
+        group != null
+            ? List.of(group.result())
+            : bySlot.getOrDefault(scope.slotOf(refused.group()), List.of(answer.result()));
+    return results.stream()
+        .map(result -> result.coverage().missing())
+        .distinct()
+        .flatMap(missing -> missing.besides(refused.excused()));
+  }
+
+  private void add(Map<String, String> group, Result result) {
+    bySlot.computeIfAbsent(scope.slotOf(group), unused -> new ArrayList<>()).add(result);
+  }
+
+  private static BitSet minus(BitSet slots, BitSet others) {
+    BitSet rest = (BitSet) slots.clone();
+    rest.andNot(others);
+    return rest;
+  }
+
+  private static void addAll(Map<String, Set<String>> all, Map<String, Set<String>> more) {
+    more.forEach((value, ids) -> all.computeIfAbsent(value, unused -> new HashSet<>()).addAll(ids));
   }
 
   private static Map<String, Set<String>> without(

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueryEpisodes {
   /** With more missing than this, a list of them would be too large to keep. */
-  static final int MAX_EXCUSED = 3_000;
+  private static final int MAX_EXCUSED = 3_000;
 
   /**
    * This coordinator has seen a group fire, and not yet seen it clear. That is remembered because a
@@ -87,6 +87,11 @@ final class QueryEpisodes {
     return sinceUs;
   }
 
+  /** Another coordinator has shown that the firing of an episode which had no room is over. */
+  void forget(Episode refused) {
+    sightings.remove(refused.labels());
+  }
+
   /** Returns the episodes that should replace the recorded ones. */
   List<Episode> changes(Query query, Answer answer, Episodes.OfQuery recorded) {
     if (sightings.isEmpty()
@@ -118,7 +123,7 @@ final class QueryEpisodes {
         next = end(episode, group == null ? null : group.result(), instantUs);
       } else {
         if (group != null) {
-          see(query, group, episode, recorded.openOverflow(), instantUs);
+          see(query, group, episode, recorded.overflowOf(query, group.labels()), instantUs);
         }
         next = keepOpen(episode, sightings.get(labels), group, instantUs);
       }

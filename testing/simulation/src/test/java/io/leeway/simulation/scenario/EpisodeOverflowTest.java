@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More groups of one alert fire, and fall silent, than the catalog keeps episodes for. */
 class EpisodeOverflowTest {
@@ -61,7 +60,6 @@ class EpisodeOverflowTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 835: an overflow ends only when all its groups are clear at once")
   void outagesThatOverlapDoNotHoldAnOverflow() {
     assertThat(afterOutagesThatOverlap(SERVERS_WITH_ROOM + 1)).isEqualTo(AlertState.CLEAR);
   }
