@@ -1,18 +1,22 @@
 package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
 import io.leeway.agent.instrument.LabelledGauge;
+import io.leeway.catalog.state.Command.Announce;
 import io.leeway.client.Alert;
 import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -20,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alerts go from real agents to Debian's Alertmanager, and on to a webhook. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -146,6 +152,38 @@ class AlertmanagerTest {
     await(() -> annotations(HOT, "waiting_for"), List.of("hot")::equals);
     assertThat(ofSecond.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
     assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
+  }
+
+  /** The page is as one from before an upgrade, or from a coordinator that crashed at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageWithoutAnEpisodeKeepsItsAlertUnknownUntilItsServerIsHeard(boolean isUpgrading)
+      throws Exception {
+    if (isUpgrading) {
+      try (DirectWriter old = new DirectWriter(cluster)) {
+        old.write(new Announce("old", "127.0.0.1:1", "127.0.0.1:2", Versions.V6 - 1), 1);
+      }
+    }
+    CoordinatorHost host = cluster.coordinator("c1");
+    RelayHost relay = cluster.relay("ams", host);
+    LeewayClient client = cluster.client(host);
+    Map<String, LabelledGauge> disks = new HashMap<>();
+    for (String id : List.of("cool", "dead", "hot")) {
+      Agent agent = cluster.agent(id, relay.address(), 100);
+      disks.put(id, agent.instruments().gauge("disk_pct", "query", "root"));
+    }
+    disks.forEach((id, disk) -> disk.set(id.equals("cool") ? 50 : Double.NaN));
+    client.putQuery(HOT, "disk_pct > 90 tolerate 2 missing", Map.of(), Map.of());
+    await(() -> client.answer(HOT), now -> now.missing() == 2 && now.alert() == Alert.CLEAR);
+
+    alertmanager.post(
+        Map.of("alertname", HOT, "query", HOT, "instance", "hot", "exported_query", "root"));
+
+    await(() -> client.answer(HOT), now -> now.missing() == 2 && now.alert() == Alert.UNKNOWN);
+    assertThat(alertmanager.active(HOT)).hasSize(1);
+    requireNonNull(disks.get("hot")).set(50);
+    await(() -> client.answer(HOT).alert(), Alert.CLEAR::equals);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
   }
 
   /** Makes a tolerant alert fire, and then silences the server at fault, which it returns. */

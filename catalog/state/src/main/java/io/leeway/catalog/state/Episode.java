@@ -57,6 +57,11 @@ public record Episode(
     return isOpen() ? afterUs : endedUs;
   }
 
+  /** Whether a coordinator has undone its group's last end, which did not know of some member. */
+  public boolean isReopened() {
+    return firedUs == afterUs;
+  }
+
   public Labels labels() {
     return Labels.of(group);
   }
@@ -69,8 +74,9 @@ public record Episode(
     return new Episode(group, version + 1, afterUs, firedUs, fewer, omitsExcused, OPEN);
   }
 
+  /** Returns the end of an episode that overlooks nobody. */
   public Episode endedAt(long instantUs) {
-    return endedAt(instantUs, Map.of());
+    return new Episode(group, version + 1, afterUs, firedUs, Map.of(), false, instantUs);
   }
 
   public Episode endedAt(long instantUs, Map<String, Set<String>> overlooked) {

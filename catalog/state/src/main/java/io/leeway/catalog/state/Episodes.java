@@ -37,7 +37,8 @@ public final class Episodes {
   public record OfQuery(
       SortedMap<Labels, Episode> open,
       SortedMap<Labels, Episode> ended,
-      @Nullable Episode overflow, OverflowScope scope) {
+      @Nullable Episode overflow,
+      OverflowScope scope) {
     public static final OfQuery NONE =
         new OfQuery(Collections.emptySortedMap(), Collections.emptySortedMap());
 
@@ -51,8 +52,17 @@ public final class Episodes {
 
     /** Returns the overflow if it is open, and the query's group is within its scope. */
     public @Nullable Episode overflowOf(Query query, Map<String, String> group) {
+      if (openOverflow() == null) {
+        return null;
+      }
       OverflowScope divided = scope.dividedBy(query.expression().by());
       return divided.open().get(divided.slotOf(group)) ? overflow : null;
+    }
+
+    /** Returns the overflow if its {@link Episode#lastEndUs} is when it let go of the group. */
+    public @Nullable Episode overflowThatEnded(Query query, Map<String, String> group) {
+      OverflowScope divided = scope.dividedBy(query.expression().by());
+      return divided.ended().get(divided.slotOf(group)) ? overflow : null;
     }
 
     public @Nullable Episode get(Labels labels) {
@@ -94,7 +104,8 @@ public final class Episodes {
       return OfQuery.NONE;
     } else if (entry.copy == null) {
       entry.copy =
-          new OfQuery(new TreeMap<>(entry.open), new TreeMap<>(entry.ended), entry.overflow, entry.scope);
+          new OfQuery(
+              new TreeMap<>(entry.open), new TreeMap<>(entry.ended), entry.overflow, entry.scope);
     }
     return entry.copy;
   }
@@ -176,10 +187,14 @@ public final class Episodes {
     out.list(
         byQuery.entrySet(),
         (query, o) ->
-            query.getValue().scope.write(o.text(query.getKey())
-                .text(query.getValue().owner)
-                .list(query.getValue().all(), Episode::write)
-                .optional(query.getValue().overflow, Episode::write)));
+            query
+                .getValue()
+                .scope
+                .write(
+                    o.text(query.getKey())
+                        .text(query.getValue().owner)
+                        .list(query.getValue().all(), Episode::write)
+                        .optional(query.getValue().overflow, Episode::write)));
   }
 
   void read(WireReader in) {

@@ -41,11 +41,16 @@ public record RecordEpisodes(List<Change> changes) implements Command {
         changes,
         (change, o) ->
             change.episode.write(
-                o.text(change.query).signed(change.sinceUs).optional(change.scope, OverflowScope::write)));
+                o.text(change.query)
+                    .signed(change.sinceUs)
+                    .optional(change.scope, OverflowScope::write)));
   }
 
   static RecordEpisodes read(WireReader in) {
     return new RecordEpisodes(
-        in.list(i -> new Change(i.text(), i.signed(), i.optional(OverflowScope::read), Episode.read(i))));
+        in.list(
+            i ->
+                new Change(
+                    i.text(), i.signed(), i.optional(OverflowScope::read), Episode.read(i))));
   }
 }

@@ -33,6 +33,10 @@ final class AlertDecider {
   private boolean wasPending;
 
   private long firedFromUs = Witnesses.NEVER;
+
+  /** The latest instant at which the witnesses of a firing were awaited. */
+  private long awaitedUntilUs = Witnesses.NEVER;
+
   private Failure latestFailure = Failure.NONE;
 
   AlertDecider() {
@@ -92,6 +96,11 @@ final class AlertDecider {
       wasPending = certain == AlertState.CLEAR || tolerant == AlertState.CLEAR;
       witnesses.onHeld(query, instantUs, coverage.missing(), fires, timetable.isBeat(instantUs));
     }
+    if (witnesses.asOf(instantUs).hasFired()) {
+      awaitedUntilUs = Math.max(awaitedUntilUs, instantUs);
+    } else if (awaitedUntilUs == instantUs) {
+      awaitedUntilUs--;
+    }
 
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
@@ -147,12 +156,15 @@ final class AlertDecider {
     return open == null ? Witnesses.NEVER : open.firedUs();
   }
 
-  /** Whether the episode omits its excused, and this coordinator has seen it from its beginning. */
+  /**
+   * Whether the episode omits its excused, and this coordinator has seen it from its beginning, or
+   * is one that could have opened it again.
+   */
   private boolean witnessesStandInFor(Episode open) {
     return open.omitsExcused()
         && firedFromUs != Witnesses.NEVER
         && firedFromUs <= open.firedUs()
-        && open.firedUs() <= witnesses.latest().heldAtUs();
+        && open.firedUs() <= (open.isReopened() ? awaitedUntilUs : witnesses.latest().heldAtUs());
   }
 
   /** Whether nobody has reported, or the value is one server's and that server has not. */

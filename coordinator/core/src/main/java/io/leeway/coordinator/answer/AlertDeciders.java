@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -52,14 +54,34 @@ public final class AlertDeciders {
   /** The catalog's open episodes, by the labels of their series. */
   private Map<Labels, Episode> episodes = Map.of();
 
+  /** The same for those that only a page shows. */
+  private final Map<Labels, Episode> recalled = new TreeMap<>();
+
   private @Nullable Episode overflow;
 
   /**
-   * Takes the open episodes of these members, and the overflow if it stands for them. Each episode has a
-   * group in every evaluation from now on.
+   * Takes in an episode that only a page shows, or lets it go, if it is of these members.
+   *
+   * @param shared the server labels that the members share
+   */
+  public void recall(Map<String, String> shared, Episode episode, boolean isShown) {
+    if (episode.group().entrySet().containsAll(shared.entrySet())) {
+      SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
+      ofSeries.keySet().removeAll(shared.keySet());
+      recalled.compute(Labels.of(ofSeries), (labels, old) -> isShown ? episode : null);
+    }
+  }
+
+  /**
+   * Takes the open episodes of these members, and the overflow if it stands for them. Each episode
+   * has a group in every evaluation from now on.
    */
   void follow(Map<Labels, Episode> open, @Nullable Episode openOverflow) {
     episodes = open;
+    if (!recalled.isEmpty()) {
+      episodes = new TreeMap<>(recalled);
+      episodes.putAll(open);
+    }
     overflow = openOverflow;
   }
 

@@ -85,7 +85,8 @@ public final class AnswerAssembler {
       part.deciders()
           .get()
           .follow(
-              byMembers.getOrDefault(Labels.of(part.labels()), Map.of()), recorded.overflowOf(standing.query(), part.labels()));
+              byMembers.getOrDefault(Labels.of(part.labels()), Map.of()),
+              recorded.overflowOf(standing.query(), part.labels()));
     }
   }
 

@@ -126,7 +126,8 @@ public final class EpisodeRecorder implements AnswerListener {
     if ((recorded.openOverflow() != null || !refused.isEmpty())
         && answer.reason() != Reason.CATALOG_UNCONFIRMED) {
       Overflow overflow = new Overflow(query, answer, episodes);
-      Map<Boolean, List<Episode>> byEnded = refused.stream().collect(partitioningBy(overflow::hasEnded));
+      Map<Boolean, List<Episode>> byEnded =
+          refused.stream().collect(partitioningBy(overflow::hasEnded));
       byEnded.getOrDefault(true, List.of()).forEach(known::forget);
       Change change = overflow.next(byEnded.getOrDefault(false, List.of()));
       if (change != null) {

@@ -80,7 +80,9 @@ final class Overflow {
       return false;
     }
     List<String> holders = holdersOf(refused).toList();
-    return recorded.excused().values().stream().allMatch(ids -> Collections.disjoint(ids, holders));
+    return recorded.omitsExcused()
+        ? holders.isEmpty()
+        : recorded.excused().values().stream().allMatch(ids -> Collections.disjoint(ids, holders));
   }
 
   /**

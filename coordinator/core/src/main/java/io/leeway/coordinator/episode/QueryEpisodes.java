@@ -114,7 +114,8 @@ final class QueryEpisodes {
     for (Labels labels : concerned) {
       Episode episode = recorded.get(labels);
       Answer.Group group = groups.get(labels);
-      sightings.computeIfPresent(labels, (same, seen) -> unlessEnded(seen, episode, instantUs));
+      sightings.computeIfPresent(
+          labels, (same, seen) -> unlessEnded(seen, episode, group, instantUs));
       Episode next;
       if (group == null
           ? hasNoMembers(labels, answer)
@@ -141,16 +142,26 @@ final class QueryEpisodes {
 
   /**
    * Null if another coordinator has shown that the firing is over. An end shows that only if it is
-   * later, and overlooks no member that this coordinator heard while the group fired.
+   * later, and overlooks no member that this coordinator heard while the group fired. If the end
+   * does not say whom it overlooked, this coordinator waits for an answer of its own to lack none
+   * of those.
    */
   private static @Nullable Sighting unlessEnded(
-      Sighting seen, @Nullable Episode episode, long nowUs) {
+      Sighting seen, @Nullable Episode episode, Answer.@Nullable Group group, long nowUs) {
     if (episode == null) {
       return seen.wasRecorded() ? null : seen;
     }
     long firedUs = seen.firedUs();
     if (!isBefore(episode.lastEndUs(), firedUs + 1, nowUs)) {
-      if (episode.isOpen() || isWithin(episode.excused(), seen.excusedThen())) {
+      if (episode.isOpen()) {
+        return null;
+      } else if (!episode.omitsExcused()) {
+        if (isWithin(episode.excused(), seen.excusedThen())) {
+          return null;
+        }
+      } else if (group == null || nowUs < episode.endedUs()) {
+        return seen.recorded(firedUs);
+      } else if (group.result().coverage().missing().besides(seen.excused()).findAny().isEmpty()) {
         return null;
       }
       firedUs = episode.endedUs();
@@ -194,7 +205,10 @@ final class QueryEpisodes {
       Answer.@Nullable Group group,
       long instantUs) {
     if (episode == null || !episode.isOpen()) {
-      return seen == null ? null : seen.begin(episode);
+      return seen != null
+              && (episode == null || isBefore(episode.endedUs(), seen.firedUs() + 1, instantUs))
+          ? seen.begin(episode)
+          : null;
     }
     Map<String, Set<String>> excused = episode.excused();
     if (group != null && isBefore(episode.firedUs(), instantUs + 1, instantUs)) {

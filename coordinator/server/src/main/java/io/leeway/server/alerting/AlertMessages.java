@@ -20,10 +20,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives alerts their labels and annotations. */
 final class AlertMessages {
@@ -69,6 +71,15 @@ final class AlertMessages {
   /** Those of an alert's labels that come from its group. */
   Map<String, String> groupLabels(StandingQuery query, Map<String, String> group) {
     return ExportedLabels.of(group, labels(query, Map.of()).keySet());
+  }
+
+  /** The group whose page has these labels, or null if they are not the query's present ones. */
+  @Nullable SortedMap<String, String> groupOf(StandingQuery query, Map<String, String> ofPage) {
+    Set<String> reserved = labels(query, Map.of()).keySet();
+    Map<String, String> exported = new TreeMap<>(ofPage);
+    exported.keySet().removeAll(reserved);
+    SortedMap<String, String> group = ExportedLabels.undo(exported, reserved);
+    return labels(query, group).equals(ofPage) ? group : null;
   }
 
   /** Whether an alert says that something cannot be decided, and not that a condition holds. */

@@ -3,6 +3,7 @@ package io.leeway.server.alerting;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.roster.Roster;
+import io.leeway.server.series.LabelOrder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,6 +41,18 @@ final class AlertStates {
 
   /** The pages of open episodes whose groups are unknown, as far as their owners have room. */
   private final List<AlertmanagerAlert> undecidedPages = new ArrayList<>();
+
+  /**
+   * By the labels of each open page that has reached Alertmanager, when that had last started. No
+   * episode says whether another coordinator has ended a page without room, but it has if
+   * Alertmanager lacks the page and has not started again.
+   */
+  private Map<Map<String, String>, String> delivered = LabelOrder.newMap();
+
+  /** The open episodes that only pages show, by the labels of those. */
+  private Map<Map<String, String>, RecordEpisodes.Change> shown = LabelOrder.newMap();
+
+  private String alertmanagerStart = "";
 
   /** Since when this coordinator has been without the catalog, if it is. */
   private @Nullable Instant withoutCatalogSince;
@@ -100,13 +113,44 @@ final class AlertStates {
     for (QueryAlerts alerts : byQuery.values()) {
       String owner = alerts.query().owner();
       if (sizes.getOrDefault(owner, 0L) < MAX_SIZE_PER_OWNER) {
+        Instant until = latest.now().plus(Reconciler.PAGE_VALIDITY);
+        Stream<AlertmanagerAlert> withoutRoom =
+            alerts
+                .undecidedWithoutRoom(until)
+                .filter(page -> !alertmanagerStart.equals(delivered.get(page.labels())));
         for (AlertmanagerAlert page :
-            alerts.undecided(latest.now().plus(Reconciler.PAGE_VALIDITY)).toList()) {
+            Stream.concat(alerts.undecided(until), withoutRoom).toList()) {
           undecidedPages.add(page);
           sizes.merge(owner, page.size(), Long::sum);
         }
       }
     }
+  }
+
+  boolean hasOverflowed() {
+    return byQuery.values().stream().anyMatch(QueryAlerts::hasOverflowed);
+  }
+
+  /** Takes the time at which Alertmanager says that it started, before its alerts are read. */
+  void onAlertmanagerStart(String start) {
+    if (!start.equals(alertmanagerStart)) {
+      alertmanagerStart = start;
+      makePages();
+    }
+  }
+
+  /** Takes alerts that Alertmanager has had since then. */
+  void onDelivered(List<AlertmanagerAlert> alerts) {
+    alerts.forEach(alert -> delivered.put(alert.labels(), alertmanagerStart));
+    Map<Map<String, String>, String> stillOpen = LabelOrder.newMap();
+    byQuery.values().stream()
+        .flatMap(QueryAlerts::labelsOfOpenPages)
+        .forEach(labels -> stillOpen.computeIfAbsent(labels, delivered::get));
+    delivered = stillOpen;
+  }
+
+  boolean wasDelivered(AlertmanagerAlert page) {
+    return delivered.containsKey(page.labels());
   }
 
   /** The pages that Alertmanager should have although they are not known to be firing now. */
@@ -190,11 +234,24 @@ final class AlertStates {
     return ofPage(alert).map(alerts -> alerts.withHolders(alert)).orElse(alert);
   }
 
-  /** The ends of the episodes whose queries have no data, and whose pages' servers are retired. */
-  List<RecordEpisodes.Change> endsByOperator(List<AlertmanagerAlert> active) {
-    return active.stream()
-        .flatMap(page -> ofPage(page).flatMap(alerts -> alerts.endByOperator(page)).stream())
-        .toList();
+  /** The changes to the catalog's episodes that only the pages in Alertmanager show. */
+  List<RecordEpisodes.Change> changesShownBy(List<AlertmanagerAlert> active) {
+    List<RecordEpisodes.Change> changes = new ArrayList<>();
+    Map<Map<String, String>, RecordEpisodes.Change> open = LabelOrder.newMap();
+    for (AlertmanagerAlert page : active) {
+      boolean wasShown = shown.containsKey(page.labels());
+      Optional<RecordEpisodes.Change> change =
+          ofPage(page).flatMap(alerts -> alerts.changeShownBy(page, wasShown));
+      change.ifPresent(changes::add);
+      change.filter(it -> it.episode().isOpen()).ifPresent(it -> open.put(page.labels(), it));
+    }
+    shown = open;
+    return changes;
+  }
+
+  /** Those of the latest such changes that begin an episode. */
+  List<RecordEpisodes.Change> episodesShown() {
+    return List.copyOf(shown.values());
   }
 
   private Optional<QueryAlerts> ofPage(AlertmanagerAlert alert) {

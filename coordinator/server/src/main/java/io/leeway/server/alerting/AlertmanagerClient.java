@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -34,7 +35,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The two requests of Alertmanager's API, version 2, that Leeway needs. */
+/** The requests of Alertmanager's API, version 2, that Leeway needs. */
 final class AlertmanagerClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int ALERTS_PER_REQUEST = 200;
@@ -103,11 +104,22 @@ final class AlertmanagerClient {
         matchers()
             .map(matcher -> "filter=" + URLEncoder.encode(matcher, UTF_8))
             .collect(Collectors.joining("&"));
-    byte[] reply = send(request("?" + filters).GET());
+    byte[] reply = send(request("alerts?" + filters).GET());
     return Arrays.stream(JSON.readValue(reply, AlertJson[].class))
         .map(AlertJson::toAlert)
         .filter(alert -> alert.annotations().getOrDefault(SENDER, sender).equals(sender))
         .toList();
+  }
+
+  /** When it says that it started, which is when it last forgot its alerts, if it says. */
+  Optional<String> startedAt() throws InterruptedException {
+    try {
+      byte[] reply = send(request("status").GET());
+      return Optional.ofNullable(JSON.readTree(reply).path("uptime").textValue());
+    } catch (IOException unread) {
+      // The requests that follow report an Alertmanager that is out of reach.
+      return Optional.empty();
+    }
   }
 
   /** Posts them in order, and returns false if they were no longer current before all were sent. */
@@ -125,7 +137,7 @@ final class AlertmanagerClient {
         return false;
       }
       send(
-          request("")
+          request("alerts")
               .header("Content-Type", "application/json")
               .POST(BodyPublishers.ofByteArray(body)));
     }
@@ -165,9 +177,8 @@ final class AlertmanagerClient {
     return labels.entrySet().stream().map(label -> label.getKey() + "=" + quote(label.getValue()));
   }
 
-  private HttpRequest.Builder request(String parameters) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(base + "/api/v2/alerts" + parameters));
+  private HttpRequest.Builder request(String resource) {
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + "/api/v2/" + resource));
     if (userInfo != null) {
       request.header(
           "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));

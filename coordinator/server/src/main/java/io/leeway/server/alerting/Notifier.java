@@ -1,8 +1,12 @@
 package io.leeway.server.alerting;
 
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.RecordEpisodes;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.server.series.LabelOrder;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -67,6 +71,30 @@ public final class Notifier implements MeterBinder, AutoCloseable {
       return confirmed
           .completeOnTimeout(false, CONFIRMATION_WAIT.toMillis(), TimeUnit.MILLISECONDS)
           .get();
+    }
+
+    void recall(List<RecordEpisodes.Change> before, List<RecordEpisodes.Change> now) {
+      thread.execute(
+          () -> {
+            before.forEach(shown -> api.recall(shown, false));
+            now.forEach(shown -> api.recall(shown, true));
+          });
+    }
+
+    /** Writes nothing that the catalog would refuse, since each send would try it again. */
+    void record(RecordEpisodes.Change change) {
+      thread.execute(
+          () -> {
+            Catalog catalog = api.catalog();
+            StandingQuery query = catalog.queries().get(change.query());
+            Episode episode = change.episode();
+            if (query != null
+                && catalog.version() >= Versions.V6
+                && (!episode.isOpen() || catalog.episodes().fit(query, episode) != null)) {
+              api.submit(
+                  UUID.randomUUID().toString(), new RecordEpisodes(List.of(change)), outcome -> {});
+            }
+          });
     }
 
     void submit(Command command) {
@@ -141,6 +169,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   /** Reads Alertmanager's alerts before the answers, since the read may take many seconds. */
   private void send(Coordinator coordinator)
       throws IOException, ExecutionException, InterruptedException {
+    if (states.hasOverflowed()) {
+      alertmanager.startedAt().ifPresent(states::onAlertmanagerStart);
+    }
     List<AlertmanagerAlert> active = List.of();
     Exception unread = null;
     try {
@@ -155,9 +186,6 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     AlertSnapshot snapshot = coordinator.snapshot();
     long lifetimeNs = snapshot.lifetime().toNanos();
     states.update(snapshot);
-    states.endsByOperator(active).stream()
-        .map(end -> new RecordEpisodes(List.of(end)))
-        .forEach(coordinator::submit);
     List<AlertmanagerAlert> changes =
         Reconciler.changes(states, active, isConfirmed, snapshot.now());
     BooleanSupplier areCurrent = () -> System.nanoTime() - askedAtNs < lifetimeNs;
@@ -165,7 +193,14 @@ public final class Notifier implements MeterBinder, AutoCloseable {
       alertmanager.postInTurns(changes, areCurrent);
       throw new IOException("its alerts cannot be read: " + unread, unread);
     }
+    List<RecordEpisodes.Change> shownBefore = states.episodesShown();
+    states.changesShownBy(active).forEach(coordinator::record);
+    coordinator.recall(shownBefore, states.episodesShown());
+    states.onDelivered(active);
     boolean sentAll = alertmanager.post(changes, areCurrent);
+    if (sentAll) {
+      states.onDelivered(changes);
+    }
     sent = sentAll && (isConfirmed || !lacksAnUndecidedPage(active)) ? Summary.of(states) : null;
     resendAt = snapshot.now().plus(RESEND_INTERVAL);
     if (failing) {

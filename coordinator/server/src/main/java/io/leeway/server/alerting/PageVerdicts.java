@@ -15,9 +15,15 @@ import io.leeway.coordinator.answer.UnlistedAlerts;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Schema;
 import io.leeway.server.series.LabelOrder;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * ended since          any                       at once, unless it overlooked a server at fault
  * none                 unknown                   never
  * none                 clear over all            at once
- * none                 clear over the reported   if this coordinator has seen all of its firing
+ * none                 clear over the reported   if this coordinator has seen all of its firing,
+ *                                                or the overflow that stood for it has ended
  * none                 not in the answer         once no group that it could be of is in doubt
  * </pre>
  */
@@ -41,12 +48,20 @@ final class PageVerdicts {
   /**
    * A group that a page may be of.
    *
+   * @param labels its own, or those of its members if it stands for their unlisted groups
    * @param isOneServers whether it is sure to be clear unless the page's own server is missing
    */
-  private record Candidate(Result result, @Nullable Episode episode, boolean isOneServers) {}
+  private record Candidate(
+      Map<String, String> labels,
+      boolean isUnlisted,
+      Result result,
+      @Nullable Episode episode,
+      boolean isOneServers) {}
 
   private final StandingQuery query;
   private final Answer answer;
+  private final Episodes.OfQuery recorded;
+  private final AlertMessages messages;
 
   /** By the labels of their pages. */
   private final Map<Map<String, String>, Episode> episodes = LabelOrder.newMap();
@@ -60,13 +75,19 @@ final class PageVerdicts {
   PageVerdicts(AlertSnapshot.Entry alert, List<Answer.Group> listed, AlertMessages messages) {
     this.query = alert.query();
     this.answer = alert.answer();
-    Episodes.OfQuery recorded = alert.episodes();
+    this.recorded = alert.episodes();
+    this.messages = messages;
     Stream.concat(recorded.ended().values().stream(), recorded.open().values().stream())
         .forEach(episode -> episodes.put(messages.labels(query, episode.group()), episode));
     for (List<Answer.Group> groups : List.of(listed, answer.unlisted().gone())) {
       for (Answer.Group group : groups) {
         Candidate candidate =
-            new Candidate(group.result(), recorded.get(Labels.of(group.labels())), false);
+            new Candidate(
+                group.labels(),
+                false,
+                group.result(),
+                recorded.get(Labels.of(group.labels())),
+                false);
         byLabels
             .computeIfAbsent(messages.labels(query, group.labels()), unused -> new ArrayList<>())
             .add(candidate);
@@ -77,7 +98,12 @@ final class PageVerdicts {
     for (UnlistedAlerts.Others others : answer.unlisted().others()) {
       byGroupLabels.add(
           messages.groupLabels(query, others.labels()),
-          new Candidate(others.result(), null, namesServers && others.onlyOfMissing()));
+          new Candidate(
+              others.labels(),
+              true,
+              others.result(),
+              null,
+              namesServers && others.onlyOfMissing()));
     }
   }
 
@@ -101,6 +127,52 @@ final class PageVerdicts {
       return false;
     }
     return candidatesFor(page).allMatch(candidate -> ends(page, candidate));
+  }
+
+  /**
+   * Returns an episode for a page that has none and has not ended, if its group is clear over the
+   * members that report. Only the page then shows that it has fired, as after an upgrade, or the
+   * crash of its sender. Nothing says who was missing all along, so nobody is excused.
+   *
+   * @param wasShown whether the page has shown one before, which has made its group unknown
+   */
+  @Nullable Episode episodeShownBy(AlertmanagerAlert page, boolean wasShown) {
+    SortedMap<String, String> group = messages.groupOf(query, page.labels());
+    if (group == null
+        || !(wasShown || (isOverlooked(page) && !mayHaveOverflowed(page, group)))
+        || AlertMessages.isOfAnotherQuestion(page, query)) {
+      return null;
+    }
+    long firedUs = ChronoUnit.MICROS.between(Instant.EPOCH, page.startsAt());
+    Episode ended = recorded.get(Labels.of(group));
+    // A later episode has ended but for the servers that the page blames, and those need no other.
+    return ended != null && AlertSnapshot.instantOf(ended.endedUs()).isAfter(page.startsAt())
+        ? Episode.after(ended, group, firedUs, withoutTheBlamed(page, ended.excused()))
+        : Episode.after(ended, group, firedUs, Map.of()).omittingExcused();
+  }
+
+  /** Whether the page's own group is clear, or is unlisted where those are. */
+  private boolean isOverlooked(AlertmanagerAlert page) {
+    List<Candidate> candidates = candidatesFor(page).toList();
+    return !candidates.isEmpty()
+        && candidates.stream().allMatch(group -> group.result().alert() == AlertState.CLEAR)
+        && (byLabels.containsKey(page.labels())
+            || candidates.stream().allMatch(Candidate::isUnlisted));
+  }
+
+  private boolean mayHaveOverflowed(AlertmanagerAlert page, Map<String, String> group) {
+    Episode overflow = recorded.overflow();
+    return recorded.overflowOf(query.query(), group) != null
+        || (overflow != null && isDuring(page, overflow.lastEndUs()));
+  }
+
+  private static Map<String, Set<String>> withoutTheBlamed(
+      AlertmanagerAlert page, Map<String, Set<String>> excused) {
+    Map<String, Set<String>> rest = new TreeMap<>();
+    excused.forEach((value, members) -> rest.put(value, new HashSet<>(members)));
+    rest.values().forEach(members -> AlertMessages.serversOf(page).forEach(members::remove));
+    rest.values().removeIf(Set::isEmpty);
+    return rest;
   }
 
   /** The missing members that may have made a page fire, which has no episode to say so. */
@@ -135,7 +207,16 @@ final class PageVerdicts {
     return isDuring(page, failure.atUs())
         && (sawAllOfIt
             || hasEndedDuring(page, group.episode())
+            || hasOverflowEndedDuring(page, group)
             || AlertMessages.isOfAnotherQuestion(page, query));
+  }
+
+  /** An overflow that took in the group after the page began may have excused its server. */
+  private boolean hasOverflowEndedDuring(AlertmanagerAlert page, Candidate group) {
+    Episode overflow = recorded.overflowThatEnded(query.query(), group.labels());
+    return overflow != null
+        && !AlertSnapshot.instantOf(overflow.firedUs()).isAfter(page.startsAt())
+        && AlertSnapshot.instantOf(overflow.lastEndUs()).isAfter(page.startsAt());
   }
 
   private static boolean isDuring(AlertmanagerAlert page, long instantUs) {

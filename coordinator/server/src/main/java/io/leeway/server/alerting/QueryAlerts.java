@@ -46,6 +46,8 @@ final class QueryAlerts {
   /** The same by the labels of its page, which are costly to make and seldom needed. */
   private final Map<Map<String, String>, Instant> pagesFiringSince = LabelOrder.newMap();
 
+  private final OverflowedGroups overflowed;
+
   /** Worked out only for a query that has active alerts. */
   private @Nullable PageVerdicts verdicts;
 
@@ -75,6 +77,11 @@ final class QueryAlerts {
       firingSince.put(
           labels, earlier == null ? now : earlier.firingSince.getOrDefault(labels, now));
     }
+    this.overflowed =
+        earlier != null && earlier.query.sinceUs() == query.sinceUs()
+            ? earlier.overflowed
+            : new OverflowedGroups();
+    overflowed.update(entry, groupsThatAre(AlertState.FIRING), this::stateOf);
   }
 
   StandingQuery query() {
@@ -107,12 +114,28 @@ final class QueryAlerts {
       List<String> named =
           page == null || AlertMessages.isOfAnotherQuestion(page, query)
               ? List.of()
-              : namedBy(page);
+              : suspectsOf(page, episode);
       List<String> servers = ServerRankings.serversOf(query, group, snapshot, named);
       AlertmanagerAlert alert = messages.firingAlert(query, group, servers, answeredAt(), until);
       firing.add(episode != null && episode.isOpen() ? withHolders(alert, episode) : alert);
     }
     return firing;
+  }
+
+  /**
+   * The servers that a page names. If one member is enough to make it fire and no ranking shows
+   * which did, any that has gone missing may be at fault too.
+   */
+  private List<String> suspectsOf(AlertmanagerAlert page, @Nullable Episode episode) {
+    List<String> suspects = new ArrayList<>(namedBy(page));
+    if (episode != null
+        && episode.isOpen()
+        && !episode.omitsExcused()
+        && query.query().isMetByOneMember()
+        && ServerRankings.rankingOf(query, snapshot) == null) {
+      holdersOf(episode).forEach(suspects::add);
+    }
+    return suspects;
   }
 
   /** A coordinator that has a later answer has ended it. A time to come is a wrong clock's. */
@@ -124,10 +147,29 @@ final class QueryAlerts {
 
   /** The pages of the open episodes whose groups are unknown, if this coordinator can tell. */
   Stream<AlertmanagerAlert> undecided(Instant until) {
+    return undecided(entry.episodes().open().values().stream(), until);
+  }
+
+  /** The same for the groups that found no room for an episode, as far as they are known here. */
+  Stream<AlertmanagerAlert> undecidedWithoutRoom(Instant until) {
+    return undecided(overflowed.episodes(entry), until);
+  }
+
+  /** The labels of the pages of both kinds, whether or not they are undecided. */
+  Stream<Map<String, String>> labelsOfOpenPages() {
+    return Stream.concat(entry.episodes().open().values().stream(), overflowed.episodes(entry))
+        .map(episode -> messages.labels(query, episode.group()));
+  }
+
+  boolean hasOverflowed() {
+    return entry.episodes().openOverflow() != null;
+  }
+
+  private Stream<AlertmanagerAlert> undecided(Stream<Episode> episodes, Instant until) {
     if (!canJudge()) {
       return Stream.empty();
     }
-    return entry.episodes().open().values().stream()
+    return episodes
         .filter(this::isUnknown)
         .map(episode -> withHolders(messages.openAlert(query, episode, until), episode));
   }
@@ -167,11 +209,26 @@ final class QueryAlerts {
 
   /** The whole answer stands in for a group that it hides. */
   private Result resultOf(Episode episode) {
+    return results().getOrDefault(episode.labels(), answer.result());
+  }
+
+  /** A group that an answer neither has nor hides has no members left, or has long been clear. */
+  private AlertState stateOf(Labels group) {
+    Result result = results().get(group);
+    if (result != null) {
+      return Objects.requireNonNull(result.alert());
+    }
+    return answer.status() == Status.UNAVAILABLE || !entry.isCurrent()
+        ? AlertState.UNKNOWN
+        : AlertState.CLEAR;
+  }
+
+  private Map<Labels, Result> results() {
     if (results.isEmpty()) {
       Stream.concat(answer.unlisted().gone().stream(), groups().stream())
           .forEach(group -> results.put(Labels.of(group.labels()), group.result()));
     }
-    return results.getOrDefault(episode.labels(), answer.result());
+    return results;
   }
 
   private boolean namesMembers() {
@@ -218,12 +275,18 @@ final class QueryAlerts {
         || (hasNoData() ? isEndedByOperator(page, null) : verdicts().hasEnded(page));
   }
 
-  /** The end of a page's episode, if only the page shows that an operator has ended it. */
-  Optional<RecordEpisodes.Change> endByOperator(AlertmanagerAlert page) {
-    Episode episode = hasNoData() ? verdicts().openEpisodeOf(page) : null;
-    return episode != null && isEndedByOperator(page, episode)
-        ? Optional.of(RecordEpisodes.Change.of(query, episode.endedAt(answer.timestampUs())))
-        : Optional.empty();
+  /** What only a page shows: that an operator has ended its episode, or that it has fired. */
+  Optional<RecordEpisodes.Change> changeShownBy(AlertmanagerAlert page, boolean wasShown) {
+    Episode open = verdicts().openEpisodeOf(page);
+    Episode next = null;
+    if (open != null) {
+      next =
+          hasNoData() && isEndedByOperator(page, open) ? open.endedAt(answer.timestampUs()) : null;
+    } else if ((wasShown || (canJudge() && answeredAt().isAfter(page.startsAt())))
+        && !hasEnded(page)) {
+      next = verdicts().episodeShownBy(page, wasShown);
+    }
+    return Optional.ofNullable(next).map(episode -> RecordEpisodes.Change.of(query, episode));
   }
 
   private boolean hasNoData() {

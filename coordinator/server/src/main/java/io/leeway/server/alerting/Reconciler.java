@@ -83,7 +83,8 @@ final class Reconciler {
     for (AlertmanagerAlert page :
         isConfirmed ? known.undecidedPages() : List.<AlertmanagerAlert>of()) {
       if (!activeByLabels.containsKey(page.labels())
-          && undecided.merge(originOf(page), 1, Integer::sum) <= MANY_UNDECIDED) {
+          && (undecided.merge(originOf(page), 1, Integer::sum) <= MANY_UNDECIDED
+              || known.wasDelivered(page))) {
         changes.add(page);
       }
     }

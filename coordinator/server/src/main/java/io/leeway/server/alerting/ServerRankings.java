@@ -50,8 +50,7 @@ final class ServerRankings {
   }
 
   /** Null unless it has one. One that was put for a former question ranks other servers. */
-  private static AlertSnapshot.@Nullable Entry rankingOf(
-      StandingQuery alert, AlertSnapshot snapshot) {
+  static AlertSnapshot.@Nullable Entry rankingOf(StandingQuery alert, AlertSnapshot snapshot) {
     AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
     if (ranking == null || ranking.query().revision() > alert.revision()) {
       return ranking;

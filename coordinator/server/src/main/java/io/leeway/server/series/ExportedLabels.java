@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -19,6 +20,8 @@ public final class ExportedLabels {
   /** Prometheus drops a whole scrape for one illegal name, and reserves a leading __. */
   private static final Pattern PLAIN_NAME = Pattern.compile("(?!U?__)[a-zA-Z_]\\w*");
 
+  private static final Pattern ESCAPE = Pattern.compile("__|_([0-9a-f]{1,5}|10[0-9a-f]{4})_");
+
   private ExportedLabels() {}
 
   /** The result has none of the reserved names, so that the caller can add those. */
@@ -26,6 +29,37 @@ public final class ExportedLabels {
     SortedMap<String, String> exported = new TreeMap<>();
     labels.forEach((name, value) -> exported.put(nameOf(name, reserved), valueOf(value)));
     return exported;
+  }
+
+  /** Undoes {@link #of}. The result for any other labels is one that it does not spell so. */
+  public static SortedMap<String, String> undo(Map<String, String> exported, Set<String> reserved) {
+    SortedMap<String, String> labels = new TreeMap<>();
+    exported.forEach(
+        (name, value) -> labels.put(originalName(name, reserved), originalValue(value)));
+    return labels;
+  }
+
+  private static String originalName(String name, Set<String> reserved) {
+    if (name.startsWith(ESCAPED)) {
+      return ESCAPE
+          .matcher(name.substring(ESCAPED.length()))
+          .replaceAll(
+              found ->
+                  found.group(1) == null
+                      ? "_"
+                      : Matcher.quoteReplacement(
+                          Character.toString(Integer.parseInt(found.group(1), 16))));
+    }
+    return name.startsWith(EXPORTED) && mustMakeWay(name.substring(EXPORTED.length()), reserved)
+        ? name.substring(EXPORTED.length())
+        : name;
+  }
+
+  private static String originalValue(String value) {
+    if (value.equals(NO_VALUE)) {
+      return "";
+    }
+    return value.startsWith(NO_VALUE) ? value.substring(0, value.length() - 1) : value;
   }
 
   /** An exported name, as it would be spelt if no name were reserved and none had the prefix. */

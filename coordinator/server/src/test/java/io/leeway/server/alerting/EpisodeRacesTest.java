@@ -142,7 +142,6 @@ class EpisodeRacesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 403: the labels of a page for which the catalog has no room are not kept")
   void aPageForWhichTheCatalogHasNoRoomOutlastsAlertmanagersRestart() {
     ScriptedCluster cluster = fireWithoutRoomAndRestart(Set.of("z"));
     cluster.restartAlertmanager();
@@ -160,6 +159,54 @@ class EpisodeRacesTest {
 
     beat(cluster, Set.of(), false);
     assertThat(cluster.page()).isNull();
+  }
+
+  @Test
+  void aPageMakesItsAlertUnknownAtCoordinatorsThatNeverSawItFire() {
+    ScriptedCluster cluster = fireAtOneCoordinatorThatThenCrashes();
+    beat(cluster, Set.of("b"), false);
+
+    assertThat(beat(cluster, Set.of("b"), false)).isEqualTo(UNKNOWN);
+    cluster.restartAlertmanager();
+    assertThat(beat(cluster, Set.of("b"), false)).isEqualTo(UNKNOWN);
+    assertThat(waitingFor(cluster)).isEqualTo("b");
+
+    assertThat(beat(cluster, Set.of(), false)).isEqualTo(CLEAR);
+    assertThat(cluster.page()).isNull();
+    assertThat(beat(cluster, Set.of("b"), false)).isEqualTo(CLEAR);
+  }
+
+  /** The other coordinator has seen the episode from its beginning, but never heard the server. */
+  @Test
+  void anEpisodeWithoutItsListOutlastsTheSilenceOfAServerThatOneCoordinatorHeard() {
+    ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
+    cluster.fillCatalog();
+    cluster.deleteFloods(1);
+    cluster.nextBeat();
+    cluster.node(0).answer(Set.of("z"), true);
+    cluster.node(1).answer(Set.of("b", "z"), true);
+    cluster.settle();
+
+    for (int beat = 0; beat < 3; beat++) {
+      beat(cluster, Set.of("b", "z"), false);
+      assertThat(cluster.page()).isNotNull();
+    }
+    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+    assertThat(cluster.page()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"max, ''", "sum, ''", "max, for 3s", "sum, for 3s"})
+  void withoutRoomForListsAServerThatWasLastHeardMakingItFireHasAPage(
+      String aggregate, String wait) {
+    for (int seed = 0; seed < HISTORIES / 4; seed++) {
+      History history = new History(seed, aggregate, wait);
+      history.leaveNoRoomForLists();
+      IntStream.rangeClosed(1, 60).forEach(history::play);
+      // Coordinators that have restarted do not know that the dead server was dead before.
+      beat(history.cluster, Set.of(), false);
+      history.recover();
+    }
   }
 
   @Test
@@ -265,6 +312,11 @@ class EpisodeRacesTest {
     void fillCatalog() {
       cluster.fillCatalog();
       hasRoom = false;
+    }
+
+    void leaveNoRoomForLists() {
+      cluster.fillCatalog();
+      cluster.deleteFloods(1);
     }
 
     void play(int beat) {

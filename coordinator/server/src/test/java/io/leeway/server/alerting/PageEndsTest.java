@@ -119,12 +119,12 @@ class PageEndsTest {
     AlertmanagerAlert page = page(query, Map.of(), Map.of("servers", "a", "missing", "1 of 3: b"));
     openEpisode();
     see(query, noSeries(missing), List.of(), List.of());
-    assertThat(states.endsByOperator(List.of(page))).isEmpty();
+    assertThat(states.changesShownBy(List.of(page))).isEmpty();
 
     roster = rosterOf("b", "c");
     see(query, noSeries(missing), List.of(), List.of());
 
-    assertThat(states.endsByOperator(List.of(page))).hasSize(ends);
+    assertThat(states.changesShownBy(List.of(page))).hasSize(ends);
   }
 
   @ParameterizedTest

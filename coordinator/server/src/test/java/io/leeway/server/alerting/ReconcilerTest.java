@@ -16,6 +16,7 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -279,6 +281,26 @@ class ReconcilerTest {
     see(102, new Answer("Hot", 1, 102_000_000, Long.MAX_VALUE, firing, groups), null);
 
     assertThat(Reconciler.changes(states, active, true, at(102))).hasSize(starts ? 1 : 0);
+  }
+
+  /** Those that it never had may be a flood of groups that fired once each. */
+  @ParameterizedTest
+  @CsvSource({"true, 1500", "false, 1000"})
+  void everyUndecidedPageThatAlertmanagerHasHadIsSentAgain(boolean hasHadThem, int sent) {
+    Result unknown = answer(102, "ams", AlertState.UNKNOWN).result();
+    SortedMap<Labels, Episode> open = new TreeMap<>();
+    List<Answer.Group> groups = new ArrayList<>();
+    for (int disk = 0; disk < 1_500; disk++) {
+      SortedMap<String, String> group = new TreeMap<>(Map.of("site", "ams", "disk", "d" + disk));
+      open.put(Labels.of(group), Episode.after(null, group, 100_000_000, Map.of()));
+      groups.add(new Answer.Group(group, unknown));
+    }
+    episodes = new Episodes.OfQuery(open, new TreeMap<>());
+    see(102, new Answer("Hot", 1, 102_000_000, Long.MAX_VALUE, unknown, groups), null);
+
+    states.onDelivered(hasHadThem ? states.undecidedPages() : List.of());
+
+    assertThat(Reconciler.changes(states, List.of(), true, at(102))).hasSize(sent);
   }
 
   @Test

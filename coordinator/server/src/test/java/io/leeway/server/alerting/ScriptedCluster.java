@@ -24,6 +24,7 @@ import io.leeway.protocol.time.Timetable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -41,11 +42,15 @@ final class ScriptedCluster {
   private static final AlertingOptions OPTIONS =
       new AlertingOptions(List.of(), Map.of(), Duration.ofDays(1));
 
+  /** The members that a group lacks, and whether its condition holds over the others. */
+  record Heard(Map<String, String> group, Set<String> missing, boolean holds) {}
+
   private final int members;
   private final Random tickets = new Random(1);
   private final List<byte[]> log = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>(List.of(new Node(), new Node()));
-  private @Nullable AlertmanagerAlert page;
+  private final Map<Map<String, String>, AlertmanagerAlert> pages = new HashMap<>();
+  private int alertmanagerRestarts;
   private long nowUs;
   private int ends;
 
@@ -91,7 +96,11 @@ final class ScriptedCluster {
   }
 
   @Nullable AlertmanagerAlert page() {
-    return page;
+    return page(Map.of());
+  }
+
+  @Nullable AlertmanagerAlert page(Map<String, String> group) {
+    return pages.get(new AlertMessages(OPTIONS.labels()).labels(node(0).query(), group));
   }
 
   /** Alertmanager has the alert's page from now on. */
@@ -99,7 +108,9 @@ final class ScriptedCluster {
     Instant now = AlertSnapshot.instantOf(nowUs);
     Map<String, String> labels =
         new AlertMessages(OPTIONS.labels()).labels(node(0).query(), Map.of());
-    page = new AlertmanagerAlert(labels, annotations, now, now.plus(Reconciler.PAGE_VALIDITY));
+    pages.put(
+        labels,
+        new AlertmanagerAlert(labels, annotations, now, now.plus(Reconciler.PAGE_VALIDITY)));
   }
 
   /** Other alerts of the same token take all of its room, with episodes of 10,000 bytes. */
@@ -127,8 +138,14 @@ final class ScriptedCluster {
     return node(0).replica.catalog().episodes().of(ID).openOverflow() != null;
   }
 
+  boolean hasOverflowed(Map<String, String> group) {
+    Query query = node(0).query().query();
+    return node(0).replica.catalog().episodes().of(ID).overflowOf(query, group) != null;
+  }
+
   void restartAlertmanager() {
-    page = null;
+    pages.clear();
+    alertmanagerRestarts++;
   }
 
   /** Returns how often a page has been resolved. */
@@ -141,7 +158,7 @@ final class ScriptedCluster {
     private final ManualClock clock = new ManualClock();
     private final CatalogReplica replica = new CatalogReplica(this, clock, tickets, this);
     private final EpisodeRecorder recorder = new EpisodeRecorder(replica, clock);
-    private final AlertDeciders deciders = new AlertDeciders();
+    private final Map<Map<String, String>, AlertDeciders> deciders = new HashMap<>();
     private final AlertStates states = new AlertStates(OPTIONS);
     private final List<byte[]> proposed = new ArrayList<>();
     private @Nullable Answer latest;
@@ -157,18 +174,35 @@ final class ScriptedCluster {
 
     /** Evaluates the alert, and gives the answer to nobody. */
     Answer draft(Set<String> missing, boolean holds) {
-      Evaluation evaluation = ScriptedEvidence.of(query().query(), members, missing, holds);
+      return draft(List.of(new Heard(Map.of(), missing, holds)));
+    }
+
+    /** The same for an alert that has groups of members, and the answer is given. */
+    Answer answer(List<Heard> groups) {
+      Answer answer = draft(groups);
+      latest = answer;
+      recorder.onAnswers(List.of(answer));
+      return answer;
+    }
+
+    private Answer draft(List<Heard> groups) {
       return new AnswerAssembler(query(), nowUs, nowUs + 3_000_000)
           .confirmed(
-              List.of(new AnswerAssembler.Part(new TreeMap<>(), evaluation, () -> deciders)),
+              groups.stream().map(this::partOf).toList(),
               Timetable.DEFAULT,
               replica.catalog().episodes());
     }
 
+    private AnswerAssembler.Part partOf(Heard heard) {
+      Evaluation evaluation =
+          ScriptedEvidence.of(query().query(), members, heard.missing(), heard.holds());
+      AlertDeciders own = deciders.computeIfAbsent(heard.group(), unused -> new AlertDeciders());
+      return new AnswerAssembler.Part(new TreeMap<>(heard.group()), evaluation, () -> own);
+    }
+
     /** Takes whether the condition holds over the servers that it has heard. */
     AlertState answer(Set<String> missing, boolean holds) {
-      latest = draft(missing, holds);
-      recorder.onAnswers(List.of(latest));
+      answer(List.of(new Heard(Map.of(), missing, holds)));
       return state();
     }
 
@@ -183,18 +217,25 @@ final class ScriptedCluster {
           new AlertSnapshot.Entry(
               query(), requireNonNull(latest), replica.catalog().episodes().of(ID));
       states.update(new AlertSnapshot("c1", null, now, Map.of(ID, alert), Map.of(), Roster.EMPTY));
-      List<AlertmanagerAlert> active = page == null ? List.of() : List.of(page);
-      for (AlertmanagerAlert change : Reconciler.changes(states, active, true, now)) {
+      states.onAlertmanagerStart("start " + alertmanagerRestarts);
+      List<AlertmanagerAlert> active = List.copyOf(pages.values());
+      List<Change> shown = states.changesShownBy(active);
+      List<AlertmanagerAlert> changes = Reconciler.changes(states, active, true, now);
+      states.onDelivered(active);
+      states.onDelivered(changes);
+      for (AlertmanagerAlert change : changes) {
+        AlertmanagerAlert page = pages.remove(change.labels());
         if (change.endsAt().isAfter(now)) {
           // Alertmanager keeps the earliest start of an alert that is still active.
           Instant from = page == null ? change.startsAt() : page.startsAt();
-          page =
-              new AlertmanagerAlert(change.labels(), change.annotations(), from, change.endsAt());
+          pages.put(
+              change.labels(),
+              new AlertmanagerAlert(change.labels(), change.annotations(), from, change.endsAt()));
         } else {
-          page = null;
           ends++;
         }
       }
+      shown.forEach(change -> write(new RecordEpisodes(List.of(change))));
     }
 
     private void catchUp() {
