@@ -90,14 +90,29 @@ class EpisodeRacesTest {
   void aLaterEpisodeEndsNoPageWhileAServerThatItBlamesIsSilent() {
     ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
     cluster.havePage(Map.of("servers", "b"));
+    beat(cluster, Set.of("b", "z"), true);
+    beat(cluster, Set.of("b", "z"), false);
+    assertThat(cluster.page()).isNotNull();
+    assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
+
+    beat(cluster, Set.of("z"), false);
+    assertThat(cluster.page()).isNull();
+  }
+
+  /** The page does not say that either server was missing when it fired. */
+  @Test
+  void aLaterFiringExcusesNobodyFromAPageThatWasWaitingWithoutAnEpisode() {
+    ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
+    cluster.havePage(Map.of("servers", "b"));
     beat(cluster, Set.of("b", "z"), false);
     assertThat(waitingFor(cluster)).isEqualTo("b, z");
 
     beat(cluster, Set.of("b", "z"), true);
-    beat(cluster, Set.of("b", "z"), false);
-    assertThat(cluster.page()).isNotNull();
+    assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
+    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(UNKNOWN);
+    assertThat(waitingFor(cluster)).isEqualTo("z");
 
-    beat(cluster, Set.of("z"), false);
+    beat(cluster, Set.of(), false);
     assertThat(cluster.page()).isNull();
   }
 

@@ -78,7 +78,7 @@ class PageEndsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"max(load) > 90, false,", "max(load) > 90, true, a", "sum(load) > 90, true, a"})
+  @CsvSource({"max(load) > 90, false, b", "max(load) > 90, true, a", "sum(load) > 90, true, a"})
   void aServerThatGoesMissingWhileAnAlertFiresIsNamedWhateverTheRankingShows(
       String text, boolean isRanked, @Nullable String atFault) {
     StandingQuery query = query(text, Map.of());
