@@ -225,8 +225,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
 | [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
 | [401](bug-401-colliding-label-names.md) | One exporter's label names stopped every page. |
-| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. |
-| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. |
+| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.* |
+| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.* |
 | [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
 | [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.*. |
 | [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
@@ -288,7 +288,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.*. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.*. |
-| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.*. |
+| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
 | [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections is seldom known. *Open.*. |
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
@@ -303,4 +303,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. *Open for a zone whose servers are all silent.*. |
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off can bring a retired server back. *Open.*. |
+| [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |

@@ -17,7 +17,7 @@ A ranking, the page's annotations and a special case for groups of series each m
 | `PageVerdicts` | ends a page when its episode has ended |
 
 A coordinator's own `Witnesses` cover the moment before the catalog has the episode, and the episodes that it has no room for. Nothing releases one once the alert has fired.
-The recall of witnesses from a page's annotations is gone. The [earlier entry](ending-alerts.md) rejected the catalog because an agent could choose the rate of writes. So
+The [earlier entry](ending-alerts.md) rejected the catalog because an agent could choose the rate of writes. So
 each coordinator has one write of about 40 KB under way at a time, in which queries take turns, and the room of each query and token is limited.
 
 **The tests.** `EpisodeModelTest` compares answers and pages with a model of the table over random histories. It found two faults in the first version of this fix: a draft
@@ -52,14 +52,29 @@ One mark for all such groups had been rejected, since only an instant with no me
 That is the query's overflow, which `Overflow` begins, narrows and ends. `EpisodeOverflowTest` fires 2,100 groups in the simulation and restarts every coordinator. `EpisodeRacesTest` runs its random histories
 with a full catalog too, and has the later episode.
 
-Its cost is that groups which never fired are unknown meanwhile, if they lack a member that is not excused. It ends only when all are clear at one instant, which for a sum on a large fleet may take long.
+Its cost is that groups which never fired are unknown meanwhile, if they lack a member that is not excused. [Bug 835](bug-835-overflow-outlasts-its-incident.md) confined that to the groups that have the same members.
 `RecordEpisodes` and the snapshot have one more field, and the catalog grows by at most 1 MB and a few bytes for each alert.
-
-**What is left.** What only one coordinator has heard, and has not yet written, is lost if it crashes. The others may then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
-A page that was sent stays open, unless it is of a max whose server another coordinator has found innocent. The second review looked for a fix. A coordinator could withhold `firing` until its write is committed, but the same crash would then lose
-the same report, and the others would still answer `clear`. The only difference is that nobody would have been paged, which is worse.
 
 The replaced checks of pages, notices and witnesses, and the model's test on its shared cluster, were reviewed. Each asserts what it did, or more.
 
 **A third attack** read the overflow's beginning, narrowing and end for a lost firing, a loop of writes between coordinators, and a query without a tolerance that is held. It found none.
-But an overflow can outlast its incident for good, which is [bug 835](bug-835-overflow-outlasts-its-incident.md).
+But an overflow could outlast its incident for good, which was [bug 835](bug-835-overflow-outlasts-its-incident.md).
+
+**A fourth attack** compared the result with what version 5 promised. It found [bug 950](bug-950-end-without-a-list.md), and two promises that the fix had dropped. Both hold again.
+
+- A coordinator that had not seen an alert fire used to learn of it from its page. Without that, it answered `clear` for as long as the page waited: after the crash of the page's sender, and after every upgrade.
+  `PageVerdicts.episodeShownBy` now makes an episode of such a page. The coordinator follows it at once, and records it if the catalog can keep it. `EpisodeRacesTest` shows the crash, and `AlertmanagerTest` the upgrade, with a real Alertmanager.
+  Such an episode excuses nobody, since a page's `missing` does not say who was missing all along. So its cost is that the alert waits for servers that were dead before it, until they are retired or the query is changed.
+- A max without a ranking named a server that went missing only in `waiting_for`, which templates cannot use. It is in `servers` again, as `PageEndsTest` shows.
+
+## Why the rest cannot be mended
+
+What only one coordinator has heard is lost if it crashes before its write is committed. The others then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
+They learn better from its page within 15 s, if it sent one. They cannot if the group has an episode by then, which has excused that server or found it innocent, since every coordinator overwrites a page's annotations.
+
+Take two histories. In the first, a server's last report is at fault and reaches only coordinator A, which crashes. In the second, that report is lost on its way, and A crashes at the same moment.
+The catalog and every process that is left have had the same messages in both. In the second a tolerance promises `clear`, so they answer `clear` in the first.
+
+- The cautious answer is to take every member that is missing when a coordinator goes for a witness of every alert, since A may have heard any of them. A large fleet always lacks some servers, so one crash would leave every tolerant alert unknown until they were all retired.
+- A could withhold `firing` until its write is committed. That turns the first history into the second: the same server is at fault and silent, the others give the same `clear`, and nobody has been paged.
+- The others could read Alertmanager before each answer. That would shorten the 15 s, but A may have crashed before its post too, and no answer could be given while Alertmanager is away.

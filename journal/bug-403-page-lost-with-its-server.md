@@ -14,7 +14,21 @@ An episode that starts and ends while Alertmanager is out of reach is still not 
 
 **The attack.** While Alertmanager could not be read, every send began with the same pages, and stopped when its answers expired. With thousands of pages the last were never sent.
 They now take turns, which `AlertmanagerClientTest` shows. A page was also lost if its episode was too large to keep, or began at the instant of an end: see [bug 402](bug-402-silence-resolves-a-page.md).
-A page for which the catalog has no room at all is still not sent again while it is unknown.
 
-**A second attack** found no further route, by reading the turns and the order of reads and posts. The page without room stays open as a bug, and `EpisodeRacesTest` shows it as an expected failure: a catalog of
-limited size cannot keep the labels of any number of pages. But the query's [overflow](bug-402-silence-resolves-a-page.md) now keeps its alert unknown through every restart, so `LeewayAlertUnknown` is sent in its place.
+**A second attack** found no further route, by reading the turns and the order of reads and posts.
+
+**A third attack** took up the pages that were still not sent again.
+
+| the page | the rule now | the test |
+| --- | --- | --- |
+| The catalog had no room for its episode. | Each coordinator remembers the groups that it has seen fire, in `OverflowedGroups`, and sends them again while the [overflow](bug-835-overflow-outlasts-its-incident.md) stands for them. An alert without labels needs no such memory. | `OverflowRacesTest`, `EpisodeRacesTest` |
+| It had an episode, but its query had 1,000 undecided pages. | That limit is against a flood that was never sent, so a page that Alertmanager has had is exempt. | `ReconcilerTest` |
+
+No episode says whether another coordinator has ended a page without room. So such a page is sent only once each time that Alertmanager has started, which costs a request for its status in each send while an alert has overflowed.
+In a run with a real Alertmanager, 2,200 pages of 22 silent servers all came back after each of two restarts, and all ended when the servers were heard.
+
+## Why the rest cannot be mended
+
+A page without room is lost if Alertmanager restarts and so has every coordinator that saw it fire. `OverflowRacesTest` shows that as an expected failure. Its server is silent, so its labels could then come only from the catalog.
+Servers choose the labels, and can make any number of groups fire and fall silent. So for any room that the catalog has, two histories with different pages leave the same catalog, and more room only moves the limit.
+To send every page that may have fired would page falsely, and to withhold a page that has no room would lose it at once. The cautious answer is given: the overflow keeps the alert unknown, and `LeewayAlertUnknown` names the missing servers.

@@ -13,5 +13,13 @@
 **The attack.** The reported case no longer shows the bug on real processes. But stopping at an answer's expiry could starve the last pages of a long list: see [bug 403](bug-403-page-lost-with-its-server.md).
 
 **Still open.** In a later run of the reported case, an end that a proxy had held for some seconds closed the next page for 0.4 s. `anEndThatArrivesLateLeavesTheNextPageOpen` shows it, and is expected to fail.
-A sender cannot call back a request that has left it, and Alertmanager lets the last request to arrive win, whatever its dates. Only a label that differs for each episode would keep an old end from a new page,
-but silences and routes that match on all labels would then break, and an old post could still restart its own page.
+
+## Why the rest cannot be mended
+
+A request that a proxy or the network holds has left its sender, which cannot call it back, and its answer was current when it left. So only Alertmanager could refuse it, and that lets the last request to arrive win.
+A trial with Alertmanager 0.25 posted 81 pairs of `startsAt` and `endsAt`, each of them absent, past or to come. Each of the 20 that can end a page also ended the next one, whichever of five starts that had.
+Each of the 31 that can start a page also started one that had ended.
+
+- To send no end, and let pages lapse, would resolve them whenever the coordinators are silent. To start no page until every earlier end is known to have arrived would lose it if one never does.
+- A label that differs for each episode would keep an old end from a new page, but not an old start from its own. It would also make each incident another alert to Alertmanager, so that a silence made from one page would miss the next,
+  and coordinators that did not agree on an episode, or had no room for it, would page twice. That would harm every user, where this bug needs a request to be held for a whole recovery and relapse.

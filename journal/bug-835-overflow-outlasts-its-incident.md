@@ -1,14 +1,18 @@
-# Bug 835: an overflow can outlast its incident for good
+# Bug 835: an overflow could outlast its incident for good
 
-This bug is open. It makes alerts unknown and holds pages open, and makes none wrongly clear.
+**How it showed.** 2,100 groups of a sum fired at one site. A server of another site, which had no part in that, went silent before the first site had wholly recovered. The alert stayed unknown until it returned.
+With 2,000 groups it was clear. By the same rule, while some group always lacked a server or was undecided, the overflow never ended, and each new episode of the query excused only whom the overflow did.
 
-**How it shows.** 2,100 groups of a sum fired at one site. A server of another site, which had no part in that, went silent before the first site had wholly recovered. The alert stayed unknown until it returned.
-With 2,000 groups it was clear. By the same rule, while some group always lacks a server or is undecided, the overflow never ends, and each new episode of the query excuses only whom the overflow does.
+**The cause.** The fix of [402](bug-402-silence-resolves-a-page.md). An overflow did not say which groups it stood for, so it ended only when all were clear at one instant.
 
-**The cause.** The fix of [402](bug-402-silence-resolves-a-page.md). An overflow does not say which groups it stands for, so it ends only when all are clear at one instant.
+**The fix.** An overflow has an `OverflowScope`: 2,048 slots, to which groups are hashed by their server labels. A slot opens when one of its groups fires without room, and the members that it lacks then are excused.
+It closes when its own groups are clear. Groups of series that have the same server labels have the same members, so a slot waits for no more than an episode of one of them would. Other slots are not concerned at all.
+A coordinator that knows of a firing which the closing overlooked opens the slot again. If the roster changes which labels are the servers', every slot counts as open.
 
-**What a fix needs.** A coordinator cannot let a group go because it has once seen it clear. Another may since have seen it fire, and that leaves no trace in an overflow that is already open.
-The catalog would need an overflow for each group of members, or the time of the latest firing that found no room. Either changes its format and the races between coordinators, and has not been built.
-To undo the fix would bring back an alert that is clear while its server at fault is silent, which is worse. Deleting the query removes its overflow.
+**The tests.** `EpisodeOverflowTest.outagesThatOverlapDoNotHoldAnOverflow` failed before. `OverflowRacesTest` has three sites, coordinators that hear different servers, and writes that overtake each other.
+It demands an open slot while a server at fault is silent, and the overflow's end although some site lacks a server at every beat.
 
-**Test.** `EpisodeOverflowTest.outagesThatOverlapDoNotHoldAnOverflow` is expected to fail. The test before it has the same outages with room for every episode.
+**The cost.** `RecordEpisodes` and the snapshot have the scope, of about 512 bytes at most for each alert that has overflowed. Two sites that share a slot wait for each other's servers.
+When the lists of all overflows have filled their megabyte, a slot also waits for the servers that were dead before it opened, as an episode without its list does.
+
+**The attack** was by its author alone. Before, a coordinator kept a firing without room that another had shown to be over, and could begin its episode once there was room. It now forgets it.
