@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.server.util.ZxidUtils;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -83,11 +85,12 @@ class RollCallTest {
       }
 
       assertASecondLossOutlastsTheThird(members, old);
+      members.close();
+      members.runEpoch("later");
     }
   }
 
   @Test
-  @ExpectedToFail("Bug 118: only clocks can put two losses in order if no disk knows of both")
   void thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAhead() throws Exception {
     try (LocalMembers members = new LocalMembers(dir, 3)) {
       members.runEpoch("before");
@@ -95,9 +98,59 @@ class RollCallTest {
       long aheadEpoch = LossEpochs.at(Instant.now().plus(Duration.ofHours(1)));
       Files.writeString(members.files(1).resolve("acceptedEpoch"), Long.toString(aheadEpoch));
       members.runEpoch("lost");
+      members.replaceFolder(1, old.get(0));
+      members.replaceFolder(2, old.get(1));
+      goOnWithoutTheThird(members, "after");
 
-      assertASecondLossOutlastsTheThird(members, old);
+      members.start(3, 2, 1);
+
+      members.assertHas(1, "before", "after");
+      members.assertHas(2, "before", "after");
+      try (Client client = members.clientOf(3)) {
+        assertThat(client.tryConfirm(Duration.ofSeconds(1))).isFalse();
+      }
+      members.stop(3);
+      members.wipe(3);
+      members.start(3);
+      members.assertAllHave("before", "after");
+      members.close();
+      members.runEpoch("later");
     }
+  }
+
+  /** The lost member has had more elections than the survivor knows of, and the date is no help. */
+  @Test
+  void aSecondLossSkipsAheadThoughOneDiskIsFromBeforeTheFirst() throws Exception {
+    try (LocalMembers members = new LocalMembers(dir, 3)) {
+      members.runEpoch("before");
+      Path beforeTheFirst = members.copyFolder(1);
+      long aheadEpoch = LossEpochs.at(Instant.now().plus(Duration.ofHours(1)));
+      Files.writeString(members.files(1).resolve("acceptedEpoch"), Long.toString(aheadEpoch));
+      members.runEpoch("kept");
+      Path afterTheFirst = members.copyFolder(2);
+      members.runEpoch("lost");
+      members.runEpoch("lost too");
+      members.replaceFolder(1, beforeTheFirst);
+      members.replaceFolder(2, afterTheFirst);
+      goOnWithoutTheThird(members, "after");
+
+      members.start(3, 2, 1);
+
+      members.assertAllHave("before", "kept", "after");
+    }
+  }
+
+  /** A member that has not restarted takes no roll call, so only this question protects it. */
+  @Test
+  void aMemberTakesNoHistoryFromALeaderThatMissedItsLoss() throws Exception {
+    MemberConfig config = new MemberConfig(1, Ports.forMembers(3), dir, false);
+    MemberStatus survivor = afterLossAt(200_000);
+    answerFor(2, config, () -> survivor);
+    answerFor(3, config, () -> afterLossAt(300_000));
+    VoteGuard guard = new VoteGuard(config, () -> survivor, new MemberDistances(3));
+
+    assertThat(guard.lossesOfLeader(2)).isEqualTo(survivor.losses());
+    assertThatIOException().isThrownBy(() -> guard.lossesOfLeader(3));
   }
 
   /** The second member stands for one that ran on, cut off, through a loss of the day before. */
@@ -221,6 +274,12 @@ class RollCallTest {
 
       members.assertHas(1, "before");
     }
+  }
+
+  private static MemberStatus afterLossAt(long epoch) {
+    Losses losses = Losses.NONE.then(new Losses.Loss(epoch, 1));
+    return new MemberStatus(
+        ZxidUtils.makeZxid(epoch, 1), epoch, 0, 1, MemberStatus.Stage.CAUGHT_UP, true, losses);
   }
 
   private static void assertASecondLossOutlastsTheThird(LocalMembers members, List<Path> old)
