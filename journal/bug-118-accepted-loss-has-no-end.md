@@ -35,7 +35,16 @@ A third attack had the second loss led by a member that had never restarted. Suc
 Its followers now promise the first epoch of the day. The test is `aLossIsDatedThoughItsLeaderNeverRestarted`. By reading, the epoch cannot overflow:
 a date gives at most 2 billion, which leaves room for 1,400 more losses. A clock that was far ahead stops no later election.
 
-## What is left
+## Losses that no date puts in order
 
-The first loss still wins if its epoch was ahead of the second's date. That takes a wrong clock, or two earlier losses within a day, each of which skips a day's epochs, or one on the same day if the second's leader never restarted.
-`thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAhead` shows it. Two such losses on one day also have the same `HistoryId`, so restart the coordinators, as the member's log says.
+The first loss still won if its epoch was ahead of the second's date, as after a wrong clock or several losses in a day. No clock is needed to see that two histories have parted, though.
+A leader whose epoch skips now gives the loss a random id, and each member takes its leader's list of `Losses` before it takes its history. A history that lacks a loss of a shorter one conflicts with it, as another catalog's does.
+So the majority's branch stands. A member of the other branch copies from them if its epochs end before theirs begin, and otherwise neither votes nor serves until its folder is emptied. With no majority, nobody goes on.
+A member that has not restarted checks its leader's list too, since a lost member that was only cut off can win an election.
+
+An attack on the earlier fix also found that a second loss skipped no epochs if one disk was from before the first and another from after it. The skip is now measured from the latest history.
+
+The tests are `RollCallTest.thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAhead`, `aSecondLossSkipsAheadThoughOneDiskIsFromBeforeTheFirst` and `aMemberTakesNoHistoryFromALeaderThatMissedItsLoss`.
+
+**Cost.** A member's folder has the file `losses` once there has been one, and its status has the list. In such a catalog each election takes one more request to the leader. A lost member that ran on with a higher epoch keeps winning elections
+that nobody follows, until it is stopped. A member of version 5 keeps no list, so only the date protects a loss that it leads. Two losses on one day can still have the same `HistoryId`, so restart the coordinators, as the member's log says.

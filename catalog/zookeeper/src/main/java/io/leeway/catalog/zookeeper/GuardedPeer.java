@@ -36,6 +36,7 @@ final class GuardedPeer extends QuorumPeer {
   private final MemberDisk disk;
   private final MemberDatabase database;
   private final long catalogIdAtStart;
+  private final LossFile losses;
   private final VoteGuard guard;
   private final MemberDistances distances;
   private final LeaderPlacement placement;
@@ -45,6 +46,7 @@ final class GuardedPeer extends QuorumPeer {
   /** Reads the disk. The server is started once {@link #awaitEvidence} has returned. */
   GuardedPeer(MemberConfig config, MemberDisk disk, MemberDistances distances) throws IOException {
     this.disk = disk;
+    this.losses = new LossFile(disk);
     this.guard = new VoteGuard(config, this::status, distances);
     this.distances = distances;
     this.placement = new LeaderPlacement(config, guard, distances);
@@ -87,7 +89,8 @@ final class GuardedPeer extends QuorumPeer {
         distances.toQuorumUs(),
         catalogId == MemberStatus.NO_CATALOG ? catalogIdAtStart : catalogId,
         stage,
-        leading != null);
+        leading != null,
+        losses.at(ZxidUtils.getEpochFromZxid(historyZxid)));
   }
 
   /** Completes when this member is first up to date. */
@@ -139,6 +142,9 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setZabState(ZabState state) {
+    if (state == ZabState.SYNCHRONIZATION && getPeerState() == ServerState.FOLLOWING) {
+      takeLeadersLosses();
+    }
     super.setZabState(state);
     if (state == ZabState.BROADCAST) {
       caughtUp.complete(null);
@@ -159,7 +165,21 @@ final class GuardedPeer extends QuorumPeer {
 
   @Override
   public void setAcceptedEpoch(long epoch) throws IOException {
+    if (leading != null) {
+      losses.onLeading(getCurrentEpoch(), epoch);
+    }
     disk.performAndSyncFolder(() -> super.setAcceptedEpoch(epoch));
+  }
+
+  /** ZooKeeper goes back to electing if this throws. A catalog without a loss asks nothing. */
+  private void takeLeadersLosses() {
+    try {
+      if (getAcceptedEpoch() >= StatusSurvey.EPOCHS_SKIPPED_AFTER_LOSS) {
+        losses.replace(guard.lossesOfLeader((int) getCurrentVote().getId()));
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Like ZooKeeper's election, returns null only when the server is shutting down. */

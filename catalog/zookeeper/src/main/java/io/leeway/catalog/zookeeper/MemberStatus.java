@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import org.apache.zookeeper.server.util.ZxidUtils;
+import java.util.OptionalLong;
 /**
  * The state of a member's disk, which it reports to another member that is starting.
  *
@@ -10,6 +12,7 @@ package io.leeway.catalog.zookeeper;
  * @param toQuorumUs its round trip to a majority, or {@link MemberDistances#UNKNOWN}
  * @param catalogId which catalog the history belongs to: see {@link MemberDatabase#catalogId}
  * @param leads whether its port for followers is open
+ * @param losses those that its history has come through, and one that it may be about to
  */
 record MemberStatus(
     long historyZxid,
@@ -17,7 +20,8 @@ record MemberStatus(
     long toQuorumUs,
     long catalogId,
     Stage stage,
-    boolean leads) {
+    boolean leads,
+    Losses losses) {
   /** The order is part of the wire format. */
   enum Stage {
     /** No leader has brought it up to date since it started, so its disk may be old. */
@@ -32,20 +36,46 @@ record MemberStatus(
   static final long NO_CATALOG = 0;
 
   static final MemberStatus EMPTY =
-      new MemberStatus(0, 0, MemberDistances.UNKNOWN, NO_CATALOG, Stage.STARTING, false);
+      new MemberStatus(0, 0, MemberDistances.UNKNOWN, NO_CATALOG, Stage.STARTING, false, Losses.NONE);
 
   private static final long UNKNOWN_CATALOG = -1;
 
   /** The status of a member of an earlier release, which says no more than this. */
   MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {
-    this(historyZxid, promisedEpoch, toQuorumUs, UNKNOWN_CATALOG, Stage.CAUGHT_UP, true);
+    this(historyZxid, promisedEpoch, toQuorumUs, UNKNOWN_CATALOG, Stage.CAUGHT_UP, true, Losses.UNKNOWN);
+  }
+
+  /** Whether neither history may take the other's place merely because it reaches further. */
+  boolean conflictsWith(MemberStatus other) {
+    return isOfAnotherCatalogThan(other) || wouldLoseABranchTo(other) || other.wouldLoseABranchTo(this);
+  }
+
+  /** Whether the other history reaches as far, but has not come through a loss that this has. */
+  boolean wouldLoseABranchTo(MemberStatus other) {
+    return historyZxid <= other.historyZxid && firstEpochNotIn(other).isPresent();
+  }
+
+  /**
+   * Whether the other history went on from a loss in a later epoch than any of this one. This one
+   * then wins no election against it, and takes none of its zxids for its own.
+   */
+  boolean endsBeforeBranchOf(MemberStatus other) {
+    return !isOfAnotherCatalogThan(other) && epoch() < other.firstEpochNotIn(this).orElse(0);
+  }
+
+  long epoch() {
+    return ZxidUtils.getEpochFromZxid(historyZxid);
+  }
+
+  private OptionalLong firstEpochNotIn(MemberStatus other) {
+    return losses.upTo(epoch()).firstEpochNotIn(other.losses.upTo(other.epoch()));
   }
 
   /**
    * Whether the two histories cannot be of one catalog. One that has no entry yet may be the
    * beginning of any, unless it reaches as far as one that has entries.
    */
-  boolean conflictsWith(MemberStatus other) {
+  private boolean isOfAnotherCatalogThan(MemberStatus other) {
     if (catalogId == other.catalogId
         || catalogId == UNKNOWN_CATALOG
         || other.catalogId == UNKNOWN_CATALOG) {

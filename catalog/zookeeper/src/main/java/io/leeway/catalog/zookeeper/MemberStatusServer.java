@@ -1,5 +1,7 @@
 package io.leeway.catalog.zookeeper;
 
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
 import java.io.DataInputStream;
@@ -24,15 +26,14 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * | "LWS1" (4) | member id (4) | history zxid (8) | promised epoch (8) | us to a quorum (8) |
- * | catalog id (8) | stage (1) | leads (1) |
+ * | catalog id (8) | stage (1) | leads (1) | losses are known (1) | count (4) | epoch (8) | id (8) | ...
  * </pre>
  *
- * <p>Members of earlier releases neither send nor read the last three fields, or the last four.
+ * <p>Members of earlier releases neither send nor read the second line, and some stop a field sooner.
  */
 final class MemberStatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberStatusServer.class);
   private static final int MAGIC = 0x4c575331;
-  private static final int REPLY_BYTES = 42;
   private static final int TIMEOUT_MS = 2_000;
 
   /** Throws if it cannot be sure that the status covers all that the member has proposed. */
@@ -105,7 +106,7 @@ final class MemberStatusServer implements AutoCloseable {
       long catalogId = in.readLong();
       Stage stage = Stage.values()[in.readUnsignedByte()];
       return new MemberStatus(
-          historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, in.readBoolean());
+          historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, in.readBoolean(), Losses.read(in));
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
@@ -126,11 +127,17 @@ final class MemberStatusServer implements AutoCloseable {
     try (plain;
         Socket asker = authenticate(plain)) {
       MemberStatus status = source.status();
-      ByteBuffer reply = ByteBuffer.allocate(REPLY_BYTES).putInt(MAGIC).putInt(id);
-      reply.putLong(status.historyZxid()).putLong(status.promisedEpoch());
-      reply.putLong(status.toQuorumUs()).putLong(status.catalogId());
-      reply.put((byte) status.stage().ordinal()).put((byte) (status.leads() ? 1 : 0));
-      asker.getOutputStream().write(reply.array());
+      DataOutputStream reply = new DataOutputStream(new BufferedOutputStream(asker.getOutputStream()));
+      reply.writeInt(MAGIC);
+      reply.writeInt(id);
+      reply.writeLong(status.historyZxid());
+      reply.writeLong(status.promisedEpoch());
+      reply.writeLong(status.toQuorumUs());
+      reply.writeLong(status.catalogId());
+      reply.writeByte(status.stage().ordinal());
+      reply.writeBoolean(status.leads());
+      status.losses().write(reply);
+      reply.flush();
     } catch (IOException | InterruptedException e) {
       LOG.debug("Left a status request unanswered", e);
     }

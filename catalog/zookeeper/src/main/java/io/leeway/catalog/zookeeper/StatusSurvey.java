@@ -1,5 +1,6 @@
 package io.leeway.catalog.zookeeper;
 
+import java.util.LongSummaryStatistics;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.HashMap;
@@ -32,17 +33,23 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
     SOME_ABSENT,
     /** Those who answered cannot form a quorum with any history, even if loss is accepted. */
     TOO_FEW,
-    /** Those who answered hold different catalogs. */
+    /** Those who answered hold different catalogs, or different branches of one. */
     DISPUTED
   }
 
-  /** Whether a majority holds a catalog other than this member's. */
+  /** Whether a majority holds a catalog, or a branch, other than this member's. */
   boolean isStranger(int id) {
     MemberStatus member = statuses.get(id);
     return member != null && isMajority(member::conflictsWith);
   }
 
-  /** A stranger takes no part in elections, and has nothing of this catalog, like an empty disk. */
+  /** Whether a majority has left this member's branch so far behind that it may copy from them. */
+  boolean isSuperseded(int id) {
+    MemberStatus member = statuses.get(id);
+    return member != null && isMajority(member::endsBeforeBranchOf);
+  }
+
+  /** A stranger can win no election, and has nothing of this catalog, like an empty disk. */
   StatusSurvey withStrangersAsEmpty() {
     Map<Integer, MemberStatus> ours = new HashMap<>(statuses);
     ours.replaceAll((id, status) -> isStranger(id) ? MemberStatus.EMPTY : status);
@@ -116,13 +123,15 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
   long epochToPromise() {
     long promised =
         statuses.values().stream().mapToLong(MemberStatus::promisedEpoch).max().orElse(0);
-    long oldest =
+    LongSummaryStatistics epochs =
         statuses.values().stream()
             .filter(one -> !one.isEmpty())
-            .mapToLong(one -> ZxidUtils.getEpochFromZxid(one.historyZxid()))
-            .min()
-            .orElse(0);
-    boolean skipped = promised - oldest >= EPOCHS_SKIPPED_AFTER_LOSS;
+            .mapToLong(MemberStatus::epoch)
+            .summaryStatistics();
+    // A history from after a skip is of an earlier loss, unless a leader is just going on from it.
+    boolean isLed = statuses.values().stream().anyMatch(MemberStatus::leads);
+    boolean skipped =
+        promised - Math.max(0, isLed ? epochs.getMin() : epochs.getMax()) >= EPOCHS_SKIPPED_AFTER_LOSS;
     return isAtALoss() && !skipped ? promised + EPOCHS_SKIPPED_AFTER_LOSS : promised;
   }
 

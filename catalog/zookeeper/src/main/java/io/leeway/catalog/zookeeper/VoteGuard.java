@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only histories of one catalog can be compared. A member whose folder is of another catalog
  * than the majority's stays out of elections for good. It goes on answering, so that the others can
- * start.
+ * start. The same goes for a branch that they gave up at a {@linkplain Losses loss}, unless theirs
+ * began in a later epoch.
  *
  * <p>A member may also join a leader that a majority of the others is serving under, whoever is
  * away. That majority owes nothing to its old disk, and no other leader can gather one behind its
@@ -114,6 +115,25 @@ final class VoteGuard {
   }
 
   /**
+   * Returns the losses of the leader whose history this member is about to take. A member that has
+   * not restarted asks too, since a lost one that was only cut off may have won the election.
+   *
+   * @throws IOException if this member must not take that history
+   */
+  Losses lossesOfLeader(int leaderId) throws IOException, InterruptedException {
+    MemberStatus leader =
+        MemberStatusServer.ask(leaderId, config.statusAddress(leaderId), tls)
+            .orElseThrow(() -> new IOException("the leader does not say what losses it has had"));
+    if (self.status().wouldLoseABranchTo(leader)
+        && !takeSurvey(leaderId).isSuperseded(config.id())) {
+      warn("member " + leaderId + " was elected, but has not come through a loss that this member"
+          + " has. If it was given up then, stop it, empty its folder, and start it again.");
+      throw new IOException("the leader's history is of another branch");
+    }
+    return leader.losses();
+  }
+
+  /**
    * Any thread may call. A leader is asked last, or under load its followers would seem to be ahead
    * of it.
    */
@@ -135,10 +155,11 @@ final class VoteGuard {
 
   /** Returns what the survey says of this catalog, if that is enough for this member to vote. */
   private Optional<StatusSurvey> sufficient(StatusSurvey taken) throws IOException {
-    if (taken.isStranger(config.id())) {
+    if (taken.isStranger(config.id()) && !taken.isSuperseded(config.id())) {
       warn(
           config.dataDir()
-              + " holds another catalog than most members do. Stop this member, check --data, or"
+              + " holds another catalog than most members do, or one that they have given up as lost."
+              + " Stop this member, check --data, or"
               + " move the folder's contents away, and start it again: it will copy from them.");
       return Optional.empty();
     }
@@ -154,7 +175,8 @@ final class VoteGuard {
       case COMPLETE, LED -> Optional.empty();
       case DISPUTED ->
           Optional.of(
-              "the members' folders hold different catalogs, and none has a majority. Start any"
+              "the members' folders hold different catalogs, or ones that parted at an accepted loss,"
+                  + " and none has a majority. Start any"
                   + " that are stopped, and move the wrong folder's contents away. "
                   + survey);
       case TOO_FEW -> Optional.of(absent + ". Start them.");
