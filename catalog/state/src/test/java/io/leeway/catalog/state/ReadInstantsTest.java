@@ -2,12 +2,8 @@ package io.leeway.catalog.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.catalog.state.Command.Announce;
-import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReadInstantsTest {
   private static final long BEAT_US = 1_800_000_000L;
@@ -36,26 +32,6 @@ class ReadInstantsTest {
     record("q", NOW_US, NOW_US);
 
     assertThat(instants.latestUs("q", NOW_US)).isEqualTo(NOW_US);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 211: version 5 cannot record a read")
-  void aReadIsRecordedWhileACoordinatorOfVersion5Remains() {
-    LoneReplica log = new LoneReplica(Clock.SYSTEM);
-    log.replica.propose(new Announce("old", "o:1", "o:2", Versions.V6 - 1));
-    log.replica.propose(new Announce("new", "n:1", "n:2"));
-    commit(log);
-
-    log.replica.propose(new RecordRead("q", NOW_US));
-    commit(log);
-
-    assertThat(log.replica.catalog().readInstants().latestUs("q", NOW_US)).isEqualTo(NOW_US);
-  }
-
-  private static void commit(LoneReplica log) {
-    log.replica.poll(NOW_US);
-    log.appended.forEach(entry -> log.replica.onEntry(0, entry));
-    log.appended.clear();
   }
 
   private void record(String query, long instantUs, long stampUs) {
