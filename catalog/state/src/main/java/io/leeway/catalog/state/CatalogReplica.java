@@ -311,7 +311,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
       complete(outcomes);
     }
     waits.poll(catalog, clock.monotonicUs());
-    if (compaction.onEntry(entry.ticket(), bytes.length, catalog.rosters().sources())) {
+    if (compaction.onEntry(entry.ticket(), bytes.length, catalog)) {
       log.compact(index, catalog.toSnapshot(supported));
     }
   }

@@ -11,7 +11,15 @@ import java.util.Deque;
  * snapshot is left to that entry's proposer, so that they do not all write it.
  */
 final class Compaction {
+  private static final int MIN_ENTRIES = 500;
   private static final int MAX_ENTRIES = 5_000;
+
+  /**
+   * A coordinator that starts takes about as long to read one entry as so many of a snapshot's
+   * sources, queries and writes.
+   */
+  private static final int ITEMS_PER_ENTRY = 10;
+
   private static final long MAX_BYTES = 8 << 20;
 
   /** A large fleet has a large snapshot, which is not worth writing as often. */
@@ -37,10 +45,13 @@ final class Compaction {
   }
 
   /** Returns whether this coordinator is to offer a snapshot as of this entry. */
-  boolean onEntry(long ticket, int entryBytes, int sources) {
+  boolean onEntry(long ticket, int entryBytes, Catalog catalog) {
     entries++;
     bytes += entryBytes;
-    if (entries < MAX_ENTRIES && bytes < MAX_BYTES + MORE_BYTES_PER_SOURCE * sources) {
+    long items = catalog.rosters().sources() + catalog.queries().size() + catalog.writeSequence();
+    long dueEntries = Math.max(MIN_ENTRIES, Math.min(MAX_ENTRIES, items / ITEMS_PER_ENTRY));
+    long dueBytes = MAX_BYTES + MORE_BYTES_PER_SOURCE * catalog.rosters().sources();
+    if (entries < dueEntries && bytes < dueBytes) {
       return false;
     }
     onSnapshot();

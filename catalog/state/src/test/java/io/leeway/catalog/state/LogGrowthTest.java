@@ -60,6 +60,17 @@ class LogGrowthTest {
     assertThat(bytesSinceSnapshot()).isLessThan(9L * MIB);
   }
 
+  /** A coordinator that starts far from the members must read all that follows the snapshot. */
+  @Test
+  void aSmallCatalogKeepsAShortLog() {
+    for (int i = 0; i < 2_400; i++) {
+      submit(new DeleteQuery("q"));
+      commit();
+    }
+
+    assertThat(snapshotsAt).containsExactly(500, 1_000, 1_500, 2_000);
+  }
+
   @Test
   void manyLongWritesAtOnceMakeSmallEntries() {
     IntStream.range(0, 100).forEach(i -> submit(new PutQuery("q", LONG)));

@@ -26,8 +26,14 @@ import org.slf4j.LoggerFactory;
 final class LogReader {
   private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
 
-  /** Entries being fetched or waiting for the listener: 32 MiB if all are of the largest size. */
-  private static final int WINDOW = 64;
+  /**
+   * So many entries are asked for at once, which leaves a session room for confirmations. Their
+   * sizes are not known beforehand, but the log is compacted by its bytes.
+   */
+  private static final int WINDOW = 240;
+
+  /** Nothing more is asked for while so many entries wait for the listener. */
+  private static final int MAX_WAITING = 64;
 
   private static final long RETRY_MS = 50;
 
@@ -78,7 +84,8 @@ final class LogReader {
     long lastIndex = ensemble.lastIndex();
     while (!recovering
         && deliveredIndex + fetches.size() < lastIndex
-        && fetches.size() + waitingForListener < WINDOW) {
+        && fetches.size() < WINDOW
+        && waitingForListener < MAX_WAITING) {
       long index = deliveredIndex + fetches.size() + 1;
       CompletableFuture<Request.Content> fetch =
           ensemble.callMemberWith(index, Request.read(Nodes.entry(index)));

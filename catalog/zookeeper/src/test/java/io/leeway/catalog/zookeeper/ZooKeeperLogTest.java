@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZooKeeperLogTest {
   @TempDir Path dir;
@@ -98,7 +97,6 @@ class ZooKeeperLogTest {
 
   /** A log may have five times as many entries, and all is to be bounded again within 18 s. */
   @Test
-  @ExpectedToFail("Bug 601: a coordinator reads 64 entries of the log in each round trip")
   void aDistantReaderCatchesUpInTime() throws IOException {
     List<InetSocketAddress> addresses = Ports.forMembers(1);
     startMembers(addresses, "data");
