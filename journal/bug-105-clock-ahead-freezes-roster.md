@@ -41,6 +41,12 @@ Eight seconds after the upgrade every query was bounded at its true value.
 - *If it has answered for the future,* it can give no answer until then, since timestamps never go back. With its clock put right and confirmed by its peers, it called itself ready and answered nothing for a day.
   It now reports the problem, so it replies 503 and its clients go to another (`aCoordinatorThatAnsweredForTheFutureSaysThatItCannotAnswer`). It keeps its zones. To answer again by itself would break the order
   of timestamps on its open streams, so it still asks for a restart.
-- *Still open: maintenance windows end early* if its clock is ahead, or is behind in a cluster of one. Their servers then count, or are missing, so the answers stay true. It must be able to end a window, or a lone survivor would bound nothing
-  after the first one's end. But the catalog could keep the windows that one clock has ended, and put them back when the roster is rescheduled. That needs more in its snapshot, and has not been built
-  (`aWindowThatALoneClockEndedEarlyIsInForceOnceOthersOutvoteIt`, expected to fail).
+- *If it was ahead, it ended maintenance windows early.* It must be able to end a window, or a lone survivor would bound nothing after the first one's end. So `ExpiredWindows` keeps those that expired last,
+  and they are put back when the roster is rescheduled, unless a token has ended them since or the wrong clock also started them (`aWindowThatALoneClockEndedEarlyIsInForceOnceOthersOutvoteIt`,
+  and `FleetTest.onlyTheWindowsThatAClockHasCutShortArePutBack`). That costs a snapshot of version 6 up to two ids for each source, or 1,000. A window that no longer fits the deploy tokens' share is not put back.
+
+## Why the rest cannot be mended
+
+In a cluster of one coordinator, a clock that steps back by an hour has either been put right or gone wrong. The log, the clock and every message are the same in both cases. In the first, the windows must move back an hour,
+or their servers stay out of every query for an hour too long. In the second, moving them ends them an hour early, and a window with more than an hour left can end before the clock is put right.
+No rule is right in both, so the catalog takes the cautious one: the servers count, or are missing, and the answers stay true. `FleetTest.aWindowOutlastsAnOnlyClockThatWasBehind` shows it, and is expected to fail.

@@ -37,10 +37,18 @@ so replicas agree. Snapshots are stored in chunks and read with no limit on elem
 Only refusing every write without the header could stop it, and that would end plain HTTP. `ProxiedWritesTest` shows it. Keys from before version 6 are not in the filter,
 and nor, in a busy catalog, are those of over a day or two ago: `WriteOrderTest.aPlainTryIsRefusedHoweverLongAProxyHeldIt`.
 
+### Why the rest cannot be mended
+
+Take a client that puts 5%, gives that up while a proxy holds it, and puts 1%. Take another that puts 1% and then 5%. The coordinator receives the same bytes at the same times from both, and must refuse the last write of one and make that of the other.
+The only cautious answer is to refuse every plain write that changes something, which no healthy client could get past without the header. A key that was tried once could be recognised for ever, but only by a catalog that grows without a limit,
+and every coordinator and member holds the catalog in memory. With a limit, it must in the end either forget a key or refuse every new one.
+
+### Cost and tests
+
 **Cost.** Version 6 of the log and the snapshot, with up to 480 KB more in a snapshot. A write takes a second round trip and two more log entries if its subject was written since the client's last reply, as for
 a command that changes an existing query. A plain write takes one more entry if its subject was written in the last three seconds, and more under contention. It gets a 503 if 16 retries all lose to writes of its own token. With 4, 8 and 32 clients
 that wrote one query without a break, that was 0%, 2% and 49% of writes. It also gets one if its connection was idle through 50,000 writes, or its coordinator has only just loaded a catalog that has had so many, and its subject may have been written meanwhile.
 
-A token's two filters take up to 4 MB of a snapshot and 22 MB of heap. They [refuse a few of its new plain writes by mistake](bug-825-full-filter-refuses-new-writes.md).
+The filters have since been [replaced by hashes of the keys](bug-825-full-filter-refuses-new-writes.md).
 
 **Tests.** `LateWritesTest`, `ProxiedWritesTest`, `WriteOrderTest`, `AccessTest.aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt`, and `test_a_stale_write_is_sent_again_with_the_latest_sequence` in Python.

@@ -16,4 +16,11 @@ An overtaken load was also told `conflict`, which promises that nothing has chan
 
 **A second attack** found nothing new in version 6. A late try whose key is forgotten is now refused at its `BeginWrite`, [like any plain write](bug-106-late-write.md).
 
-**What is left.** Loads are not kept in order until every coordinator has version 6. A coordinator of version 5 applies the log by its own rules, so no newer one can refuse what it accepts. `UnfinishedUpgradeTest` shows it.
+**During an upgrade** the catalog cannot keep loads in order, since a coordinator of version 5 applies the log by its own rules. So an upgraded coordinator refuses a load, a clearing or a restore with a 409 that names the old coordinators
+(`UnfinishedUpgradeTest.aLateTryOfALoadCannotUndoALaterLoad`). The cost is that the inventory cannot be changed through it until the upgrade is finished.
+
+## Why the rest cannot be mended
+
+A coordinator of version 5 takes any write, may be paused before it appends it, and applies every entry that it finds. An upgraded one that refused such an entry would differ from it for good.
+So while one remains, no change to this release keeps a write that was given up from undoing a later one, not even refusing all writes. Single writes therefore go on, as an upgrade promises, and only their keys protect them.
+`UnfinishedUpgradeTest.aWriteThatItsClientGaveUpCannotUndoALaterOne` shows it, and is expected to fail.

@@ -8,8 +8,9 @@
 
 **The attack.** A review checked that a hedged try, or a retry inside the coordinator, cannot pass that check. Only administrators write settings, and they all count as one token. The command also worked against a cluster of mixed versions.
 
-**Cost.** The command usually reads and writes twice. Until every coordinator has version 6, a change can still be lost.
+**Cost.** The command usually reads and writes twice.
 
 **Tests.** `LateWritesTest.twoChangesOfDifferentSettingsBothCount`.
 
-**What is left.** A coordinator of version 5 applies the log by its own rules, so no newer one can refuse what it accepts. `UnfinishedUpgradeTest` shows the change that is lost meanwhile.
+**During an upgrade** the catalog cannot make that check. So an upgraded coordinator refuses a write of the settings that gives a sequence, as the libraries' do, with a 409
+(`UnfinishedUpgradeTest.aChangeOfTheSettingsThatCouldLoseAnotherIsRefused`). A plain `PUT` of all the settings still works. A coordinator of version 5 [cannot be made to refuse](bug-107-late-load.md#why-the-rest-cannot-be-mended).

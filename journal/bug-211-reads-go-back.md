@@ -12,11 +12,12 @@ With `after_us` or `Last-Event-ID` a read waits only for that, and records nothi
 fresh one, or a longer lease, and a restart. It also waited for instants that nobody would ever answer, such as a retry that failed. The record in the catalog mends all that, and a change of the lease counts as a read of every query.
 
 **Cost.** A plain read that comes between a beat and its answer waits for that answer: up to 1.1 s when members are missing. It fails with a 503 if none comes in 3 s. The first plain read of each answer between beats
-takes an entry in the log. Plain reads can fail for some seconds after a change of the lease. Until every coordinator has version 6, only beats are kept in order.
+takes an entry in the log. Plain reads can fail for some seconds after a change of the lease.
 
 **Tests.** `ReadOrderTest` and `ReadInstantsTest`.
 
 **A second attack** tried to flood the log. With two real coordinators, up to 100 readers made some 3,000 reads a second, of beats, of 100 queries with `every 200ms`, of fresh answers and of a query with no members.
 Reads of beats added no entry, and the others at most 86 a second, since a coordinator has one entry in flight. None of 114,000 reads failed or went back. One read failed just after a change of the lease.
 
-**What is left.** Version 5 has no entry for a read, and its coordinators would not wait for one. `ReadInstantsTest.aReadIsRecordedWhileACoordinatorOfVersion5Remains` shows it.
+**During an upgrade** no read is recorded, since version 5 has no entry for one. An upgraded coordinator then gives a plain read nothing from before it was sent: the next beat's answer, or under a long lease a fresh one
+(`UnfinishedUpgradeTest.aPlainReadIsGivenNothingFromBeforeItWasSent`). That costs such a read up to a beat more. A read at a coordinator of version 5 can go back until it is upgraded.

@@ -6,14 +6,14 @@ Each token that ever wrote also kept its filter for ever, so the heap and the sn
 
 **Cause.** `UndatedKeys` never forgot a key.
 
-**Fix.** It has two generations. Once they hold over 50,000 words, the older is dropped daily, by the log's own time stamps. So a flood cannot push a key out within a day, and is itself forgotten after two.
+**Fix.** It has two generations. Once they hold over 50,000 keys, the older is dropped daily, by the log's own time stamps. So a flood cannot push a key out within a day, and is itself forgotten after two.
 A wrong clock can only make a key go early, and never before its outcome does.
 
 **Cost.** Version 6 of the snapshot. A plain try that a proxy holds for over a day, and through 100,000 writes, counts again. No memory of a fixed size can refuse every old key and accept nearly every new one,
 and that case is far less likely than a script that runs for weeks.
 
-**What is left.** A filter still claims a few new keys: about 1 in 30,000 for a token that makes 100,000 such writes a day, and 4% for a million. The refusal changes nothing, and names both ways past it.
-That is less harm than a lost write, so the filter stays. `noNewWriteIsTakenForALateTry` shows it.
+**The filter is gone.** It still claimed a few new keys: 1 in 30,000 for a token that made 100,000 such writes a day, and 4% for a million. Each key is now kept as a hash of 64 bits, so that happens to under one write in a trillion
+(`noNewWriteIsTakenForALateTry`). It costs 8 bytes of a snapshot and up to 32 of heap for each key. So a token may make a million such writes in a generation, and is then told to send the header (`aTokenThatHasFilledItsDayIsRefusedAloneAndUntilTheNext`).
 
 **Tests.** `WriteOrderTest.aScriptThatWritesEveryDayMeetsNoMoreRefusalsAsTheDaysPass` and `aFloodMakesNoKeyForgottenWithinADayAndLeavesNoTraceAfterTwo`.
 

@@ -237,12 +237,19 @@ public final class CoordinatorApi {
 
   /**
    * The last beat, or the later instant of a {@link #recordRead recorded read}, by the earliest and
-   * by the latest that the time may be.
+   * by the latest that the time may be. A catalog before version 6 records no reads, so then any
+   * instant up to the present may have been read.
    */
   public TimeInterval lastInstantOf(String queryId) {
     TimeInterval now = wallClock.read().time();
     Timetable timetable = catalog().settings().timetable();
     long readUs = catalog().readInstants().latestUs(queryId, now.latestUs());
+    if (catalog().version() < Versions.V6) {
+      // The next beat is answered anyway, so it is preferred unless it is far off.
+      long beatUs = timetable.beatAfter(now.latestUs());
+      boolean isNear = beatUs - now.latestUs() <= Timetable.DEFAULT.beatUs();
+      return new TimeInterval(now.earliestUs(), isNear ? beatUs : now.latestUs());
+    }
     return new TimeInterval(
         Math.max(readUs, timetable.beatAtOrBefore(now.earliestUs())),
         Math.max(readUs, timetable.beatAtOrBefore(now.latestUs())));

@@ -227,8 +227,9 @@ public final class Catalog {
       return earlier.recalled();
     }
     writeOrder.ageUndatedKeys(stampUs);
-    if (outcomes.size() == OUTCOMES_KEPT && writeOrder.mayRepeat(request.key())) {
-      return UndatedKeys.TOO_OLD;
+    Outcome refusal = writeOrder.refusalOf(request.key());
+    if (refusal != null) {
+      return refusal;
     }
     if (writeOrder.isStale(request) && !deletesNothing(request.command())) {
       return WriteOrder.STALE;

@@ -112,6 +112,7 @@ final class FleetChangeHandler {
     if (!maintenance.mayChange(end.name(), end.owner())) {
       return belongsToAnother(end.name());
     }
+    maintenance.expired().onEnded(end.name(), end.owner());
     return fleet.renew(
         maintenance.replace(window -> window.name().equals(end.name()), List.of()), effect);
   }
@@ -121,12 +122,12 @@ final class FleetChangeHandler {
    * answer, since none may rely on a roster that has expired.
    */
   private Outcome expire(long byUs, Effect effect) {
-    long endUs =
-        maintenance.windows().values().stream()
-            .mapToLong(MaintenanceWindow::untilUs)
-            .filter(untilUs -> untilUs <= byUs)
-            .max()
-            .orElse(effect.beatUs());
+    List<MaintenanceWindow> due =
+        maintenance.windows().values().stream().filter(window -> window.untilUs() <= byUs).toList();
+    if (effect.version() >= Versions.V6) {
+      maintenance.expired().onExpired(due, rosters.sources());
+    }
+    long endUs = due.stream().mapToLong(MaintenanceWindow::untilUs).max().orElse(effect.beatUs());
     long fromUs = effect.version() >= Versions.V6 ? endUs : Math.min(endUs, effect.beatUs());
     return fleet.renew(
         maintenance.replace(window -> window.untilUs() <= byUs, List.of()), effect.from(fromUs));
@@ -144,6 +145,7 @@ final class FleetChangeHandler {
   private Outcome put(MaintenanceWindow window, Effect effect) {
     if (effect.version() >= Versions.V6) {
       maintenance.noteZones(window, rosters);
+      maintenance.expired().onStarted(window.name(), startUs(effect));
     }
     return fleet.renew(maintenance.replace(other -> false, List.of(window)), effect);
   }

@@ -35,6 +35,7 @@ public final class Maintenance {
   /** The zone that each source was last enrolled in when a deploy token took it out. */
   private final SortedMap<String, String> zoneBySource = new TreeMap<>();
 
+  private final ExpiredWindows expired = new ExpiredWindows();
   private Map<String, Long> untilUsBySource = Map.of();
   private long firstEndUs = Long.MAX_VALUE;
 
@@ -46,6 +47,10 @@ public final class Maintenance {
   /** Of any window, or the largest long if there is none. */
   public long firstEndUs() {
     return firstEndUs;
+  }
+
+  ExpiredWindows expired() {
+    return expired;
   }
 
   /** A source that is in several windows is out until the last of them ends. */
@@ -153,6 +158,24 @@ public final class Maintenance {
         .formatted(count, where, allowed);
   }
 
+  /**
+   * Puts back the expired windows that are in force at a beat, as far as the limits allow. Returns
+   * their sources.
+   */
+  Set<String> putBackExpired(long beatUs, RosterHistory rosters) {
+    Set<String> sources = new HashSet<>();
+    for (MaintenanceWindow window : expired.inForceAt(beatUs)) {
+      if (problemWith(window, rosters) == null) {
+        expired.onStarted(window.name(), beatUs);
+        noteZones(window, rosters);
+        byName.put(window.name(), window);
+        sources.addAll(window.sources());
+      }
+    }
+    replace(window -> false, List.of());
+    return sources;
+  }
+
   /** Removes some windows and then adds others. Returns the sources whose maintenance changed. */
   Set<String> replace(Predicate<MaintenanceWindow> removed, List<MaintenanceWindow> added) {
     byName.values().removeIf(removed);
@@ -174,6 +197,7 @@ public final class Maintenance {
     out.list(byName.values(), MaintenanceWindow::write);
     if (out.version() >= Versions.V6) {
       out.list(zoneBySource.entrySet(), (one, o) -> o.text(one.getKey()).text(one.getValue()));
+      expired.write(out);
     }
   }
 
@@ -181,6 +205,9 @@ public final class Maintenance {
     replace(window -> true, in.list(MaintenanceWindow::read));
     for (int left = in.version() >= Versions.V6 ? in.length() : 0; left > 0; left--) {
       zoneBySource.put(in.text(), in.text());
+    }
+    if (in.version() >= Versions.V6) {
+      expired.read(in);
     }
   }
 }

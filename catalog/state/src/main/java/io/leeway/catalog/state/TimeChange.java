@@ -23,7 +23,8 @@ public sealed interface TimeChange extends Command {
   }
 
   /**
-   * Proposes the latest roster again, because a wrong clock has put its start far ahead.
+   * Proposes the latest roster again, because a wrong clock has put its start far ahead. The
+   * maintenance windows that the clock has ended early are put back.
    *
    * @param startUs that start; the command does nothing if the roster has another by now
    * @param windows the names of the maintenance windows whose ends were counted from that start

@@ -5,8 +5,10 @@ import io.leeway.catalog.state.TimeChange.RescheduleQueries;
 import io.leeway.catalog.state.TimeChange.RescheduleRoster;
 import io.leeway.catalog.state.TimeChange.SettleRoster;
 import io.leeway.protocol.time.Timetable;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Carries out each {@link TimeChange}. */
 record TimeChangeHandler(RosterHistory rosters, Fleet fleet, Queries queries) {
@@ -36,6 +38,10 @@ record TimeChangeHandler(RosterHistory rosters, Fleet fleet, Queries queries) {
             .map(window -> window.endingAt(timetable.beatAfter(window.untilUs() - errorUs - 1)))
             .toList();
     rosters.reschedule(effect);
-    fleet.renew(fleet.maintenance().replace(window -> false, moved), effect);
+    Maintenance maintenance = fleet.maintenance();
+    moved.forEach(window -> maintenance.expired().onStarted(window.name(), effect.beatUs()));
+    Set<String> changed = new HashSet<>(maintenance.replace(window -> false, moved));
+    changed.addAll(maintenance.putBackExpired(effect.beatUs(), rosters));
+    fleet.renew(changed, effect);
   }
 }

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a write that was held up from undoing a later one, with no use of any clock.
@@ -69,9 +70,9 @@ public final class WriteOrder {
     undatedKeys.age(stampUs);
   }
 
-  /** Whether an undated write may be a try of one that the catalog has had before. */
-  boolean mayRepeat(WriteKey key) {
-    return key.isUndated() && undatedKeys.mayHold(key);
+  /** Why a write that has no outcome yet cannot be checked, or null if it can. */
+  @Nullable Outcome refusalOf(WriteKey key) {
+    return key.isUndated() ? undatedKeys.refusalOf(key) : null;
   }
 
   /** Numbers a client's write that is not stale. The parts of a write share its number. */

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
@@ -52,6 +53,44 @@ class FleetTest {
           new Enrol(name, ids(name, 0, 100).stream().map(id -> agent(id, name, "load")).toList()));
     }
     nowUs += 10 * BEAT_US;
+  }
+
+  @Test
+  void onlyTheWindowsThatAClockHasCutShortArePutBack() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    apply(start("cut short", ADMIN, "z0-0"));
+    apply(start("ended since", ADMIN, "z0-1"));
+    long untilUs = catalog.fleet().maintenance().firstEndUs();
+    long trueUs = nowUs + 2 * BEAT_US;
+    nowUs += 60 * MINUTE_US;
+    apply(start("had its time", ADMIN, "z0-2"));
+    nowUs += 2 * MINUTE_US;
+    apply(new ExpireMaintenance(nowUs));
+    apply(new FleetChange.EndMaintenance("ended since", ADMIN));
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+
+    nowUs = trueUs;
+    apply(new TimeChange.RescheduleRoster(catalog.rosters().latestStartUs(), List.of()));
+
+    assertThat(catalog.fleet().maintenance().windows()).containsOnlyKeys("cut short");
+    assertThat(catalog.fleet().maintenance().firstEndUs()).isEqualTo(untilUs);
+    assertThat(members("sum(load)", untilUs - 1)).isEqualTo(999);
+  }
+
+  /** The commands are those of a cluster's only coordinator, whose clock falls back for a while. */
+  @Test
+  @ExpectedToFail("Bug 105: an only clock that falls behind looks like one that was ahead")
+  void aWindowOutlastsAnOnlyClockThatWasBehind() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    apply(start("w", ADMIN, "z0-0"));
+    long trueUs = nowUs + 2 * BEAT_US;
+
+    nowUs -= 60 * MINUTE_US;
+    apply(new TimeChange.RescheduleRoster(catalog.rosters().latestStartUs(), List.of("w")));
+    nowUs = trueUs;
+    apply(new ExpireMaintenance(nowUs));
+
+    assertThat(catalog.fleet().maintenance().windows()).containsOnlyKeys("w");
   }
 
   @Test

@@ -156,9 +156,22 @@ class WriteOrderTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 825: a filter that holds many keys claims new ones too")
   void noNewWriteIsTakenForALateTry() {
     assertThat(refusalsOfNewKeys(200_000, NOW_US)).isZero();
+  }
+
+  @Test
+  void aTokenThatHasFilledItsDayIsRefusedAloneAndUntilTheNext() {
+    UndatedKeys known = new UndatedKeys();
+    IntStream.range(0, UndatedKeys.MAX_KEYS_PER_TOKEN)
+        .forEach(i -> known.add(undated("old" + i, "ci")));
+    assertThat(known.refusalOf(undated("new", "ci"))).isNotNull();
+    assertThat(known.refusalOf(undated("new", ""))).isNull();
+
+    known.age(DAY_US);
+
+    assertThat(known.refusalOf(undated("new", "ci"))).isNull();
+    assertThat(known.refusalOf(undated("old0", "ci"))).isNotNull();
   }
 
   @Test

@@ -1,7 +1,8 @@
 package io.leeway.catalog.zookeeper;
 
-import org.apache.zookeeper.server.util.ZxidUtils;
 import java.util.OptionalLong;
+import org.apache.zookeeper.server.util.ZxidUtils;
+
 /**
  * The state of a member's disk, which it reports to another member that is starting.
  *
@@ -36,18 +37,28 @@ record MemberStatus(
   static final long NO_CATALOG = 0;
 
   static final MemberStatus EMPTY =
-      new MemberStatus(0, 0, MemberDistances.UNKNOWN, NO_CATALOG, Stage.STARTING, false, Losses.NONE);
+      new MemberStatus(
+          0, 0, MemberDistances.UNKNOWN, NO_CATALOG, Stage.STARTING, false, Losses.NONE);
 
   private static final long UNKNOWN_CATALOG = -1;
 
   /** The status of a member of an earlier release, which says no more than this. */
   MemberStatus(long historyZxid, long promisedEpoch, long toQuorumUs) {
-    this(historyZxid, promisedEpoch, toQuorumUs, UNKNOWN_CATALOG, Stage.CAUGHT_UP, true, Losses.UNKNOWN);
+    this(
+        historyZxid,
+        promisedEpoch,
+        toQuorumUs,
+        UNKNOWN_CATALOG,
+        Stage.CAUGHT_UP,
+        true,
+        Losses.UNKNOWN);
   }
 
   /** Whether neither history may take the other's place merely because it reaches further. */
   boolean conflictsWith(MemberStatus other) {
-    return isOfAnotherCatalogThan(other) || wouldLoseABranchTo(other) || other.wouldLoseABranchTo(this);
+    return isOfAnotherCatalogThan(other)
+        || wouldLoseABranchTo(other)
+        || other.wouldLoseABranchTo(this);
   }
 
   /** Whether the other history reaches as far, but has not come through a loss that this has. */

@@ -1,17 +1,16 @@
 package io.leeway.catalog.zookeeper;
 
-import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.Clock;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -29,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * | catalog id (8) | stage (1) | leads (1) | losses are known (1) | count (4) | epoch (8) | id (8) | ...
  * </pre>
  *
- * <p>Members of earlier releases neither send nor read the second line, and some stop a field sooner.
+ * <p>Members of earlier releases neither send nor read the second line, and some stop a field
+ * sooner.
  */
 final class MemberStatusServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MemberStatusServer.class);
@@ -106,7 +106,13 @@ final class MemberStatusServer implements AutoCloseable {
       long catalogId = in.readLong();
       Stage stage = Stage.values()[in.readUnsignedByte()];
       return new MemberStatus(
-          historyZxid, promisedEpoch, toQuorumUs, catalogId, stage, in.readBoolean(), Losses.read(in));
+          historyZxid,
+          promisedEpoch,
+          toQuorumUs,
+          catalogId,
+          stage,
+          in.readBoolean(),
+          Losses.read(in));
     } catch (EOFException e) {
       return new MemberStatus(historyZxid, promisedEpoch, toQuorumUs);
     }
@@ -127,7 +133,8 @@ final class MemberStatusServer implements AutoCloseable {
     try (plain;
         Socket asker = authenticate(plain)) {
       MemberStatus status = source.status();
-      DataOutputStream reply = new DataOutputStream(new BufferedOutputStream(asker.getOutputStream()));
+      DataOutputStream reply =
+          new DataOutputStream(new BufferedOutputStream(asker.getOutputStream()));
       reply.writeInt(MAGIC);
       reply.writeInt(id);
       reply.writeLong(status.historyZxid());

@@ -1,14 +1,13 @@
 package io.leeway.catalog.zookeeper;
 
-import java.util.LongSummaryStatistics;
 import io.leeway.catalog.zookeeper.MemberStatus.Stage;
 import io.leeway.protocol.time.CatalogTimes;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * The statuses that a starting member has collected, and whether they are enough for it to vote.
@@ -131,7 +130,8 @@ record StatusSurvey(int size, Map<Integer, MemberStatus> statuses) {
     // A history from after a skip is of an earlier loss, unless a leader is just going on from it.
     boolean isLed = statuses.values().stream().anyMatch(MemberStatus::leads);
     boolean skipped =
-        promised - Math.max(0, isLed ? epochs.getMin() : epochs.getMax()) >= EPOCHS_SKIPPED_AFTER_LOSS;
+        promised - Math.max(0, isLed ? epochs.getMin() : epochs.getMax())
+            >= EPOCHS_SKIPPED_AFTER_LOSS;
     return isAtALoss() && !skipped ? promised + EPOCHS_SKIPPED_AFTER_LOSS : promised;
   }
 

@@ -126,8 +126,11 @@ final class VoteGuard {
             .orElseThrow(() -> new IOException("the leader does not say what losses it has had"));
     if (self.status().wouldLoseABranchTo(leader)
         && !takeSurvey(leaderId).isSuperseded(config.id())) {
-      warn("member " + leaderId + " was elected, but has not come through a loss that this member"
-          + " has. If it was given up then, stop it, empty its folder, and start it again.");
+      warn(
+          "member "
+              + leaderId
+              + " was elected, but has not come through a loss that this member"
+              + " has. If it was given up then, stop it, empty its folder, and start it again.");
       throw new IOException("the leader's history is of another branch");
     }
     return leader.losses();

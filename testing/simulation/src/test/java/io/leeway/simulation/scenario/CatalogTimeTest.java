@@ -21,7 +21,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No one clock decides the catalog's time, and the past never changes. */
 class CatalogTimeTest {
@@ -164,7 +163,6 @@ class CatalogTimeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 105: the catalog forgets a window that has ended")
   void aWindowThatALoneClockEndedEarlyIsInForceOnceOthersOutvoteIt() {
     scene.submit(maintenanceOf("a1", DAY_US / 2));
     scene.run(3 * BEAT_US);

@@ -277,10 +277,16 @@ public final class CatalogEndpoints {
     return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
   }
 
+  /** A client that gives a sequence may be writing back what it read, and relies on the check. */
   private Future<Reply> putSettings(ApiRequest request) {
     return request
         .body(SettingsJson.FIELDS.toArray(String[]::new))
         .map(body -> SettingsJson.of(body).toSettings())
+        .compose(
+            settings ->
+                request.sequenceGiven().isPresent()
+                    ? gateway.requireWriteOrder().map(settings)
+                    : Future.succeededFuture(settings))
         .compose(
             settings ->
                 gateway

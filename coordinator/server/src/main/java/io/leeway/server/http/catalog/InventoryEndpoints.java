@@ -14,7 +14,6 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -75,7 +74,7 @@ public final class InventoryEndpoints {
   /**
    * The reply is made first, since a refusal for want of a worker says that nothing was changed.
    */
-  private Future<Reply> apply(ApiRequest request, OptionalLong begun, InventoryChange change) {
+  private Future<Reply> apply(ApiRequest request, long begun, InventoryChange change) {
     return routes
         .offLoop(request, () -> Reply.json(change.summary()))
         .compose(

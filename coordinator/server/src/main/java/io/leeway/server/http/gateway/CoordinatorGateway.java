@@ -3,12 +3,14 @@ package io.leeway.server.http.gateway;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
+import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.WriteKey.Check;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
@@ -22,7 +24,6 @@ import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -201,23 +202,44 @@ public final class CoordinatorGateway {
   /**
    * Begins a write of several commands. What they depend on must be read afterwards.
    *
-   * @return the write's number, or nothing if some coordinator is too old to keep writes in order
+   * @return the write's number
    */
-  public Future<OptionalLong> begin(ApiRequest request, BeginWrite.Scope scope) {
-    BeginWrite begin = new BeginWrite(scope);
+  public Future<Long> begin(ApiRequest request, BeginWrite.Scope scope) {
+    return requireWriteOrder()
+        .compose(ordered -> write(request, new BeginWrite(scope)))
+        .map(Outcome::revision);
+  }
+
+  /** Fails unless the catalog keeps writes in order, as it does from version 6. */
+  public Future<?> requireWriteOrder() {
     return read(Catalog::version)
         .compose(
             version ->
-                version < begin.minVersion()
-                    ? Future.succeededFuture(OptionalLong.empty())
-                    : write(request, begin).map(done -> OptionalLong.of(done.revision())));
+                version >= Versions.V6
+                    ? Future.succeededFuture()
+                    : ask(CoordinatorGateway::refusalDuringUpgrade).compose(Future::failedFuture));
+  }
+
+  /** A 503 would send the client on to an old coordinator, which would make the write unchecked. */
+  private static ApiException refusalDuringUpgrade(CoordinatorApi api) {
+    List<String> old =
+        api.catalog().placement().coordinators().stream()
+            .filter(entry -> entry.newestVersion() < Versions.V6 && !entry.id().equals(api.id()))
+            .map(CoordinatorEntry::id)
+            .toList();
+    return old.isEmpty()
+        ? ApiException.unavailable("it is waiting to join the other coordinators")
+        : new ApiException(
+            Code.CONFLICT,
+            "this write could undo another until the upgrade is finished; upgrade or forget the coordinators "
+                + String.join(", ", old));
   }
 
   /**
    * Makes the commands of a write that has begun. Only commands of one kind go together, so that a
    * kind that fails is followed by no other.
    */
-  public Future<?> writeAll(ApiRequest request, OptionalLong begun, List<Command> commands) {
+  public Future<?> writeAll(ApiRequest request, long begun, List<Command> commands) {
     if (commands.isEmpty()) {
       return Future.succeededFuture();
     }
@@ -228,9 +250,9 @@ public final class CoordinatorGateway {
         .compose(done -> writeAll(request, begun, commands.subList(next.size(), commands.size())));
   }
 
-  private Future<Outcome> writePart(ApiRequest request, OptionalLong begun, Command command) {
+  private Future<Outcome> writePart(ApiRequest request, long begun, Command command) {
     return writes
-        .submit(request, command, Check.PART, begun.orElse(0))
+        .submit(request, command, Check.PART, begun)
         .map(
             outcome -> {
               if (outcome.kind() == Outcome.Kind.STALE) {
