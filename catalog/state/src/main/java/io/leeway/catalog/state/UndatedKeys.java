@@ -4,6 +4,8 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,9 +38,9 @@ final class UndatedKeys {
               + " the limit; send Leeway-After-Sequence too");
 
   /** By token. */
-  private SortedMap<String, Fingerprints> keys = new TreeMap<>();
+  private SortedMap<String, LongSet> keys = new TreeMap<>();
 
-  private SortedMap<String, Fingerprints> olderKeys = new TreeMap<>();
+  private SortedMap<String, LongSet> olderKeys = new TreeMap<>();
   private long generationBeganUs;
 
   /** A beginning that lies far ahead came from a wrong clock, and must not be waited for. */
@@ -52,7 +54,7 @@ final class UndatedKeys {
   }
 
   void add(WriteKey key) {
-    keys.computeIfAbsent(key.writer(), writer -> new Fingerprints())
+    keys.computeIfAbsent(key.writer(), writer -> new LongOpenHashSet())
         .add(WriteOrder.hashOf(key.id()));
   }
 
@@ -68,27 +70,41 @@ final class UndatedKeys {
     if (mayHold(key)) {
       return TOO_OLD;
     }
-    Fingerprints own = keys.get(key.writer());
+    LongSet own = keys.get(key.writer());
     return own != null && own.size() >= MAX_KEYS_PER_TOKEN ? TOO_MANY : null;
   }
 
-  private static long sizeOf(SortedMap<String, Fingerprints> generation) {
-    return generation.values().stream().mapToLong(Fingerprints::size).sum();
+  private static long sizeOf(SortedMap<String, LongSet> generation) {
+    return generation.values().stream().mapToLong(LongSet::size).sum();
   }
 
   void write(WireWriter out) {
     out.signed(generationBeganUs);
-    for (SortedMap<String, Fingerprints> generation : List.of(keys, olderKeys)) {
-      out.list(generation.entrySet(), (own, o) -> own.getValue().write(o.text(own.getKey())));
+    for (SortedMap<String, LongSet> generation : List.of(keys, olderKeys)) {
+      out.list(generation.entrySet(), (own, o) -> write(own.getValue(), o.text(own.getKey())));
     }
+  }
+
+  /** They are sorted, so that replicas write the same bytes. */
+  private static void write(LongSet hashes, WireWriter out) {
+    out.unsigned(hashes.size());
+    hashes.longStream().sorted().forEach(out::fixed64);
   }
 
   void read(WireReader in) {
     generationBeganUs = in.signed();
-    for (SortedMap<String, Fingerprints> generation : List.of(keys, olderKeys)) {
+    for (SortedMap<String, LongSet> generation : List.of(keys, olderKeys)) {
       for (int left = in.length(); left > 0; left--) {
-        generation.put(in.text(), Fingerprints.read(in));
+        generation.put(in.text(), readHashes(in));
       }
     }
+  }
+
+  private static LongSet readHashes(WireReader in) {
+    LongSet hashes = new LongOpenHashSet();
+    for (int left = in.length(); left > 0; left--) {
+      hashes.add(in.fixed64());
+    }
+    return hashes;
   }
 }
