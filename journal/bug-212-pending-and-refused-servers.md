@@ -27,16 +27,29 @@ Further tests found no harm in steady joins, near or far, to the queries that do
 It found nothing by reading in these: a server that moves between zones or from the inventory is known in both rosters, and is not counted twice. One in maintenance is no applicant. A stand-in has only labels
 that its server could have claimed, and goes when the server stops. A hostile zone's applicants reach only the queries that select them.
 
+**The remainders.** These were mended later. Their tests are in `ApplicantsTest`.
+
+- *An applicant or a stand-in was assumed to be in its range* even while its relay heard it outside. A digest names outliers by their positions, which an applicant lacks, and a query with no other member in its zone does not wait for that digest.
+  So no range is assumed of either now. A sum that lacks one is open at both ends, where it was wider by one server's range: for a beat or two at each join, and for as long as a stand-in lasts. `reported` and a tolerance work as before.
+  The promise that a missing member costs no more than its range now has this exception, and the simulation and the audit allow for it.
+- *A relabelled server* was not missed under its new labels until they counted. `Applicants` now has each member whose description is about to change, and it is missing from the terms that select only the new one.
+  A formula of which one term misses it while another counts it has nothing to act on. Its value counts once, but for a beat or two it is among the `members` of two groups. A server that enrols with other labels than the inventory's is treated alike.
+- *A lost application for new labels was never repeated*, so a server that was relabelled in an outage and then cut off was left out of its new queries for good. The active relay now repeats it, and passes on the first at once.
+- *A server whose zone was full* left no trace. It now gets a stand-in in the zone's annex, a zone without relays that holds 1,000. No relay watches that, so it stays until its server enrols or an operator retires it.
+
 **Still open.** Each has a test that is expected to fail.
 
-- *A server is unknown until the catalog has its application* (`aServerThatOnlyItsRelayHasHeardIsMissed`). In the worst case no coordinator runs, the server is cut off, and its relays, which have no disk, restart.
-  No process then remembers it, so only an inventory or a disk at the relay can help. A flag in the digest would shorten the other cases, but would reach only the queries that already have members in that zone.
-- *A full zone has no room for a stand-in* (`aServerWhoseZoneIsFullIsMissed`). Room that is set aside for stand-ins only moves the limit. To widen all the zone's queries instead would let one server's key
-  cost queries that do not include it, which [SECURITY.md](../SECURITY.md#the-threat-model) rules out.
-- *An applicant or a stand-in is assumed to be in its range* even while its relay hears it outside (`aPendingServerThatIsHeardOutsideItsRangeIsNotAssumedToBeInside`). A digest names outliers by their positions, and an applicant has none.
-  To assume no range of applicants would open both ends of every sum at each join.
-- *A relabelled server* counts once at every instant, under the roster's labels: its gauges count under the old ones for a beat or two, and its series are missing there. It is not missing under the new ones meanwhile
-  (`aRelabelledServerIsMissedUnderItsNewLabels`). As an applicant there too, it would be a member of two groups of one answer, against the promise that it counts once.
+- *A server is unknown until the catalog has its application* (`aServerIsMissedWhileItsApplicationIsOnItsWay`). That takes a trip from its relay and a commit, or up to a lease after an outage.
+  If the zone's owner listed its uncommitted applications in its partials, the queries that have other members in that zone would miss the server sooner. That has not been tried.
+- *It is forgotten if it is cut off and its relay restarts before then* (`aServerThatOnlyItsRelayHasHeardIsMissed`), and so are new labels if the other relay takes over.
+- *A full zone's annex can fill too* (`aServerIsMissedThoughItsZoneAndItsAnnexAreFull`), as can the whole roster. The status has warned of the first stand-ins by then.
+
+**Why the rest cannot be mended.**
+
+- A query that has no member in a zone cannot tell a quiet zone from one whose first word of a new server is still on its way. To wait for every zone would let any zone widen every query. So some delay remains, however short.
+- Take two histories in which every coordinator is down and a zone's relays are replaced. In one, a server ran and was then cut off. No process that is left differs between them, and the only cautious answer is never to be bounded again.
+  A disk at the relay would cover a restart on the same host, but relays have none, and it would not cover a server that is cut off from the start. Only an inventory does.
+- Any room for stand-ins ends. Beyond it a server's labels are not kept, so only the widening of every query of the zone or fleet would be safe, and [one server's key may not cost that](../SECURITY.md#the-threat-model).
 
 **A further attack.** Scripts against the repeated applications found [880](bug-880-new-server-at-a-replaced-relay.md) and [881](bug-881-repeated-application-of-a-retired-server.md). A server that is retired a second after it joined stays retired. One that changes its zone during an outage may be a duplicate afterwards, as it would be without the outage.
 

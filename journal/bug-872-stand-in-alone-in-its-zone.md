@@ -9,7 +9,7 @@ and nobody reports in a zone that has only stand-ins. So the two relays took tur
 
 **Test.** `SharedIdTest.aStandInGoesThoughItsZoneHasNoOtherServer`.
 
-**What remains.** The relays still take turns in a zone whose real members are all silent. With a long lease a stand-in may then stay until one of those is heard again or all are retired.
-`SharedIdTest.aStandInGoesThoughItsZonesServersAreSilent` shows it, and is expected to fail.
+**An attack** found that the relays still take turns in a zone whose real members are all silent. A relay now keeps its count through its time as a standby, so the two leases may be in different turns.
+`SharedIdTest.aStandInGoesThoughItsZonesServersAreSilent` shows it.
 
-**Cost.** None. Nobody else has yet tried to break this fix.
+**Cost.** A relay that had counted one lease in an earlier turn retires a stand-in after one more, and not two.

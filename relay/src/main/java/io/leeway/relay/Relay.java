@@ -87,7 +87,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.collectors = new ReportCollectors(clock, port);
     this.standbyCheck = new StandbyCheck(port);
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
-    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink);
+    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time);
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
 
@@ -374,6 +374,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
+      rosterBatcher.onTakeover(nowUs);
     }
     session =
         next.active()
@@ -393,7 +394,7 @@ public final class Relay implements StateMachine, Link.Listener {
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
-      rosterBatcher.onNewOwner(nowUs);
+      rosterBatcher.onNewOwner(next, nowUs);
     }
     TimeFix now = time.read();
     if (takingOver && now != null) {

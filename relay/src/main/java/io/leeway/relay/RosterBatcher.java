@@ -7,34 +7,48 @@ import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Tells the zone's owner, in batches, who wants to join or leave, and where the agents are. */
 final class RosterBatcher {
   private final String zone;
   private final SourceTable sourceTable;
   private final Uplink uplink;
+  private final ClockSync time;
   private long dueAtUs = Long.MAX_VALUE;
   private long sentAtUs = Long.MIN_VALUE;
   private long repeatAtUs = Long.MAX_VALUE;
+  private long activeSinceUs;
 
   /** The batch is of the agents that were heard since it was begun. */
   private long begunAtUs;
 
-  RosterBatcher(String zone, SourceTable sourceTable, Uplink uplink) {
+  RosterBatcher(String zone, SourceTable sourceTable, Uplink uplink, ClockSync time) {
+    this.time = time;
     this.zone = zone;
     this.sourceTable = sourceTable;
     this.uplink = uplink;
   }
 
+  /** Another relay may have heard newer labels than any that this one heard earlier. */
+  void onTakeover(long nowUs) {
+    activeSinceUs = nowUs;
+  }
+
   /** A new owner is sent every address, but after the first digest, which it needs sooner. */
-  void onNewOwner(long nowUs) {
+  void onNewOwner(Assignment assignment, long nowUs) {
     sourceTable.markAddressesUnsent();
     beginIfNone(nowUs);
     dueAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
-    repeatApplications(begunAtUs);
+    repeatApplications(assignment, begunAtUs);
   }
 
   /** A batch looks at every source, so a report that brings no news of the roster begins none. */
@@ -42,8 +56,8 @@ final class RosterBatcher {
     if (!sourceTable.isSettled() || !source.agreesWith(assignment.sources())) {
       beginIfNone(nowUs);
     }
-    // Answers leave a new server out until the catalog has its application.
-    if (source.isJoining()) {
+    // Answers leave a new or relabelled server out until the catalog has its application.
+    if (source.isJoining() || source.wantsRelabelling(assignment.sources())) {
       dueAtUs = Math.min(dueAtUs, Math.max(nowUs, sentAtUs + ReportTimes.ROSTER_BATCH_US));
       repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
     }
@@ -52,10 +66,7 @@ final class RosterBatcher {
   /** Sends the batch if it is due, and returns when to be called again. */
   long poll(Assignment assignment, long nowUs) {
     if (nowUs >= dueAtUs) {
-      sourceTable
-          .rosterRequests(assignment.sources(), begunAtUs, nowUs)
-          .split()
-          .forEach(uplink::send);
+      send(sourceTable.rosterRequests(assignment.sources(), begunAtUs, nowUs));
       List<Listing> listings = sourceTable.takeUnsentAddresses();
       if (!listings.isEmpty()) {
         uplink.send(new AgentAddresses(listings));
@@ -67,7 +78,7 @@ final class RosterBatcher {
     if (nowUs >= repeatAtUs) {
       Timetable timetable = assignment.timetable();
       sourceTable.forgetUnenrolled(nowUs, timetable);
-      boolean areAnyLeft = repeatApplications(nowUs - timetable.leaseUs());
+      boolean areAnyLeft = repeatApplications(assignment, nowUs - timetable.leaseUs());
       repeatAtUs = areAnyLeft ? nowUs + timetable.leaseUs() : Long.MAX_VALUE;
     }
     return Math.min(dueAtUs, repeatAtUs);
@@ -78,15 +89,35 @@ final class RosterBatcher {
    * an application, and a server that is cut off cannot repeat it. Returns whether any server's
    * application has had no answer.
    */
-  private boolean repeatApplications(long heardBeforeUs) {
-    List<SourceState> applicants = sourceTable.unansweredApplicants(zone, heardBeforeUs);
+  private boolean repeatApplications(Assignment assignment, long heardBeforeUs) {
+    List<SourceState> applicants =
+        new ArrayList<>(sourceTable.unansweredApplicants(zone, heardBeforeUs));
+    if (assignment.active()) {
+      long sinceUs = Math.max(activeSinceUs, heardBeforeUs - CatalogTimes.APPLICANTS_KEPT_US);
+      applicants.addAll(sourceTable.unansweredRelabellings(assignment.sources(), sinceUs));
+    }
     List<Member> silent =
         applicants.stream()
             .filter(source -> source.heardAtUs() < heardBeforeUs)
             .map(source -> requireNonNull(source.incarnation()).member())
             .toList();
-    new RosterRequests(silent, List.of()).split().forEach(uplink::send);
+    send(new RosterRequests(silent, List.of()));
     return !applicants.isEmpty();
+  }
+
+  /** Says when each applicant was last heard, so that no request undoes a later retirement. */
+  private void send(RosterRequests requests) {
+    TimeFix now = time.read();
+    Map<String, Long> heardByUs = new HashMap<>();
+    for (Member member : requests.joining()) {
+      SourceState source = sourceTable.find(member.id());
+      if (now != null && source != null) {
+        heardByUs.put(member.id(), now.at(source.heardAtUs()).latestUs());
+      }
+    }
+    new RosterRequests(requests.joining(), requests.leaving(), heardByUs)
+        .split()
+        .forEach(uplink::send);
   }
 
   private void beginIfNone(long nowUs) {

@@ -299,6 +299,15 @@ final class SourceState {
         && roster.get(position).fingerprint() == current.fingerprint();
   }
 
+  /** Whether its only agent was last heard with another description than the roster has. */
+  boolean wantsRelabelling(List<Assignment.Enrolled> roster) {
+    return position >= 0
+        && !leaving
+        && current != null
+        && !isTwinned(heardAtUs)
+        && !agreesWith(roster);
+  }
+
   TrackedSource tracked() {
     return tracked;
   }

@@ -167,6 +167,15 @@ final class SourceTable {
     return byId.values().stream().filter(SourceState::isApplying).toList();
   }
 
+  /**
+   * Returns the enrolled sources that were last heard since a time, and not as the roster has them.
+   */
+  List<SourceState> unansweredRelabellings(List<Enrolled> enrolled, long sinceUs) {
+    return roster.stream()
+        .filter(source -> source.heardAtUs() >= sinceUs && source.wantsRelabelling(enrolled))
+        .toList();
+  }
+
   private boolean isEnrolled(String id) {
     SourceState source = byId.get(id);
     return source != null && source.position() >= 0;

@@ -9,7 +9,8 @@ import java.util.TreeSet;
 /**
  * Finds the {@link StandIns} whose servers have stopped applying. Like a twin in one zone, such a
  * server is forgotten after two leases. They are counted one by one, so a pause of the relay is not
- * taken for them.
+ * taken for them. They may be in different turns as the active relay, which are short in a zone
+ * whose servers are all silent.
  */
 final class UnclaimedStandIns {
   private final String zone;
@@ -24,7 +25,6 @@ final class UnclaimedStandIns {
   /** Returns those that are to be retired, once a lease. */
   List<String> poll(SourceTable sources, Assignment assignment, long nowUs) {
     if (!assignment.active()) {
-      unclaimed = Set.of();
       lookedAtUs = nowUs;
     }
     if (nowUs - lookedAtUs < assignment.timetable().leaseUs()) {

@@ -124,6 +124,7 @@ final class LinkAuthorization {
       return new RosterRequests(
           permitted(requests.joining(), sender),
           requests.leaving(),
+          requests.heardByUs(),
           pins,
           refused(requests.joining(), sender));
     }

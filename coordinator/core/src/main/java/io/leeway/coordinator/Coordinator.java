@@ -412,6 +412,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
+    public long latestTimeUs() {
+      return wallClock.read().time().latestUs();
+    }
+
+    @Override
     public RosterScanner scanner() {
       return replica.scanner();
     }

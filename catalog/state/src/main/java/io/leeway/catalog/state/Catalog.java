@@ -320,7 +320,7 @@ public final class Catalog {
     } else if (command instanceof Retire retire) {
       return fleet.retire(retire.sources(), effect);
     } else if (command instanceof Enrol enrol) {
-      return fleet.enrol(enrol.zone(), enrol.members(), effect);
+      return fleet.enrol(enrol, effect);
     } else if (command instanceof RecordRelays seen) {
       return knownRelays.record(seen, revision);
     } else if (command instanceof ForgetRelay gone) {

@@ -11,6 +11,7 @@ import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
+import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.TimeChange.RescheduleQueries;
 import io.leeway.catalog.state.TimeChange.RescheduleRoster;
 import io.leeway.catalog.state.TimeChange.SettleRoster;
@@ -39,7 +40,7 @@ public interface Command extends MessageCodec.Message {
           .with(2, DeleteQuery.class, in -> new DeleteQuery(in.text()))
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))
-          .with(4, Enrol.class, in -> new Enrol(in.text(), in.list(Member::read)))
+          .with(4, Enrol.class, Enrol::read)
           .with(5, Retire.class, in -> new Retire(in.texts()))
           .with(6, Configure.class, in -> new Configure(Settings.read(in)))
           .with(7, Announce.class, Announce::read)
@@ -78,6 +79,7 @@ public interface Command extends MessageCodec.Message {
           .with(34, RetireSilent.class, in -> new RetireSilent(in.texts()))
           .with(35, ConfirmRetirements.class, in -> new ConfirmRetirements())
           .with(100, MarkOutliers.class, in -> new MarkOutliers(in.list(OutlierMarks.Change::read)))
+          .with(101, TurnAway.class, in -> new TurnAway(in.text(), in.list(Member::read)))
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));
 
@@ -179,8 +181,17 @@ public interface Command extends MessageCodec.Message {
     }
   }
 
-  /** Adds sources to a zone, or changes their labels. Opens the zone if it is new. */
-  record Enrol(String zone, List<Member> members) implements Command {
+  /**
+   * Adds sources to a zone, or changes their labels. Opens the zone if it is new.
+   *
+   * @param receivedUs when their owner had the applications. If it is later than the entry's stamp,
+   *     that counts
+   */
+  record Enrol(String zone, List<Member> members, long receivedUs) implements Command {
+    public Enrol(String zone, List<Member> members) {
+      this(zone, members, Long.MAX_VALUE);
+    }
+
     public Enrol {
       Names.checkText("zone name", zone);
     }
@@ -188,6 +199,16 @@ public interface Command extends MessageCodec.Message {
     @Override
     public void write(WireWriter out) {
       out.text(zone).list(members, Member::write);
+      if (out.version() >= Versions.V6) {
+        out.signed(receivedUs);
+      }
+    }
+
+    static Enrol read(WireReader in) {
+      return new Enrol(
+          in.text(),
+          in.list(Member::read),
+          in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE);
     }
   }
 

@@ -2,6 +2,7 @@ package io.leeway.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.metric.Metric;
@@ -9,6 +10,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -31,6 +33,9 @@ public final class Fleet {
   private final Maintenance maintenance = new Maintenance();
   private final AutomaticRetirements retirements = new AutomaticRetirements();
   private final OutlierMarks outliers = new OutlierMarks();
+  private final SourceTimes applicationTimes =
+      new SourceTimes(CatalogTimes.APPLICATION_TIMES_KEPT_US);
+  private final SourceTimes retirementTimes = new SourceTimes(CatalogTimes.APPLICANTS_KEPT_US);
 
   /** Each of these is on the roster, enrolled or not. */
   private final SortedMap<String, Member> inventory = new TreeMap<>();
@@ -45,6 +50,16 @@ public final class Fleet {
 
   public OutlierMarks outliers() {
     return outliers;
+  }
+
+  /** When each source's owner received the first of its applications that may not count yet. */
+  public SourceTimes applicationTimes() {
+    return applicationTimes;
+  }
+
+  /** When sources were retired, for as long as a relay may repeat an earlier application. */
+  public SourceTimes retirementTimes() {
+    return retirementTimes;
   }
 
   public AutomaticRetirements retirements() {
@@ -96,7 +111,8 @@ public final class Fleet {
     return outcome;
   }
 
-  Outcome enrol(String zone, List<Member> applicants, Effect effect) {
+  Outcome enrol(Enrol enrol, Effect effect) {
+    String zone = enrol.zone();
     RosterEdit edit = new RosterEdit(rosters);
     if (zone.startsWith(Zone.NOT_ENROLLED)) {
       return Outcome.failed(Kind.INVALID, "the zone name " + zone + " is reserved");
@@ -104,21 +120,57 @@ public final class Fleet {
       return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
     }
     List<String> joining = new ArrayList<>();
-    for (Member applicant : applicants) {
+    for (Member applicant : enrol.members()) {
       Member member = afterEnrolment(applicant, zone);
       if (member != null && edit.put(zone, member)) {
         removeStandIn(member.id(), zone, edit, effect);
+        date(member.id(), Math.min(enrol.receivedUs(), effect.stampUs()), effect);
         if (!rosters.isEnrolled(member.id())) {
           outliers.forgetSource(member.id());
           joining.add(member.id());
         }
         retirements.onReturned(member.id());
+      } else if (member != null && effect.version() >= Versions.V6) {
+        putInAnnex(member, zone, edit);
       }
     }
     if (effect.version() >= Versions.V6) {
       maintenance.admit(joining, zone, rosters);
     }
     return commit(edit, effect);
+  }
+
+  /**
+   * An earlier application keeps its time while an answer may still have to miss the source for it.
+   */
+  private void date(String source, long appliedUs, Effect effect) {
+    long answeredFromUs = appliedUs - CatalogTimes.APPLICATION_TIMES_KEPT_US;
+    if (effect.version() >= Versions.V6 && rosters.isUnchangedSince(source, answeredFromUs)) {
+      applicationTimes.record(source, appliedUs);
+    }
+  }
+
+  Outcome turnAway(String zone, List<Member> applicants, Effect effect) {
+    RosterEdit edit = new RosterEdit(rosters);
+    applicants.forEach(applicant -> putInAnnex(applicant, zone, edit));
+    return commit(edit, effect);
+  }
+
+  /** Whether a zone's annex would change if it were given a member that does not fit the zone. */
+  public boolean isNewsToAnnex(Member member, String zone) {
+    Member standIn = StandIns.inAnnex(member, zone);
+    Member old = rosters.member(standIn.id());
+    Zone annex = rosters.zoneNamed(StandIns.annexOf(zone));
+    return old != null
+        ? !old.equals(standIn)
+        : annex == null || annex.size() < StandIns.MAX_IN_ANNEX;
+  }
+
+  private void putInAnnex(Member member, String zone, RosterEdit edit) {
+    String annex = StandIns.annexOf(zone);
+    if (isNewsToAnnex(member, zone) && edit.open(annex)) {
+      edit.put(annex, StandIns.inAnnex(member, zone), StandIns.MAX_IN_ANNEX);
+    }
   }
 
   private void removeStandIn(String source, String zone, RosterEdit edit, Effect effect) {
@@ -128,7 +180,8 @@ public final class Fleet {
   }
 
   Outcome retire(List<String> sources, Effect effect) {
-    List<String> enrolled = sources.stream().filter(rosters::isEnrolled).toList();
+    List<String> enrolled =
+        sources.stream().filter(id -> rosters.isEnrolled(id) || isInAnnex(id)).toList();
     if (enrolled.isEmpty()) {
       return sources.stream().anyMatch(inventory::containsKey)
           ? Outcome.failed(
@@ -148,7 +201,14 @@ public final class Fleet {
         edit.remove(source);
       }
     }
+    if (effect.version() >= Versions.V6) {
+      enrolled.forEach(source -> retirementTimes.record(source, effect.stampUs()));
+    }
     return commit(edit, effect);
+  }
+
+  private boolean isInAnnex(String id) {
+    return rosters.zoneOf(id) != null && !rosters.isEnrolled(id) && !inventory.containsKey(id);
   }
 
   Outcome retireSilent(List<String> silent, Effect effect) {
@@ -214,6 +274,8 @@ public final class Fleet {
     retirements.write(out);
     out.texts(inventory.keySet());
     outliers.write(out);
+    applicationTimes.write(out);
+    retirementTimes.write(out);
   }
 
   /** They end a snapshot, so that one from before they were kept can still be read. */
@@ -226,6 +288,8 @@ public final class Fleet {
     retirements.read(in);
     in.texts().forEach(id -> inventory.put(id, new Member(id, new TreeMap<>())));
     outliers.read(in);
+    applicationTimes.read(in);
+    retirementTimes.read(in);
   }
 
   void readExpectedLabels(WireReader in) {

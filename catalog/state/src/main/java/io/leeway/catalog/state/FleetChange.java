@@ -113,6 +113,19 @@ public sealed interface FleetChange extends Command {
     }
   }
 
+  /** A zone's owner gives stand-ins to the servers for which the zone has no room. */
+  record TurnAway(String zone, List<Member> applicants) implements FleetChange {
+    @Override
+    public int minVersion() {
+      return Versions.V6;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).list(applicants, Member::write);
+    }
+  }
+
   /** Brings back the marks of a backup. */
   record RestoreOutliers(List<OutlierMarks.Saved> marks) implements FleetChange {
     static RestoreOutliers read(WireReader in) {

@@ -11,6 +11,7 @@ import io.leeway.catalog.state.FleetChange.RestoreRetired;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
+import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.query.Selector;
@@ -53,6 +54,8 @@ final class FleetChangeHandler {
       return fleet.restoreRetired(restore.sources(), effect);
     } else if (command instanceof StopExpecting stop) {
       return fleet.stopExpecting(stop.sources(), effect);
+    } else if (command instanceof TurnAway full) {
+      return fleet.turnAway(full.zone(), full.applicants(), effect);
     } else if (command instanceof MarkOutliers marks) {
       fleet.outliers().apply(marks.changes(), rosters);
     } else if (command instanceof RestoreOutliers restore) {

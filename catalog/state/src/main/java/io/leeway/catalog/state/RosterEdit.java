@@ -56,10 +56,14 @@ final class RosterEdit {
    * nothing, if there is no room.
    */
   boolean put(String zone, Member member) {
+    return put(zone, member, Zone.MAX_SOURCES);
+  }
+
+  /** The same, in a zone that holds at most so many. */
+  boolean put(String zone, Member member, int room) {
     Draft home = homeOf(member.id());
     boolean stays = home != null && home.name().equals(zone);
-    if (!stays
-        && (sizeOf(zone) >= Zone.MAX_SOURCES || (home == null && sources >= Roster.MAX_SOURCES))) {
+    if (!stays && (sizeOf(zone) >= room || (home == null && sources >= Roster.MAX_SOURCES))) {
       return false;
     }
     remove(member.id());

@@ -33,14 +33,14 @@ public final class RosterHistory {
    *
    * @param version of the protocol, whose rules apply to the change
    */
-  record Effect(long revision, long beatUs, int version) {
+  record Effect(long revision, long stampUs, long beatUs, int version) {
     static Effect of(long revision, long stampUs, Timetable timetable, int version) {
       return new Effect(
-          revision, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US), version);
+          revision, stampUs, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US), version);
     }
 
     Effect from(long startUs) {
-      return new Effect(revision, startUs, version);
+      return new Effect(revision, stampUs, startUs, version);
     }
   }
 
@@ -132,6 +132,20 @@ public final class RosterHistory {
   public @Nullable Member member(String source) {
     Zone zone = zoneOf(source);
     return zone == null ? null : zone.members().get(zone.positionOf(source));
+  }
+
+  /**
+   * Whether the latest roster lacks a source, or is known to have it as that of an instant does.
+   */
+  boolean isUnchangedSince(String source, long instantUs) {
+    Roster then = at(instantUs);
+    Zone zone = zoneOf(source);
+    if (then == null || zone == null) {
+      return zone == null;
+    }
+    Zone earlier = then.versionOf(zone);
+    int position = earlier.positionOf(source);
+    return position >= 0 && earlier.members().get(position).equals(member(source));
   }
 
   /** Whether it is in the latest roster because its agent applied, and not only as expected. */

@@ -362,7 +362,7 @@ class FleetTest {
   private Catalog withEveryZoneOpen() {
     RosterEdit edit = new RosterEdit(catalog.rosters());
     IntStream.range(0, Roster.MAX_ZONES).forEach(number -> edit.open("empty" + number));
-    catalog.rosters().commit(edit, Map.of(), new RosterHistory.Effect(99, nowUs, Versions.V6));
+    catalog.rosters().commit(edit, Map.of(), new RosterHistory.Effect(99, 0, nowUs, Versions.V6));
     return catalog;
   }
 

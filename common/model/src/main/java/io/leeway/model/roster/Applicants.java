@@ -13,46 +13,73 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * The servers whose enrolment is in the catalog, and does not count yet. They are running and no
- * report of theirs can be used, so each is a missing member of the queries that select it.
+ * The servers whose enrolment or new description is in the catalog, and does not count yet. Each is
+ * a missing member of the terms that select it as it has applied, and do not count it already.
  */
 public final class Applicants {
   public static final Applicants NONE =
-      new Applicants(Roster.EMPTY, Roster.EMPTY, List.of(), Map.of());
+      new Applicants(Roster.EMPTY, Roster.EMPTY, List.of(), Map.of(), Map.of());
 
   private static final Positions NOBODY = Positions.of(new BitSet());
 
   private final Roster roster;
   private final Zone zone;
 
+  /** The same servers in the same positions, as the roster that counts describes them. */
+  private final Zone former;
+
+  /** The positions of those that the roster which counts does not have. */
+  private final BitSet newcomers = new BitSet();
+
   private Applicants(
-      Roster counting, Roster latest, List<Member> members, Map<String, Long> maintenance) {
+      Roster counting,
+      Roster latest,
+      List<Member> members,
+      Map<String, Member> known,
+      Map<String, Long> maintenance) {
+    int number = counting.zones().size();
+    List<Member> formerly = members.stream().map(one -> known.getOrDefault(one.id(), one)).toList();
     this.roster = latest;
-    this.zone =
-        new Zone(
-            counting.zones().size(), Zone.NOT_ENROLLED, counting.version(), members, maintenance);
+    this.zone = new Zone(number, Zone.NOT_ENROLLED, counting.version(), members, maintenance);
+    this.former = new Zone(number, Zone.NOT_ENROLLED, counting.version(), formerly, Map.of());
+    for (int position = 0; position < zone.size(); position++) {
+      newcomers.set(position, !known.containsKey(zone.members().get(position).id()));
+    }
   }
 
-  /** Finds those that have enrolled in the latest roster, and are not on the one that counts. */
-  public static Applicants between(Roster counting, Roster latest) {
-    Set<String> known = new HashSet<>();
+  /**
+   * Finds those that have applied in the latest roster, and are not so on the one that counts.
+   *
+   * @param isLater whether the source with an id applied only after the instant in question
+   */
+  public static Applicants between(Roster counting, Roster latest, Predicate<String> isLater) {
+    Map<String, Member> known = new HashMap<>();
+    Set<String> resting = new HashSet<>();
     List<Member> members = new ArrayList<>();
     Map<String, Long> maintenance = new HashMap<>();
     for (int number : latest.zonesUnlike(counting)) {
       Zone before = counting.zone(number);
       if (before != null) {
-        before.members().forEach(member -> known.add(member.id()));
+        before.members().forEach(member -> known.put(member.id(), member));
+        resting.addAll(before.maintenance().keySet());
       }
       Zone after = latest.zone(number);
-      if (after != null && !after.isOfUnenrolled()) {
-        members.addAll(after.members());
+      if (after != null) {
+        after.members().stream()
+            .filter(member -> !after.isOfUnenrolled() || StandIns.isStandIn(member.id()))
+            .forEach(members::add);
         maintenance.putAll(after.maintenance());
       }
     }
-    members.removeIf(member -> known.contains(member.id()));
-    return members.isEmpty() ? NONE : new Applicants(counting, latest, members, maintenance);
+    members.removeIf(
+        one ->
+            one.equals(known.get(one.id()))
+                || resting.contains(one.id())
+                || isLater.test(one.id()));
+    return members.isEmpty() ? NONE : new Applicants(counting, latest, members, known, maintenance);
   }
 
   /** Returns the roster that they were found in, which describes them. */
@@ -65,25 +92,69 @@ public final class Applicants {
     return zone;
   }
 
-  /** Returns the positions of those that are members of a term. */
+  /** Returns the positions of those that a term misses. */
   public Positions of(Term term) {
-    Positions selected = this == NONE ? null : zone.select(term.selector());
-    return selected == null ? NOBODY : selected.within(zone.countingFor(MemberSet.metricOf(term)));
+    return this == NONE ? NOBODY : Positions.of(missedBy(List.of(term)));
   }
 
-  /** Returns how many are members of any of these terms. */
+  /** Returns how many members they add to these terms together. */
   public int countInAny(List<Term> terms) {
-    BitSet all = new BitSet();
-    terms.forEach(term -> of(term).addTo(all));
-    return all.cardinality();
+    BitSet added = selected(zone, terms);
+    added.andNot(countedBy(terms));
+    return added.cardinality();
+  }
+
+  /** Whether one of these terms misses a server that another counts already. */
+  public boolean divide(List<Term> terms) {
+    return missedBy(terms).intersects(countedBy(terms));
+  }
+
+  /** Returns those that are new to one of the groups that an expression's {@code by} makes. */
+  public Slice joiningGroupsOf(Expression expression) {
+    BitSet joining = missedBy(expression.terms());
+    selected(zone, expression.terms()).stream()
+        .filter(position -> expression.by().stream().anyMatch(label -> changes(position, label)))
+        .forEach(joining::set);
+    return new Slice(zone, Positions.of(joining));
   }
 
   /** Returns the labels of the groups that an expression's {@code by} makes of them. */
   public SortedSet<SortedMap<String, String>> groupsOf(Expression expression) {
     SortedSet<SortedMap<String, String>> groups = new TreeSet<>(Grouping.BY_VALUES);
-    for (Term term : expression.terms()) {
-      groups.addAll(Grouping.groupsIn(new Slice(zone, of(term)), expression));
-    }
+    groups.addAll(Grouping.groupsIn(joiningGroupsOf(expression), expression));
     return groups;
+  }
+
+  private boolean changes(int position, String label) {
+    String value = zone.members().get(position).label(label);
+    return !value.equals(former.members().get(position).label(label));
+  }
+
+  private BitSet missedBy(List<Term> terms) {
+    BitSet missed = new BitSet();
+    for (Term term : terms) {
+      BitSet own = selected(zone, List.of(term));
+      own.andNot(countedBy(List.of(term)));
+      missed.or(own);
+    }
+    return missed;
+  }
+
+  private BitSet countedBy(List<Term> terms) {
+    BitSet counted = selected(former, terms);
+    counted.andNot(newcomers);
+    return counted;
+  }
+
+  /** An empty zone is not searched, because {@link #NONE} is shared by all threads. */
+  private static BitSet selected(Zone among, List<Term> terms) {
+    BitSet all = new BitSet();
+    for (Term term : terms) {
+      Positions some = among.size() == 0 ? null : among.select(term.selector());
+      if (some != null) {
+        some.within(among.countingFor(MemberSet.metricOf(term))).addTo(all);
+      }
+    }
+    return all;
   }
 }

@@ -7,10 +7,10 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A server that is refused for its id or its labels must not be overlooked. So its own zone gets a
- * stand-in: a member with the server's labels, as far as they are allowed, and another id, for
- * which no agent reports. The queries that would include the server miss it, and no others are
- * affected.
+ * A server that is refused for its id, its labels or lack of room must not be overlooked. So its
+ * own zone gets a stand-in: a member with the server's labels, as far as they are allowed, and
+ * another id, for which no agent reports. The queries that would include the server miss it, and no
+ * others are affected.
  */
 public final class StandIns {
   /** Why a server is refused. */
@@ -18,7 +18,9 @@ public final class StandIns {
     /** Its id belongs to another zone. */
     DUPLICATE("~duplicate"),
     /** Its zone's pins rule out one of its labels. */
-    LABELS("~refused");
+    LABELS("~refused"),
+    /** Its zone is full. The stand-in is in that zone's {@linkplain #annexOf annex}. */
+    FULL("~full");
 
     private final String suffix;
 
@@ -26,6 +28,9 @@ public final class StandIns {
       this.suffix = suffix;
     }
   }
+
+  /** The most stand-ins in one zone's annex. */
+  public static final int MAX_IN_ANNEX = 1_000;
 
   private static final List<Cause> CAUSES = List.of(Cause.values());
 
@@ -37,6 +42,16 @@ public final class StandIns {
         applicant.labels(),
         applicant.limits(),
         applicant.metrics());
+  }
+
+  /** Names the zone, without relays, that holds the stand-ins for which a zone has no room. */
+  public static String annexOf(String zone) {
+    return Zone.NOT_ENROLLED + " from " + zone;
+  }
+
+  /** Returns what a zone's annex holds for a member that does not fit the zone. */
+  public static Member inAnnex(Member member, String zone) {
+    return isStandIn(member.id()) ? member : of(member, zone, Cause.FULL);
   }
 
   /** Returns the ids that a server's stand-ins can have. */

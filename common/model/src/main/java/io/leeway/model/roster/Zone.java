@@ -144,7 +144,7 @@ public final class Zone {
     return counting;
   }
 
-  /** Each member's {@link Member#assumedRange}, by position. */
+  /** Each member's {@link Member#assumedRange}, by position. Nothing is assumed of a stand-in. */
   public List<Range> assumedRanges(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
   }
@@ -159,7 +159,9 @@ public final class Zone {
     Map<Range, Range> distinct = new HashMap<>();
     List<Range> ranges =
         members.stream()
-            .map(member -> distinct.computeIfAbsent(member.assumedRange(metric), range -> range))
+            .map(
+                member -> StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric))
+            .map(range -> distinct.computeIfAbsent(range, first -> first))
             .toList();
     return distinct.size() == 1
         ? new AssumedRanges(Collections.nCopies(size(), ranges.get(0)), ranges.get(0))

@@ -18,6 +18,11 @@ public final class CatalogTimes {
    */
   public static final long APPLICANTS_KEPT_US = 3_600_000_000L;
 
+  /**
+   * The time of an application is kept for longer than any answer is made about an earlier instant.
+   */
+  public static final long APPLICATION_TIMES_KEPT_US = 10_000_000;
+
   /** A generation of the keys of plain writes lasts a day. */
   public static final long KEY_GENERATION_US = 86_400_000_000L;
 

@@ -3,6 +3,7 @@ package io.leeway.coordinator.evidence;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.SourceTimes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Answer;
@@ -49,6 +50,9 @@ public final class Certifier {
 
     /** Calls back with true once the catalog holds all that was committed before this call. */
     void whenCurrent(Consumer<Boolean> done);
+
+    /** The latest that the time can be now. */
+    long latestTimeUs();
   }
 
   /** One value that a query asks for: a group of its members, or all of them. */
@@ -131,7 +135,13 @@ public final class Certifier {
     boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
     if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
-      applicants = Applicants.between(confirmed, view.catalog().rosters().latest());
+      SourceTimes applications = view.catalog().fleet().applicationTimes();
+      long nowUs = view.latestTimeUs();
+      applicants =
+          Applicants.between(
+              confirmed,
+              view.catalog().rosters().latest(),
+              id -> applications.isAfter(id, instantUs, nowUs));
       timetable = view.catalog().settings().timetable();
       done.accept(confirmed);
     }
@@ -227,8 +237,11 @@ public final class Certifier {
     /** Whether the terms of a group's formula lack the same ones of the members that they share. */
     public boolean termsAgree(Query query, Group group) {
       // A lone term may have others beside it that only show that there are series.
-      return query.expression().formula() instanceof Formula.Leaf
-          || Reporters.agree(
+      if (query.expression().formula() instanceof Formula.Leaf) {
+        return true;
+      }
+      return !pending.divide(group.terms().stream().map(ResolvedTerm::term).toList())
+          && Reporters.agree(
               group.terms().stream().map(this::resultOf).toList(),
               group.terms().stream().map(term -> term.resolveMembers(answeredBy)).toList());
     }
@@ -267,7 +280,8 @@ public final class Certifier {
     /** Returns null if that would be more work than an answer may take unplanned. */
     private @Nullable Collection<? extends Group> withGroupsOfApplicants(
         Expression expression, List<? extends Group> groups) {
-      int applying = expression.isGrouped() ? pending.countInAny(expression.terms()) : 0;
+      int applying =
+          expression.isGrouped() ? pending.joiningGroupsOf(expression).positions().size() : 0;
       if (applying == 0 || applying > MOST_GROUPED_APPLICANTS) {
         return applying == 0 ? groups : null;
       }

@@ -19,6 +19,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -143,18 +144,11 @@ final class TermResults {
   private Part addApplicants(ResolvedTerm term, Positions pending, MissingValues values) {
     List<Metric> metrics = term.declaredIn(roster);
     Zone zone = applicants.zone();
-    List<List<Range>> byMetric = metrics.stream().map(zone::assumedRanges).toList();
-    IntFunction<Range> ranges =
-        member ->
-            term.assumedRange(
-                metrics, byMetric.stream().map(own -> own.get(pending.get(member))).toList());
-    if (metrics.stream().allMatch(metric -> zone.commonAssumedRange(metric) != null)) {
-      values.addApplicants(ranges.apply(0), pending.size());
-    } else {
-      IntStream.range(0, pending.size())
-          .forEach(member -> values.addApplicants(ranges.apply(member), 1));
-    }
-    return new Part(zone, pending, Reason.NOT_ENROLLED, new Assumption(term.name(), ranges));
+    // They run, and nobody compares their values with a range, so none is assumed of them.
+    Range range = term.assumedRange(metrics, Collections.nCopies(metrics.size(), Range.ALL));
+    values.addApplicants(range, pending.size());
+    return new Part(
+        zone, pending, Reason.NOT_ENROLLED, new Assumption(term.name(), member -> range));
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */

@@ -173,7 +173,7 @@ public final class RelayManager {
     } else {
       OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
       if (ownedZone != null && ownedZone.relays().contains(connection)) {
-        containFailure(connection, () -> onOwnedZoneFrame(ownedZone, connection, frame, nowUs));
+        containFailure(connection, () -> onOwnedZoneFrame(ownedZone, connection, frame, now));
       }
     }
   }
@@ -294,7 +294,8 @@ public final class RelayManager {
   }
 
   private void onOwnedZoneFrame(
-      OwnedZone ownedZone, RelayConnection connection, Frame frame, long nowUs) {
+      OwnedZone ownedZone, RelayConnection connection, Frame frame, TimeFix now) {
+    long nowUs = now.monotonicUs();
     if (frame instanceof Digest digest) {
       connection.onStamp(digest.sentAtUs(), nowUs);
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
@@ -305,7 +306,7 @@ public final class RelayManager {
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
     } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
-      rosterUpdater.onApplications(connection.hello().zone(), applications, nowUs);
+      rosterUpdater.onApplications(connection.hello().zone(), applications, now);
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());
       if (relaySession != null) {

@@ -7,12 +7,15 @@ import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Command.Retire;
+import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.RosterHistory;
+import io.leeway.catalog.state.SourceTimes;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,26 +97,43 @@ public final class RosterUpdater {
     }
   }
 
-  void onApplications(String zone, RosterRequests applications, long nowUs) {
+  void onApplications(String zone, RosterRequests applications, TimeFix now) {
+    long nowUs = now.monotonicUs();
     Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
+    Predicate<Member> stands =
+        member ->
+            RosterLimits.fitsAHello(member) && !isOutdated(member.id(), zone, applications, now);
     Stream<Member> permitted =
         applications.joining().stream()
-            .filter(member -> RosterLimits.fitsAHello(member) && hasRoom(zone, nowUs))
+            .filter(stands)
             .flatMap(
                 member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)));
     Stream<Member> forRefused =
         applications.refused().stream()
             .filter(member -> !isIn(member.id(), zone))
-            .filter(member -> RosterLimits.fitsAHello(member) && hasRoom(zone, nowUs))
+            .filter(stands)
             .flatMap(member -> Stream.ofNullable(standInFor(member, zone, Cause.LABELS)));
-    List<Member> joining =
+    Map<Boolean, List<Member>> byRoom =
         Stream.concat(permitted, forRefused)
             .filter(member -> !proposed.contains(member.id()))
             .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
-            .toList();
-    for (Enrol enrol : inBatches(joining, members -> new Enrol(zone, members))) {
+            .collect(Collectors.partitioningBy(member -> hasRoomFor(member, zone, nowUs)));
+    List<Member> joining = byRoom.getOrDefault(true, List.of());
+    long receivedUs = now.time().earliestUs();
+    for (Enrol enrol : inBatches(joining, members -> new Enrol(zone, members, receivedUs))) {
       if (allowance.tryTake(enrol, nowUs)) {
-        propose(enrol);
+        propose(enrol, enrol.members());
+      }
+    }
+    Zone annex = rosters().zoneNamed(StandIns.annexOf(zone));
+    List<Member> turnedAway =
+        byRoom.getOrDefault(false, List.of()).stream()
+            .filter(member -> annex == null || !limits.isFull(annex))
+            .filter(member -> replica.catalog().fleet().isNewsToAnnex(member, zone))
+            .toList();
+    for (TurnAway full : inBatches(turnedAway, members -> new TurnAway(zone, members))) {
+      if (replica.catalog().version() >= Versions.V6 && allowance.tryTake(full, nowUs)) {
+        propose(full, full.applicants());
       }
     }
     List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
@@ -122,22 +144,33 @@ public final class RosterUpdater {
     }
   }
 
-  private boolean hasRoom(String zone, long nowUs) {
+  /** Whether a server or its stand-in has been retired since its relay last heard it. */
+  private boolean isOutdated(String id, String zone, RosterRequests applications, TimeFix now) {
+    long heardByUs = applications.heardByUs().getOrDefault(id, Long.MAX_VALUE);
+    SourceTimes retirements = replica.catalog().fleet().retirementTimes();
+    return Stream.concat(Stream.of(id), StandIns.idsOf(id, zone).stream())
+        .anyMatch(one -> retirements.isAfter(one, heardByUs, now.time().latestUs()));
+  }
+
+  private boolean hasRoomFor(Member member, String zone, long nowUs) {
     Zone known = rosters().zoneNamed(zone);
-    boolean isFull = known != null && limits.isFull(known);
+    boolean isFull =
+        known != null
+            && (limits.isFull(known)
+                || (known.size() >= Zone.MAX_SOURCES && !isIn(member.id(), zone)));
     if (isFull && warnings.tryTake(nowUs)) {
       LOG.warn(
-          "the sources of zone {} have so many names and labels of their own that it can enrol no"
-              + " more; retire some, or split the zone",
+          "zone {} has so many sources, or they have so many names and labels of their own, that it"
+              + " can enrol no more; retire some, or split the zone",
           zone);
     }
     return !isFull;
   }
 
-  private void propose(Enrol enrol) {
-    List<String> ids = enrol.members().stream().map(Member::id).toList();
+  private void propose(Command command, List<Member> members) {
+    List<String> ids = members.stream().map(Member::id).toList();
     proposed.addAll(ids);
-    replica.submit("", enrol, outcome -> ids.forEach(proposed::remove));
+    replica.submit("", command, outcome -> ids.forEach(proposed::remove));
   }
 
   /** Returns the applicant, or its stand-in if it is refused, or null if the roster has that. */

@@ -10,6 +10,8 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ManualClock;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -45,7 +47,7 @@ class RosterRequestFloodTest {
     IntStream.range(0, 12).forEach(label -> labels.put("l" + label, "x".repeat(100)));
     for (int repeat = 0; repeat < 200; repeat++) {
       labels.put("repeat", String.valueOf(repeat));
-      rosterUpdater.onApplications("greedy", applications("g", 300, labels), 0);
+      rosterUpdater.onApplications("greedy", applications("g", 300, labels), at(0));
       applyAllEntries();
     }
 
@@ -64,7 +66,7 @@ class RosterRequestFloodTest {
             member("long", MemberMetrics.of(longNames)),
             member("honest", MemberMetrics.of(names.subList(0, 32))));
 
-    rosterUpdater.onApplications("z", new RosterRequests(joining, List.of()), 0);
+    rosterUpdater.onApplications("z", new RosterRequests(joining, List.of()), at(0));
     applyAllEntries();
 
     assertThat(replica.catalog().rosters().latest().zones())
@@ -81,7 +83,7 @@ class RosterRequestFloodTest {
             IntStream.range(from, from + 1_000)
                 .mapToObj(n -> heavy(zone + n, zone.equals("odd") ? "x" + n : "x"))
                 .toList();
-        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), 0);
+        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
         applyAllEntries();
       }
     }
@@ -100,7 +102,7 @@ class RosterRequestFloodTest {
       for (String zone : List.of("a", "b", "c", "d", "e", "f")) {
         List<Member> joining =
             IntStream.range(from, from + 50).mapToObj(n -> heavy(zone + n, zone + n)).toList();
-        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), 0);
+        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
         applyAllEntries();
       }
     }
@@ -115,7 +117,7 @@ class RosterRequestFloodTest {
   @Test
   void aSourceThatAppliesAgainIsProposedOnce() {
     for (int repeat = 0; repeat < 5; repeat++) {
-      rosterUpdater.onApplications("z", applications("s", 100, new TreeMap<>()), 0);
+      rosterUpdater.onApplications("z", applications("s", 100, new TreeMap<>()), at(0));
     }
     applyAllEntries();
 
@@ -126,7 +128,8 @@ class RosterRequestFloodTest {
   void aWholeFleetThatAppliesAtOnceIsEnrolledALittleAtATime() {
     for (int round = 1; round <= 10; round++) {
       for (int zone = 0; zone < 50; zone++) {
-        rosterUpdater.onApplications("z" + zone, applications(zone + "-", 200, new TreeMap<>()), 0);
+        rosterUpdater.onApplications(
+            "z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
       }
       applyAllEntries();
 
@@ -141,7 +144,7 @@ class RosterRequestFloodTest {
     replica.onEntry(++entriesApplied, lone.appended.get(0));
 
     rosterUpdater.onApplications(
-        "z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), 0);
+        "z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), at(0));
 
     assertThat(replica.poll(0)).isGreaterThan(smallUs + 1_000_000);
   }
@@ -174,6 +177,10 @@ class RosterRequestFloodTest {
 
   private void apply(String zone, String id, long nowUs) {
     List<Member> joining = List.of(new Member(id, new TreeMap<>()));
-    rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), nowUs);
+    rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(nowUs));
+  }
+
+  private static TimeFix at(long nowUs) {
+    return new TimeFix(nowUs, new TimeInterval(nowUs, nowUs));
   }
 }

@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -179,7 +182,6 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: only a server that counts is compared with its range")
   void aPendingServerThatIsHeardOutsideItsRangeIsNotAssumedToBeInside() {
     ScenarioCluster scene = new ScenarioCluster();
     scene.runPastBeat(BEAT_US - SECOND_US / 2);
@@ -191,7 +193,6 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: new labels count from a beat, as the roster has them")
   void aRelabelledServerIsMissedUnderItsNewLabels() {
     ScenarioCluster scene = new ScenarioCluster();
     SourceHost before = scene.startRun("a3", "a", 1);
@@ -208,21 +209,142 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: a full zone has no room for a stand-in")
-  void aServerWhoseZoneIsFullIsMissed() {
+  void aRelabelledServerIsMissedOnlyWhereItIsNewAndThenCountsOnce() {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.run(3 * BEAT_US);
+    scene.put("runs", "sum by (run) (load{run=~\"r.\"}) within 1%");
+    scene.put("share", "sum(load{run=\"r2\"}) / sum(load) within 1% tolerate 1 missing");
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+    before.kill();
+    scene.startRun("a3", "a", 2);
+
+    List<Told> told = scene.run(BEAT_US);
+    assertThat(answersTo("all", told)).isNotEmpty().allMatch(answer -> answer.members() == 10);
+    assertThat(answersTo("b", told)).isNotEmpty().allMatch(ApplicantsTest::isBounded);
+    assertThat(answersTo("share", told))
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 10 && answer.result().actOn() == null);
+    Result second = answersTo("runs", told).get(0).groups().get(1).result();
+    assertThat(second.reason()).isEqualTo(Reason.NOT_ENROLLED);
+    assertThat(second.members()).isEqualTo(2);
+
+    scene.run(2 * BEAT_US);
+    assertThat(answersTo("runs", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> isBounded(answer) && answer.members() == 2);
+  }
+
+  @Test
+  void aServerThatWasRelabelledWhileTheCatalogWasDownIsMissedThoughItIsCutOffSince() {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.put("second", "sum(load{run=\"r2\"}) within 1%");
+    scene.run(6 * BEAT_US);
+    Runnable mendCatalog = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    before.kill();
+    SourceHost after = scene.startRun("a3", "a", 2);
+    scene.run(4 * BEAT_US);
+    cutOff(scene, after);
+    scene.run(10 * BEAT_US);
+    mendCatalog.run();
+    scene.run(6 * BEAT_US);
+
+    assertThat(answersTo("second", scene.run(2 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingSources().equals(List.of("a3")));
+  }
+
+  @Test
+  void aRefusedServerThatIsOutsideItsRangeIsNotAssumedToBeInside() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.run(BEAT_US);
+    SourceConfig.Builder config = SourceConfig.builder("a1").label("site", "b").gauges("load");
+    scene.world.relaysOf("b").forEach(relay -> config.relay(relay.address()));
+    SourceHost claimant = scene.world.addSource("claimant", config.build());
+    claimant.start();
+    claimant.set(0, 60_000);
+
+    assertThat(answersTo("b", scene.run(6 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> requireNonNull(answer.range()).hi() >= 60_000);
+  }
+
+  @Test
+  void aServerWhoseZoneIsFullIsMissedUntilItHasRoomOrIsRetired() {
+    ExporterFleet fleet = withFullZone();
+    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
+    assertThat(fleet.answers("site", 5).subList(1, 5))
+        .allMatch(answer -> answer.reason() == Reason.NOT_ENROLLED)
+        .allMatch(answer -> answer.missingSources().equals(List.of("late@a~full")));
+
+    fleet.submit(new Command.Retire(List.of("other1")));
+    fleet.runBeats(4);
+    assertThat(fleet.latest("site")).matches(answer -> isBounded(answer) && answer.members() == 2);
+
+    SourceHost brief = fleet.addServer("brief", "a", config -> config.gauges("load"));
+    fleet.runBeats(3);
+    brief.kill();
+    fleet.runBeats(3);
+    assertThat(fleet.latest("site").missingSources()).containsExactly("brief@a~full");
+    fleet.submit(new Command.Retire(List.of("brief@a~full")));
+    fleet.runBeats(4);
+    assertThat(fleet.latest("site")).matches(answer -> isBounded(answer) && answer.members() == 2);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: the room for a full zone's stand-ins has an end too")
+  void aServerIsMissedThoughItsZoneAndItsAnnexAreFull() {
+    ExporterFleet fleet = withFullZone();
+    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
+    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
+
+    assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: an answer can be confirmed before the catalog has an application")
+  void aServerIsMissedWhileItsApplicationIsOnItsWay() {
+    ScenarioCluster scene = new ScenarioCluster(world -> world.network().lengthenUplinks(300_000));
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 50_000);
+    scene.startRun("a3", "a", 1);
+
+    assertThat(answersTo("all", scene.run(BEAT_US))).noneMatch(ApplicantsTest::isBounded);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 811: an application can be committed between two coordinators' confirmations")
+  void coordinatorsAgreeOnAServerWhoseApplicationIsBeingCommittedAtTheInstant() {
+    ScenarioCluster scene = new ScenarioCluster();
+    Host owner = scene.ownerOf("a");
+    scene.runPastBeat(BEAT_US - 100_000);
+    scene.world.log().impair((host, way) -> host == owner, Conditions.delayed(150_000, 150_000));
+    scene.startRun("a3", "a", 1);
+
+    List<Answer> answers = answersTo("all", scene.run(BEAT_US));
+    assertThat(answers.stream().map(Answer::members).distinct()).hasSize(1);
+  }
+
+  /** The query "site" selects one server of the zone, and any that is added. */
+  private static ExporterFleet withFullZone() {
     ExporterFleet fleet = new ExporterFleet(1);
     fleet.declare(new Metric("load", "", 0, 100, 1));
     fleet.addServer("first", "a", config -> config.gauges("load")).set(0, 10);
     fleet.put("site", "sum(load{site=\"a\"}) within 1");
-    List<Member> others =
-        IntStream.range(1, Zone.MAX_SOURCES)
-            .mapToObj(index -> new Member("other" + index, new TreeMap<>(Map.of("site", "b"))))
-            .toList();
-    fleet.submit(new Command.Enrol("a", others));
+    fleet.runBeats(3);
+    fleet.submit(new Command.Enrol("a", elsewhere("other", Zone.MAX_SOURCES - 1)));
+    return fleet;
+  }
 
-    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
-
-    assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
+  private static List<Member> elsewhere(String prefix, int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(index -> new Member(prefix + index, new TreeMap<>(Map.of("site", "b"))))
+        .toList();
   }
 
   private static boolean isBounded(Answer answer) {

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server starts just as a relay that it can reach is cut off from the coordinators. */
 class ReplacedRelayTest {
@@ -37,7 +36,6 @@ class ReplacedRelayTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 881: a repeated application may be older than a retirement")
   void aRelayThatReturnsBringsNoRetiredServerBack() {
     Runnable mend = cutOff(ACTIVE_RELAY);
     SourceHost source = scene.startRun("a3", "a", 1);

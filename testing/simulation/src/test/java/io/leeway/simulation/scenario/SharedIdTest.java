@@ -21,7 +21,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However many agents have one id, and wherever they are, none of them is silently left out. */
 class SharedIdTest {
@@ -158,7 +157,6 @@ class SharedIdTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 872: the relays of a silent zone take turns before either has waited enough")
   void aStandInGoesThoughItsZonesServersAreSilent() {
     SourceHost claimant = scene.startRun("a1", "b", 1);
     scene.submit(new Command.Configure(new Settings(new Timetable(32 * SECOND_US), 0)));

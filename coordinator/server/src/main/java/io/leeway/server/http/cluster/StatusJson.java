@@ -1,5 +1,7 @@
 package io.leeway.server.http.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
@@ -145,10 +147,13 @@ record StatusJson(
   }
 
   private static String whyRefused(String standIn) {
-    return StandIns.causeOf(standIn) == StandIns.Cause.LABELS
-        ? "its zone's pins rule out its server's labels: correct the labels or the pins"
-        : "its server has the id of one in another zone: rename the server, or retire the other if"
-            + " the server has moved";
+    return switch (requireNonNull(StandIns.causeOf(standIn))) {
+      case LABELS -> "its zone's pins rule out its server's labels: correct the labels or the pins";
+      case DUPLICATE ->
+          "its server has the id of one in another zone: rename the server, or retire the other if the server has moved";
+      case FULL ->
+          "its server's zone is full: retire some sources or split the zone, and retire this one if its server has gone";
+    };
   }
 
   private static Stream<String> slowedQueries(ClusterOverview overview) {
