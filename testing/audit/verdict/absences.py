@@ -65,10 +65,10 @@ def _width_of_the_missing(r):
 
 
 def _own_width(r, id):
-    """An applicant may have started after the instant, and then adds nothing."""
+    """No range is assumed of an applicant."""
+    if r.truth.may_be_pending(id, r.at_us):
+        return math.inf
     least, greatest = r.truth.own_range(id, r.query["metric"])
-    if r.truth.may_be_pending(id, r.at_us, r.answer["at_us"]):
-        return max(greatest, 0) - min(least, 0)
     return greatest - least
 
 

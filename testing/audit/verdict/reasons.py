@@ -38,8 +38,7 @@ def _is_possible(r, members):
         case "value_too_large":
             return any(map(r.may_be_too_large, members))
         case "not_enrolled":
-            span_us = r.at_us, r.answer["at_us"]
-            is_joining = any(r.truth.may_be_pending(id, *span_us) for id in members)
+            is_joining = any(r.truth.may_be_pending(id, r.at_us) for id in members)
             return missing > 0 and (is_joining or not r.truth.expected.isdisjoint(members))
         case "no_members":
             return not members

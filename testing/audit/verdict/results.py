@@ -54,12 +54,11 @@ class Result:
 
     @cached_property
     def later_applicants(self):
-        return self.truth.later_applicants(self.where, self.at_us, self.answer["at_us"])
+        return self.truth.later_applicants(self.where, self.at_us)
 
     @cached_property
     def rosters(self):
         possible = rosters_of(self.truth, self.where, self.answer["data"])
-        # An applicant is missed once the catalog has it, even in an answer that is under way.
         for id in self.later_applicants:
             if id in self.named or not self.names_all:
                 possible = possible + [[*members, id] for members in possible]

@@ -14,6 +14,8 @@ from functools import cache
 # The furthest ahead that a change of the roster is put: a second, and then the next beat.
 ROSTER_NOTICE_US = 2_800_000
 BEAT_US = 1_800_000
+# An application is dated by the earliest that the time can be, with a clock error of 1 ms.
+DATING_ERROR_US = 2_000
 LEASE_US = 2_000_000
 TWIN = "+twin"
 
@@ -116,15 +118,16 @@ class Truth:
             for metric in self.metrics:
                 self.series[id, metric].add(before_us, after_us, math.nan)
 
-    def may_be_pending(self, id, at_us, delivered_us):
-        """Whether it can have applied before an answer was delivered, and not have counted yet."""
+    def may_be_pending(self, id, at_us):
+        """Whether it can have applied by an instant, and not have counted yet."""
         started_us, counted_us = self._joined.get(id, [math.inf] * 2)
-        return started_us <= delivered_us and at_us < counted_us
+        return started_us <= at_us + DATING_ERROR_US and at_us < counted_us
 
-    def later_applicants(self, where, at_us, delivered_us):
-        """Those that started after an answer's instant, and before it was delivered."""
+    def later_applicants(self, where, at_us):
+        """Those that started so soon after an instant that a coordinator's clock cannot tell."""
         matching = self._matching(tuple(map(tuple, where)))
-        return [id for id, us in self._starts if at_us < us <= delivered_us and id in matching]
+        by_us = at_us + DATING_ERROR_US
+        return [id for id, us in self._starts if at_us < us <= by_us and id in matching]
 
     def possible_members(self, where, at_us):
         """Each set that the members can have been: one, unless some were joining or leaving."""

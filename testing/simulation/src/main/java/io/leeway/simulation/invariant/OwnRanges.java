@@ -2,6 +2,7 @@ package io.leeway.simulation.invariant;
 
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
@@ -55,8 +56,22 @@ final class OwnRanges implements Invariant {
         && IntStream.range(0, part.sources().size())
             .allMatch(
                 member ->
-                    assumesNoMore(
-                        part, member, sum.metric(), limitOf(part.id(member), sum, instantUs)));
+                    isUnchecked(part, member, instantUs)
+                        ? part.assumed().rangeOf(member).equals(Range.ALL)
+                        : assumesNoMore(
+                            part, member, sum.metric(), limitOf(part.id(member), sum, instantUs)));
+  }
+
+  /**
+   * Nothing may be assumed of a stand-in or an applicant, whose values nobody compares with a
+   * range.
+   */
+  private boolean isUnchecked(Part part, int member, long instantUs) {
+    return StandIns.isStandIn(part.id(member))
+        || (part.zone().isOfUnenrolled()
+            && truth
+                .catalogHistory()
+                .isApplicantAt(part.id(member), part.zone().number(), instantUs));
   }
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */

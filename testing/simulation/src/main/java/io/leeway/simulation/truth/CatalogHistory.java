@@ -8,12 +8,14 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RosterHistory;
+import io.leeway.catalog.state.SourceTimes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Timeline;
@@ -55,7 +57,12 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final Map<String, List<Revision>> revisions = new HashMap<>();
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
   private final List<Consumer<Command>> followers = new ArrayList<>();
-  private final Map<List<Roster>, Roster> withApplicants = new HashMap<>();
+  private final Map<List<Roster>, List<Member>> applicants = new HashMap<>();
+  private final Map<List<Object>, Roster> withApplicants = new HashMap<>();
+
+  /** As they were when each version of the roster was committed. */
+  private final Map<Roster, SourceTimes> applicationTimes = new HashMap<>();
+
   private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
@@ -77,44 +84,81 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /**
    * Who was a member at an instant: those on the roster that counted, and those whose enrolment was
-   * pending. An answer must have each that was committed by the instant, and may have those that
-   * were committed before it expired.
+   * pending, in a zone of their own. A relabelled source is in both. An answer must have each that
+   * was committed by the instant. It may have one that was committed before it expired, but only if
+   * the application had reached the zone's owner by the instant.
    */
   public List<Roster> rostersAt(long instantUs) {
     long expiryUs = slowestTimetableSince(instantUs).expiryOf(instantUs);
     Set<Roster> rosters = new LinkedHashSet<>();
     for (Roster counting : countingAt(instantUs)) {
+      Set<Member> inTime = new HashSet<>();
       for (int index = 0; index < enrolments.size(); index++) {
         Enrolment later = enrolments.get(index);
         boolean wasReplaced =
             index + 1 < enrolments.size() && enrolments.get(index + 1).committedUs() <= instantUs;
         boolean isKnown = later.committedUs() <= expiryUs || later.roster() == counting;
         if (!wasReplaced && isKnown && later.roster().version() >= counting.version()) {
+          List<Member> applicants = applicantsOf(counting, later.roster());
+          if (later.committedUs() <= instantUs) {
+            inTime.addAll(applicants);
+          }
           rosters.add(
-              withApplicants.computeIfAbsent(
-                  List.of(counting, later.roster()),
-                  both -> addApplicants(counting, later.roster())));
+              withApplicants(
+                  counting,
+                  applicants.stream()
+                      .filter(one -> inTime.contains(one) || !appliedAfter(one, instantUs, later))
+                      .toList()));
         }
       }
     }
     return List.copyOf(rosters);
   }
 
-  private static Roster addApplicants(Roster counting, Roster later) {
-    Set<String> known = new HashSet<>();
-    counting.zones().forEach(zone -> zone.members().forEach(member -> known.add(member.id())));
-    List<Member> applicants = new ArrayList<>();
-    Map<String, Long> maintenance = new HashMap<>();
-    for (Zone zone : later.zones()) {
-      if (!zone.isOfUnenrolled()) {
-        zone.members().stream().filter(one -> !known.contains(one.id())).forEach(applicants::add);
-        maintenance.putAll(zone.maintenance());
-      }
+  /** Whether a zone of this number holds the applicants of an instant, and a source among them. */
+  public boolean isApplicantAt(String source, int zoneNumber, long instantUs) {
+    return countingAt(instantUs).stream()
+        .flatMap(
+            counting ->
+                rostersAt(instantUs).stream()
+                    .filter(roster -> roster.version() == counting.version())
+                    .flatMap(roster -> roster.zones().stream().skip(counting.zones().size())))
+        .anyMatch(zone -> zone.number() == zoneNumber && zone.positionOf(source) >= 0);
+  }
+
+  private boolean appliedAfter(Member applicant, long instantUs, Enrolment enrolment) {
+    SourceTimes times = requireNonNull(applicationTimes.get(enrolment.roster()));
+    return times.isAfter(applicant.id(), instantUs, enrolment.committedUs());
+  }
+
+  private List<Member> applicantsOf(Roster counting, Roster later) {
+    return applicants.computeIfAbsent(List.of(counting, later), both -> compare(counting, later));
+  }
+
+  private static List<Member> compare(Roster counting, Roster later) {
+    Set<Member> known = new HashSet<>();
+    Set<String> resting = new HashSet<>();
+    for (Zone zone : counting.zones()) {
+      known.addAll(zone.members());
+      resting.addAll(zone.maintenance().keySet());
     }
+    return later.zones().stream()
+        .flatMap(
+            zone ->
+                zone.members().stream()
+                    .filter(one -> !zone.isOfUnenrolled() || StandIns.isStandIn(one.id()))
+                    .filter(one -> !zone.maintenance().containsKey(one.id())))
+        .filter(one -> !known.contains(one) && !resting.contains(one.id()))
+        .toList();
+  }
+
+  private Roster withApplicants(Roster counting, List<Member> members) {
     int number = counting.zones().size();
-    return applicants.isEmpty()
+    return members.isEmpty()
         ? counting
-        : counting.withZone(counting.version(), number, Zone.NOT_ENROLLED, applicants, maintenance);
+        : withApplicants.computeIfAbsent(
+            List.of(counting, members),
+            both -> counting.withZone(counting.version(), number, Zone.NOT_ENROLLED, members));
   }
 
   /**
@@ -224,6 +268,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     Roster latest = catalog().rosters().latest();
     if (latest.version() != enrolments.get(enrolments.size() - 1).roster().version()) {
       long startUs = catalog().rosters().latestStartUs();
+      applicationTimes.put(latest, catalog().fleet().applicationTimes().copy());
       enrolments.add(new Enrolment(latest, timeline.nowUs(), startUs, startUs));
     }
     followers.forEach(follower -> follower.accept(command));

@@ -6,8 +6,10 @@ import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.truth.Page.Line;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -75,6 +77,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
    * server has the roster's labels, since one whose agent has others must be missing.
    */
   public List<List<Page>> accounts(Roster roster, Pages pages, long instantUs) {
+    Set<String> ids = new HashSet<>();
     List<Member> members =
         roster.zones().stream()
             .flatMap(
@@ -82,6 +85,7 @@ public record SeriesQuestion(Kind kind, String label, String value) {
                     zone.members().stream()
                         .filter(one -> !zone.maintenance().containsKey(one.id())))
             .filter(member -> label.isEmpty() || member.label(label).equals(value))
+            .filter(member -> ids.add(member.id()))
             .toList();
     return pages.accountsAt(members.stream().map(Member::id).toList(), instantUs).stream()
         .map(account -> withSitesOf(members, account))

@@ -18,6 +18,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,12 @@ public final class TrueValue {
    * The sources that a term's labels select. One without its gauge may have series of that name.
    */
   public static Stream<Member> members(Term term, Roster roster) {
+    // A relabelled source is in the roster twice, and counts by its first description that passes.
+    Set<String> ids = new HashSet<>();
+    return described(term, roster).filter(member -> ids.add(member.id()));
+  }
+
+  private static Stream<Member> described(Term term, Roster roster) {
     return roster.zones().stream()
         .flatMap(
             zone ->
@@ -72,7 +79,7 @@ public final class TrueValue {
   public static Set<Map<String, String>> groups(Query query, Roster roster) {
     List<String> by = query.expression().by();
     return query.expression().terms().stream()
-        .flatMap(term -> members(term, roster))
+        .flatMap(term -> described(term, roster))
         .map(member -> by.stream().collect(Collectors.toMap(name -> name, member::label)))
         .collect(Collectors.toSet());
   }

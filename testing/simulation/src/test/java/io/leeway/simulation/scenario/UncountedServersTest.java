@@ -126,17 +126,12 @@ class UncountedServersTest {
   }
 
   @Test
-  void anIntervalHoldsTheTruthWithoutAServerThatStartedAfterItsInstant() {
+  void aServerThatStartsAfterAnInstantIsNoMemberAtIt() {
     assertThat(countsFromBeforeAServerStarted())
-        .anyMatch(answer -> answer.status() == Status.WIDENED)
+        .hasSize(3)
+        .allMatch(answer -> answer.members() == 8 && answer.status() == Status.BOUNDED)
         .map(Answer::range)
         .allMatch(range -> range != null && range.lo() <= 8 && 8 <= range.hi());
-  }
-
-  @Test
-  @ExpectedToFail("Bug 811: a coordinator that confirms an instant late counts later applicants")
-  void aServerThatStartsAfterAnInstantIsNoMemberAtIt() {
-    assertThat(countsFromBeforeAServerStarted()).allMatch(answer -> answer.members() == 8);
   }
 
   /** One coordinator is paused at the beat, and reads the application before it answers. */
