@@ -1,13 +1,16 @@
 package io.leeway.coordinator.zone;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -56,12 +59,32 @@ final class RosterLimits {
    */
   boolean isFull(Zone zone) {
     Roster roster = catalog.get().rosters().latest();
-    long heapBytes =
-        catalog.get().placement().heapBytes().values().stream().reduce(Long.MAX_VALUE, Math::min);
-    long crowdedBytes = heapBytes / PARTS_OF_THE_HEAP;
+    long crowdedBytes = crowdedBytes();
     return takesMoreThan(zone, MAX_ZONE_BYTES)
         || (takesMoreThan(zone, crowdedBytes / 2 / roster.zones().size())
             && bytesOf(roster) > crowdedBytes);
+  }
+
+  /**
+   * Returns the first of some stand-ins that fit a zone's annex. Annexes have equal shares of a
+   * further quarter.
+   */
+  List<Member> fittingAnnexOf(String zone, List<Member> standIns) {
+    RosterHistory rosters = catalog.get().rosters();
+    Zone annex = rosters.zoneNamed(StandIns.annexOf(zone));
+    long leftBytes =
+        crowdedBytes() / 4 / Math.max(1, rosters.latest().zones().size())
+            - (annex == null ? 0 : bytesOf(annex));
+    int fitting = 0;
+    while (fitting < standIns.size() && leftBytes > 0) {
+      leftBytes -= measure(List.of(standIns.get(fitting++)));
+    }
+    return standIns.subList(0, fitting);
+  }
+
+  private long crowdedBytes() {
+    return catalog.get().placement().heapBytes().values().stream().reduce(Long.MAX_VALUE, Math::min)
+        / PARTS_OF_THE_HEAP;
   }
 
   private boolean takesMoreThan(Zone zone, long bytes) {
@@ -74,14 +97,14 @@ final class RosterLimits {
   }
 
   private long bytesOf(Zone zone) {
-    return bytesByZone.computeIfAbsent(zone, RosterLimits::measure);
+    return bytesByZone.computeIfAbsent(zone, first -> measure(zone.members()));
   }
 
   /** Members intern their strings, so each counts once. */
-  private static long measure(Zone zone) {
+  private static long measure(List<Member> members) {
     Set<String> strings = Collections.newSetFromMap(new IdentityHashMap<>());
     long bytes = 0;
-    for (Member member : zone.members()) {
+    for (Member member : members) {
       Map<String, Double> limits = member.limits().byMetric();
       bytes += MEMBER_BYTES + member.id().length();
       bytes += (long) MAP_ENTRY_BYTES * (member.labels().size() + limits.size());

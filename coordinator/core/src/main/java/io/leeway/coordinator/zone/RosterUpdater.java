@@ -125,13 +125,13 @@ public final class RosterUpdater {
         propose(enrol, enrol.members());
       }
     }
-    Zone annex = rosters().zoneNamed(StandIns.annexOf(zone));
     List<Member> turnedAway =
         byRoom.getOrDefault(false, List.of()).stream()
-            .filter(member -> annex == null || !limits.isFull(annex))
             .filter(member -> replica.catalog().fleet().isNewsToAnnex(member, zone))
             .toList();
-    for (TurnAway full : inBatches(turnedAway, members -> new TurnAway(zone, members))) {
+    for (TurnAway full :
+        inBatches(
+            limits.fittingAnnexOf(zone, turnedAway), members -> new TurnAway(zone, members))) {
       if (replica.catalog().version() >= Versions.V6 && allowance.tryTake(full, nowUs)) {
         propose(full, full.applicants());
       }
