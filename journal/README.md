@@ -276,15 +276,15 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [721](bug-721-agent-remembers-a-wrong-time.md) | An agent that had been told a time far ahead had unknown values until that time came. |
 | [722](bug-722-notice-of-the-future.md) | A notice could be dated in the future. |
 | [730](bug-730-hidden-gauge.md) | A server that joined changed a plain aggregate from a gauge to the series of its name. |
-| [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels choose between a gauge and series of its name. *Open.*. |
+| [731](bug-731-label-of-a-hidden-gauge.md) | Other servers' labels chose between a gauge and series of its name. |
 | [732](bug-732-group-without-the-label.md) | One server without a label stopped grouped quantiles and rankings. |
 | [733](bug-733-diluted-tolerance.md) | Servers without a gauge diluted a tolerated share. |
 | [734](bug-734-alert-changes-its-groups.md) | An alert's groups changed their labels when a server joined. |
 | [740](bug-740-relabelled-between-beats.md) | A relabelled server counted under its old labels between beats. |
 | [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
-| [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. *Open for groups.*. |
-| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counts as a member of its queries. *Open.*. |
+| [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
+| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. |
 | [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.*. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.*. |
@@ -299,7 +299,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
-| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stops every group of a quantile, whatever it tolerates. *Open.*. |
+| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. *Open for the groups of other aggregates.* |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
 | [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
@@ -308,3 +308,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
+| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |

@@ -37,7 +37,7 @@ A review read the fix and wrote `MixedFleetTest`. Servers with a gauge, series, 
 those changes. Every beat is held against a truth that knows only the query's text and the servers' data, and a healthy fleet must be bounded. It found these, and 200 seeds now pass:
 
 - A server that had the gauge was excused from having the label, although series may hide its gauge. `sum(abs(inflight{code!="500"}))` was then bounded without the test. The end of `gauge-and-series-labels.test` shows it.
-- A correction changed what a plain aggregate meant ([730](bug-730-hidden-gauge.md)). One corner of that is open ([731](bug-731-label-of-a-hidden-gauge.md)).
+- A correction changed what a plain aggregate meant ([730](bug-730-hidden-gauge.md)). One corner of that was mended later ([731](bug-731-label-of-a-hidden-gauge.md)).
 - One server without a label made grouped quantiles and rankings unavailable for good ([732](bug-732-group-without-the-label.md)).
 
 `alert-outlasts-correction.test` shows that a correction does not release a silent server that is at fault.
@@ -47,7 +47,7 @@ The review also gave `PromqlFuzzTest` mixed fleets for one run, and put its quer
 Three rankings named a gauge's server by `instance` alone, as documented.
 
 The simulation had taken the product's word that a query was corrected, and then checked only its interval. It now requires a reason among the servers, and also judges `reported`, members, leaders, alerts and formulas.
-Its truth no longer asks the schema which labels are the roster's. The planted bug of a member without the gauge had become right behaviour, and is replaced by its opposite.
+Its truth no longer asks the schema which labels are the roster's.
 
 ## A second attack
 

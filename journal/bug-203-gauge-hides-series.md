@@ -10,7 +10,7 @@ A metric was read as a gauge if any server had it as one, and the servers withou
 
 ## The fix
 
-A metric is read as a gauge only while every server that the query may select has it. [The entry of 202](bug-202-meaning-of-labels.md) has the rule.
+A metric is read as a gauge only while no server that the query may select has series of it in place of the gauge. [The entry of 202](bug-202-meaning-of-labels.md) has the rule.
 
 ## The test
 
@@ -18,11 +18,9 @@ A metric is read as a gauge only while every server that the query may select ha
 
 ## What it cost
 
-Nothing but a server's own report shows that it has no such series. So a server that never had the gauge is now a member, and no longer `excluded`, and its silence widens the answer.
-A query that selects one is read as series: it has no estimates or notices, and a missing member leaves its sum open.
-In a ratio, a group in which no server has the metric is now left out, as in PromQL, where it was 0.
+A query that selects such a server is read as series: it has no estimates or notices, and the server's silence leaves its sum open.
 
-That breaks an earlier promise, that a server which never had the gauge is no member. It is open as [bug 810](bug-810-member-without-the-gauge.md).
+At first every server without the gauge was taken for one, which broke the promise that it is no member. [The fix of 810](bug-810-member-without-the-gauge.md) has agents say which series they have, and leaves [900](bug-900-series-not-yet-on-the-roster.md).
 
 ## The attack
 

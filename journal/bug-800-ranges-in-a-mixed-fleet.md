@@ -22,10 +22,10 @@ But a plain aggregate takes [only the gauge](bug-730-hidden-gauge.md) of a serve
 
 A missing member of such a query is looked up in the roster. No format changed.
 
-## What is left
+## A zone that is silent as a whole
 
-The members of a zone that is silent as a whole are only counted, and still leave the sum open. The rest of what such a query loses is [bug 810](bug-810-member-without-the-gauge.md).
-`QueryScriptsTest.aSpikeIsNoticedAlthoughAnotherServerLacksTheGauge` shows its notices, and is expected to fail.
+Its members were only counted, and so left the sum open. They are now counted in two kinds, once for each version of the roster, and those whose gauges alone are read cost their own ranges.
+`SeriesOfAGaugeTest` has a silent zone of each kind. Since [the fix of 810](bug-810-member-without-the-gauge.md), it takes a server with series of the gauge's name to have such a query read as series.
 
 ## Attack
 

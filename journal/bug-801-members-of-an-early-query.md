@@ -21,10 +21,10 @@ In a corrected query every label does. And a query is corrected once most server
 
 One correction of such a query when its servers come: a beat or two of answers, and an alert's `for` starts again.
 
-## What is left
+## Its groups
 
-**This part is open.** If such a query is grouped by the label, its groups are groups of series, so a silent member widens them all. And a label that only a minority of servers has keeps none of them out of an uncorrected query.
-To put the query again mends the first. `QueryScriptsTest.aSilenceWidensOnlyItsOwnGroupOfAnEarlyQuery` shows it, and is expected to fail.
+If such a query was grouped by the label, its groups were groups of series, so a silent member widened them all. Now a label that every server has come to have divides its members, as in a query that is put later.
+It stays one of series if that would make over 1,000 groups, since a query that is answered must not become unavailable. `QueryScriptsTest.aSilenceWidensOnlyItsOwnGroupOfAnEarlyQuery` shows it, and the way back when a server without the label joins.
 
 ## Attack
 

@@ -1,38 +1,38 @@
-# Bug 810: a server that never had a gauge counts as a member of its queries
+# Bug 810: a server that never had a gauge counted as a member of its queries
 
-This bug is open. It makes answers more cautious than was promised, and none wrong.
+It made answers more cautious than was promised, and none wrong.
 
-## How it shows
+## How it showed
 
 In every record of a real cluster in which only some servers had the gauge `h`, `sum(h{site="a"})` had 9 members where 4 were promised, and the silence of any of the other five widened it.
 `sum(h) by (pool) / sum(den) by (pool)` had no group for a pool in which no server had `h`, where it had been 0.
 A widened answer of `sum(h{pool="p0"}) by (site)` left out a site whose only server with `h` was silent, although it named that server as missing.
 
-The promise was that such a server is no member, even while it is silent, and is counted in `excluded`. `QueryScriptsTest.aServerThatNeverHadAMetricDoesNotWidenItsQueries` shows the breach.
+The promise was that such a server is no member, even while it is silent, and is counted in `excluded`.
 
 ## The cause
 
-The fix of [203](bug-203-gauge-hides-series.md). The roster says which gauges a server has, but not which series, so only a server's own report shows that it has no series of the gauge's name.
+The fix of [203](bug-203-gauge-hides-series.md). The roster said which gauges a server has, but not which series, so only a server's own report showed that it had no series of the gauge's name.
 
-## What a fix needs
+## The fix
 
-To undo that fix would bring back a sum that is bounded at 0 for a true 1,000, which is worse. To leave out a silent server because its last report had no such series would be wrong in the same way,
-if it has gained some since, and coordinators would disagree about the members.
+The roster lists the declared metrics that each server has had as series, and **a query of gauges has the servers that the roster lists with its metric, in either form.** Only a server that is listed with series withdraws a saving of such a query.
 
-Agents would have to tell the roster which declared metrics they have as series, and enrol again when that changes, as [731](bug-731-label-of-a-hidden-gauge.md) also needs. That has not been built.
-Even then, a server that gains its first such series while it is cut off would be left out of a bounded answer.
+- A relay sends the declared names to each agent that has inputs (`DeclaredMetrics`). The agent says at once which it has, and every report repeats that (`DeclaredSeries`), so nothing is acknowledged.
+- The relay applies for the server again. The roster keeps each name until the server is retired, as it keeps a lost gauge, so a restart or a failed exporter cannot shrink a sum.
+- The names are not in the fingerprint, so they cost no other query an answer, and relays of version 5 agree with the roster as before.
+- From when the catalog has the name until it counts, the server is a missing member, as any applicant is.
 
-## A second opinion
+A query that was put as one of series keeps every selected server as a member. Otherwise to declare a metric could take a silent server out of a sum.
 
-A review asked whether a true answer needs this. With today's roster it does. A server with series of the name must count, and the roster cannot tell it from one with none.
-But a server that has neither the gauge nor such series changes no result, so the two promises do not contradict each other, and this design keeps both:
+To presume that a server has such series until it denies them was considered. Then each declaration would enrol the whole fleet again, each new server would have its queries read as series for a moment, and a server that is dead would stay a member.
 
-- An agent learns the declared names, and its hello lists those that its inputs have as series. An agent of version 5 may have any.
-- The roster keeps each name until the server is retired, as it keeps a lost gauge. So a restart or a failed exporter cannot shrink a sum, and an agent enrols again only once for each name.
-- Only a server that is listed with the name withdraws a saving, or is a member without the gauge or the label. Any other is counted in `excluded`.
-- A server that gains a name is an applicant, and so is missing until the roster has it.
+## The test
 
-One that gains it while it is cut off is then left out, but so is one that gains a gauge or a label while it is cut off: members are what the roster says.
-The design changes the hello, the roster, enrolment and backups, and has every input look for all declared names.
+`members-of-a-rare-metric.test` and two cases in `QueryScriptsTest`, and `SeriesOfAGaugeTest`, which loses the new messages, fills the list of metrics, and puts a query together with its metric.
+The simulation and the audit again demand that such a server is no member, and the planted bug of that is back.
 
-The cost is greater than it first seems. One server with neither a query's gauge nor its label makes members of all the servers without that label, even if those are most of the fleet.
+## What it cost
+
+Two datagrams and a field in reports, assignments, members and backups, all in version 6. A report grows by one byte, or by about seven if its agent has inputs. A server enrols again once for each name that it gains.
+Series that the roster has not heard of are left out, which is [900](bug-900-series-not-yet-on-the-roster.md).

@@ -25,6 +25,6 @@ so a report that shows an empty screen answers them all. Otherwise the server is
 Expressions have a new matcher, `__withdrawn__`, which every series passes. A relay of version 5 ignores it.
 
 The limit still widens corrected queries if more than 256 different ones truly select one server, as with 300 thresholds of a count, or 300 tests such as `rack!="r7"`.
-They are bounded again once every server has the gauge and the label. [Bug 810](bug-810-member-without-the-gauge.md) has the design that would end this.
+They are bounded again once every server has the gauge and the label. Since [the fix of 810](bug-810-member-without-the-gauge.md), only a server with series of a gauge's name has its queries corrected.
 
 A further review, by reading only, looked for an expression that has a series while its screen has none (`absent`, `absent_over_time`, `or`, `unless`, windows and offsets), and found none.

@@ -1,21 +1,33 @@
-# Bug 862: a missing server without a label stops every group of a quantile
+# Bug 862: a missing server without a label stopped every group of a quantile
 
-This bug is open. It withholds answers, and makes none wrong.
+It withheld answers, and made none wrong. A part is open.
 
-## How it shows
+## How it showed
 
-One server lacks the label `env`, and is cut off. `quantile by (env) (0.5, requests) within 1 tolerate 1 missing` is then unavailable in every group, although that is within its tolerance.
-`QueryScriptsTest.aToleranceCoversASilentServerWithoutTheLabel` shows it. Other aggregates by such a label stay usable, but [any missing server widens all their groups](bug-861-diluted-groups.md#what-it-cost).
+One server lacks the label `env`, and is cut off. `quantile by (env) (0.5, requests) within 1 tolerate 1 missing` was then unavailable in every group, although that was within its tolerance.
+`QueryScriptsTest.aToleranceCoversASilentServerWithoutTheLabel` shows it.
 
 ## The cause
 
-The server's series may have the label, and so be in any group. [The guard](bug-732-group-without-the-label.md) can only stop the whole query.
+The server's series may have the label, and so be in any group. [The guard](bug-732-group-without-the-label.md) could only stop the whole query.
 
-## What is mended
+## The fix
 
-The answer said `source_silent` but named nobody. It now names the servers, as the end of `group-without-the-label.test` shows.
+Such a server is a missing member of every group that its series could be in, with any values (`Guards`). The answer as a whole counts it once.
+The query is still unavailable if the server's value has come and its guard's has not, since the value may then be in the wrong group.
 
-## What a fix needs
+Since [the fix of 810](bug-810-member-without-the-gauge.md), a query of gauges is not affected at all by a server that lacks the label and has no series of their names.
 
-The server would have to be a missing member of every group. An answer adds up its groups' members, so it would count the server many times, and alerts take each member to be in one group.
-[The design for 810](bug-810-member-without-the-gauge.md#a-second-opinion) would end most cases, since a server without the metric would be no member.
+## The test
+
+That case, and the end of `group-without-the-label.test`, which has a quantile, a ranking, alerts with and without a tolerance, and the recovery.
+
+## What it cost
+
+Each group is evaluated twice while such a server is missing.
+
+## What is left
+
+**This part is open.** Any other aggregate of series by such a label has groups of series, which share their members, so [any missing server widens them all](bug-861-diluted-groups.md#what-it-cost).
+`QueryScriptsTest.aSilenceWidensOnlyItsOwnGroupBesideAServerWithoutTheLabel` shows it. To guard those too would keep their groups apart, but would make them unavailable wherever series do have the label, and there they are answered now.
+A fix needs a group that has both the servers with its label and one key of the servers without it.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
@@ -52,6 +53,16 @@ final class SourceState {
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
 
+    Incarnation withSeries(List<String> series) {
+      return new Incarnation(id, member.withSeries(series), fingerprint, gauges, expressions);
+    }
+
+    /** Whether the roster has all that this run has said of itself. */
+    boolean isAs(Assignment.Enrolled enrolled) {
+      return enrolled.fingerprint() == fingerprint
+          && enrolled.series().containsAll(member.metrics().series());
+    }
+
     Incarnation withoutExpressions() {
       return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
     }
@@ -68,6 +79,7 @@ final class SourceState {
   private @Nullable Incarnation current;
   private @Nullable Incarnation previous;
 
+  private @Nullable HeldSeries held;
   private long agentClockUs;
   private long heardAtUs;
 
@@ -176,8 +188,22 @@ final class SourceState {
     }
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
     current = newcomer;
+    held = null;
     leaving = false;
     canEcho = false;
+  }
+
+  /** Returns what the present run last said of its series, or null if it has said nothing. */
+  @Nullable HeldSeries held() {
+    return held;
+  }
+
+  /** Takes what the present run says of its series, and their names if its list is known. */
+  void onHeld(HeldSeries said, @Nullable List<String> names) {
+    held = said;
+    if (names != null) {
+      current = requireNonNull(current).withSeries(names);
+    }
   }
 
   boolean isTwinned(long nowUs) {
@@ -293,10 +319,7 @@ final class SourceState {
 
   /** Whether it is on the roster as its agent describes it, and means to stay. */
   boolean agreesWith(List<Assignment.Enrolled> roster) {
-    return position >= 0
-        && !leaving
-        && current != null
-        && roster.get(position).fingerprint() == current.fingerprint();
+    return position >= 0 && !leaving && current != null && current.isAs(roster.get(position));
   }
 
   /** Whether its only agent was last heard with another description than the roster has. */

@@ -132,8 +132,7 @@ final class SourceTable {
         }
       } else if (position < 0 && source.isJoining()) {
         joining.add(incarnation.member());
-      } else if (position >= 0
-          && enrolled.get(position).fingerprint() != incarnation.fingerprint()) {
+      } else if (position >= 0 && !incarnation.isAs(enrolled.get(position))) {
         joining.add(incarnation.member());
       }
     }

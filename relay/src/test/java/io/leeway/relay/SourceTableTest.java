@@ -47,7 +47,7 @@ class SourceTableTest {
     state.noteLeaving(true);
 
     List<Enrolled> roster =
-        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), 7));
+        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), List.of(), 7));
     sourceTable.assign(roster, 20);
 
     assertThat(sourceTable.rosterRequests(roster, 0, 20).split()).isEmpty();

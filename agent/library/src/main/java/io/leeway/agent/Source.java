@@ -6,13 +6,16 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Fragment;
+import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
+import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
@@ -51,6 +54,7 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
+  private final DeclaredSeries declaredSeries;
   private final long incarnation;
   private final long lookAheadUs;
 
@@ -115,6 +119,8 @@ public final class Source implements StateMachine {
         predecessor == null
             ? new SeriesStore(clock, config.id(), config.labels())
             : predecessor.series;
+    this.declaredSeries = new DeclaredSeries(series);
+    series.whenMetricsGrow(wakeUp);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
@@ -219,6 +225,8 @@ public final class Source implements StateMachine {
       obey(order);
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
+    } else if (datagram instanceof MetricList piece) {
+      declaredSeries.onPiece(piece);
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -236,6 +244,10 @@ public final class Source implements StateMachine {
     TimeFix now = time.read();
     if (now == null) {
       return pollHello();
+    }
+    HeldSeries news = declaredSeries.poll();
+    if (news != null) {
+      port.send(relay, new SeriesNotice(id(), incarnation, now.monotonicUs(), news));
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
@@ -387,7 +399,8 @@ public final class Source implements StateMachine {
             leaving,
             readings,
             expressions.read(fromUs, untilUs),
-            time.date(instantUs, now));
+            time.date(instantUs, now),
+            declaredSeries.held());
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 

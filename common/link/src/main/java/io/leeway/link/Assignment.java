@@ -41,19 +41,25 @@ public record Assignment(
    * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
    *
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
+   * @param series the declared metrics that it is known to have as series
    * @param salt that of the key that it enrolled with
    */
   public record Enrolled(
-      String id, long fingerprint, Limits limits, List<String> lostGauges, long salt) {
-    /** Of a source that has lost no gauge. */
+      String id,
+      long fingerprint,
+      Limits limits,
+      List<String> lostGauges,
+      List<String> series,
+      long salt) {
+    /** Of a source that has lost no gauge, and has no series of a declared metric. */
     public Enrolled(String id, long fingerprint, Limits limits) {
-      this(id, fingerprint, limits, List.of(), 0);
+      this(id, fingerprint, limits, List.of(), List.of(), 0);
     }
 
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
       if (out.version() >= Versions.V6) {
-        out.texts(lostGauges).unsigned(salt);
+        out.texts(lostGauges).texts(series).unsigned(salt);
       }
     }
 
@@ -62,6 +68,7 @@ public record Assignment(
           in.text(),
           in.unsigned(),
           Limits.read(in),
+          in.version() >= Versions.V6 ? in.texts() : List.of(),
           in.version() >= Versions.V6 ? in.texts() : List.of(),
           in.version() >= Versions.V6 ? in.unsigned() : 0);
     }

@@ -26,8 +26,10 @@ public record ShortAssignment(String rosterHash, Assignment rest) implements Fra
 
   public static String hashOf(List<Enrolled> roster) {
     // A roster that an older version cannot spell must not have the hash of one that it can.
-    boolean hasLostGauges = roster.stream().anyMatch(source -> !source.lostGauges().isEmpty());
-    WireWriter out = new WireWriter(hasLostGauges ? Versions.V6 : Versions.BASELINE);
+    boolean isNewer =
+        roster.stream()
+            .anyMatch(source -> !source.lostGauges().isEmpty() || !source.series().isEmpty());
+    WireWriter out = new WireWriter(isNewer ? Versions.V6 : Versions.BASELINE);
     byte[] encoded = out.list(roster, Enrolled::write).toBytes();
     return HexFormat.of().formatHex(Sha256.of(encoded), 0, HASH_BYTES);
   }

@@ -30,6 +30,7 @@ final class Evaluator {
   private final Labels server;
   private final WorkBudget budget;
   private final Graph graph;
+  private final Runnable onNewMetrics;
   private final Lock lock = new ReentrantLock();
   private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
@@ -41,8 +42,9 @@ final class Evaluator {
   /** The cells that the graph's nodes are charged, or more if some have been freed since. */
   private long cells;
 
-  Evaluator(Clock clock, Labels server) {
+  Evaluator(Clock clock, Labels server, Runnable onNewMetrics) {
     this.clock = clock;
+    this.onNewMetrics = onNewMetrics;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
     this.graph = new Graph(clock, server, budget);
@@ -82,7 +84,9 @@ final class Evaluator {
     change(
         () -> {
           if (!feed.isClosed()) {
-            feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
+            if (feed.onRead(scrape, context.isWhole(), clock.monotonicUs()) && !feed.isOfGauges()) {
+              onNewMetrics.run();
+            }
             evaluate(leaf -> leaf.take(feed, scrape, context));
           }
         });

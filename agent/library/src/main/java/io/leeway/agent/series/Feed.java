@@ -85,7 +85,8 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  void onRead(Scrape scrape, boolean isWhole, long nowUs) {
+  /** Returns whether the input has a metric that it has not had before. */
+  boolean onRead(Scrape scrape, boolean isWhole, long nowUs) {
     failed = !isWhole;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
@@ -96,7 +97,9 @@ public final class Feed implements AutoCloseable {
       hasHadTooManyMetrics =
           all.size() > SeriesLimits.SERIES_PER_INPUT || characters > MAX_NAME_CHARACTERS;
       metrics = Set.copyOf(all);
+      return true;
     }
+    return false;
   }
 
   /** An input that fails before it has shown any metric may have any. */
@@ -116,6 +119,11 @@ public final class Feed implements AutoCloseable {
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
         && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
+  }
+
+  /** Whether the input has had the metric, or more metrics than are remembered. */
+  boolean mayHaveHad(String metric) {
+    return config.mayHave().test(metric) && (hasHadTooManyMetrics || hasHad(metric));
   }
 
   boolean hasHad(String metric) {

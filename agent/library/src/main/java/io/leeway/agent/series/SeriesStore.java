@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Evaluates the cluster's expressions over one server's series. Inputs publish through feeds, on
@@ -25,11 +26,14 @@ public final class SeriesStore {
   private final Clock clock;
   private final Evaluator evaluator;
   private Map<ServerExpression, ResultLog> logs = Map.of();
+  private final AtomicLong timesMetricsGrew = new AtomicLong();
+  private volatile Runnable metricsListener = () -> {};
 
   /** The server's labels, and its id as {@code instance}, are labels of every series. */
   public SeriesStore(Clock clock, String id, Map<String, String> serverLabels) {
     this.clock = clock;
-    this.evaluator = new Evaluator(clock, Labels.of(serverLabels).with("instance", id));
+    this.evaluator =
+        new Evaluator(clock, Labels.of(serverLabels).with("instance", id), this::onNewMetrics);
   }
 
   /** Any thread may call. The metrics that the input may have are unknown until it publishes. */
@@ -51,6 +55,22 @@ public final class SeriesStore {
   /** Whether some input may have a metric of a gauge's name, and so hide it. It never waits. */
   public boolean mayHide(String gauge) {
     return evaluator.feeds().stream().anyMatch(feed -> !feed.isOfGauges() && feed.mayHave(gauge));
+  }
+
+  /** Whether some input has had series of the metric. It never waits. */
+  public boolean hasHadSeries(String metric) {
+    return evaluator.feeds().stream()
+        .anyMatch(feed -> !feed.isOfGauges() && feed.mayHaveHad(metric));
+  }
+
+  /** Counts the times that an input has shown a metric which it had not had before. */
+  public long timesMetricsGrew() {
+    return timesMetricsGrew.get();
+  }
+
+  /** Replaces what is called at those times, on the input's thread. It must not wait. */
+  public void whenMetricsGrow(Runnable listener) {
+    metricsListener = listener;
   }
 
   public boolean hasExpressions() {
@@ -85,6 +105,11 @@ public final class SeriesStore {
   public Reader readerOf(ServerExpression expression) {
     ResultLog log = logs.get(expression);
     return log == null ? Reader.NOT_EVALUATED : log::between;
+  }
+
+  private void onNewMetrics() {
+    timesMetricsGrew.incrementAndGet();
+    metricsListener.run();
   }
 
   private Feed add(Feed feed) {

@@ -181,10 +181,8 @@ final class ServerPart {
       left.add(SeriesSelector.markingWithdrawn(withdrawn));
     }
     if (schema.prefersGauges()) {
-      // A server that lacks a label which was always meant for series is asked for those.
-      List<String> labels = new ArrayList<>(schema.asStored().seriesLabels());
-      labels.retainAll(schema.seriesLabels());
-      left.add(SeriesSelector.preferringGauge(labels));
+      // A server that lacks one of these labels is asked for its series, which may have it.
+      left.add(SeriesSelector.preferringGauge(schema.seriesLabels(), schema.asStored().ofGauges()));
     }
     return new SeriesSelector(series.metric(), left, series.offset());
   }

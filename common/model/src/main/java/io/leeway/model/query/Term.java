@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reduction of one expression over some sources: the work that queries with any bound can share.
@@ -41,6 +42,22 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
   /** The gauge's name, or else the expression's text. */
   public String metric() {
     return expression instanceof SeriesSelector gauge ? gauge.metric() : expression.text();
+  }
+
+  /**
+   * Returns the metric that the roster must list for each member, as a gauge or as series. It is
+   * null for a term that was put as one of series, which any source may have.
+   */
+  public @Nullable String metricOfMembers() {
+    if (isOfGauge()) {
+      return metric();
+    }
+    for (ServerExpression part : expression.parts()) {
+      if (part instanceof SeriesSelector series && series.wasPutAsGauge()) {
+        return series.metric();
+      }
+    }
+    return null;
   }
 
   /** The labels in its expression's {@code by}, sorted. */

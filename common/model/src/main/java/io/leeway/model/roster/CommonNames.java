@@ -2,6 +2,7 @@ package io.leeway.model.roster;
 
 import io.leeway.model.query.Schema;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,6 +15,7 @@ final class CommonNames {
   private final Set<String> labels = new HashSet<>();
   private final Set<String> gauges = new HashSet<>();
   private final Set<String> gaugesOfAny = new HashSet<>();
+  private final Set<String> seriesOfAny = new HashSet<>();
   private boolean hasServers;
 
   static CommonNames of(Member member) {
@@ -21,6 +23,7 @@ final class CommonNames {
     names.hasServers = !member.metrics().open();
     names.gauges.addAll(member.metrics().names());
     names.gaugesOfAny.addAll(names.gauges);
+    names.seriesOfAny.addAll(member.metrics().series());
     names.labels.addAll(member.labels().keySet());
     names.labels.removeIf(label -> member.label(label).isEmpty());
     names.labels.addAll(Set.of(Schema.ID, Schema.INSTANCE));
@@ -45,7 +48,12 @@ final class CommonNames {
     return gaugesOfAny.contains(metric);
   }
 
+  boolean hasSeriesOfAny(Collection<String> metrics) {
+    return !Collections.disjoint(seriesOfAny, metrics);
+  }
+
   private void narrowTo(CommonNames other) {
+    seriesOfAny.addAll(other.seriesOfAny);
     gaugesOfAny.addAll(other.gaugesOfAny);
     if (hasServers) {
       labels.retainAll(other.labels);

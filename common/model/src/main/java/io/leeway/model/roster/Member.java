@@ -9,6 +9,7 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,6 +43,11 @@ public record Member(
     return new Member(id, labels, limits, others, salt);
   }
 
+  /** Gives it series of these declared metrics, and of no others. */
+  public Member withSeries(List<String> names) {
+    return names.equals(metrics.series()) ? this : withMetrics(metrics.withSeries(names));
+  }
+
   /** Gives it these labels. It keeps its others, in order of name, for as long as there is room. */
   public Member withLabels(Map<String, String> others) {
     SortedMap<String, String> both = new TreeMap<>(others);
@@ -67,7 +73,7 @@ public record Member(
 
   /**
    * Lets a relay notice that an agent is not as it was enrolled, without holding the roster. It
-   * covers only what the agent declares, and its salt.
+   * covers only what the agent declares, and its salt, and so not its series.
    */
   public long fingerprint() {
     WireWriter out = new WireWriter();

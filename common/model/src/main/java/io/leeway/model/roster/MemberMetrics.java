@@ -2,6 +2,7 @@ package io.leeway.model.roster;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -16,8 +17,11 @@ import java.util.stream.Stream;
  * @param open whether no agent has said which it has, so that it may have any
  * @param declared the gauges of its latest agent, sorted
  * @param former those that only its earlier agents had, sorted
+ * @param series the declared metrics of which the inputs of any of its agents have had series,
+ *     sorted
  */
-public record MemberMetrics(boolean open, List<String> declared, List<String> former) {
+public record MemberMetrics(
+    boolean open, List<String> declared, List<String> former, List<String> series) {
   public static final MemberMetrics ANY = new MemberMetrics(true, List.of(), List.of());
 
   /** Stands for all series. Every source has it: that it has none is evidence, not membership. */
@@ -26,6 +30,12 @@ public record MemberMetrics(boolean open, List<String> declared, List<String> fo
   public MemberMetrics {
     declared = checked(declared);
     former = checked(former);
+    series = checked(series);
+  }
+
+  /** Of a source that has had no series of a declared metric. */
+  public MemberMetrics(boolean open, List<String> declared, List<String> former) {
+    this(open, declared, former, List.of());
   }
 
   public static MemberMetrics of(List<String> gauges) {
@@ -39,6 +49,16 @@ public record MemberMetrics(boolean open, List<String> declared, List<String> fo
         false, names.subList(0, declared), names.subList(declared, names.size()));
   }
 
+  public MemberMetrics withSeries(List<String> others) {
+    return new MemberMetrics(open, declared, former, others);
+  }
+
+  /** Whether the source has the metric in either form, and so is a member of its queries. */
+  public boolean hasGaugeOrSeries(String metric) {
+    return includes(metric) || series.contains(metric);
+  }
+
+  /** Whether the source has the gauge, has had it, or may have it. */
   public boolean includes(String metric) {
     return open || metric.equals(SERIES) || declared.contains(metric) || former.contains(metric);
   }
@@ -56,15 +76,24 @@ public record MemberMetrics(boolean open, List<String> declared, List<String> fo
             .map(Metric::name)
             .filter(name -> had.contains(name) && !declared.contains(name))
             .toList();
-    return new MemberMetrics(open, declared, dropped);
+    List<String> allSeries =
+        metrics.stream()
+            .map(Metric::name)
+            .filter(name -> series.contains(name) || earlier.series.contains(name))
+            .toList();
+    return new MemberMetrics(open, declared, dropped, allSeries);
   }
 
   void write(WireWriter out) {
     out.flag(open).texts(declared).texts(former);
+    if (out.version() >= Versions.V6) {
+      out.texts(series);
+    }
   }
 
   static MemberMetrics read(WireReader in) {
-    return new MemberMetrics(in.flag(), in.texts(), in.texts());
+    return new MemberMetrics(
+        in.flag(), in.texts(), in.texts(), in.version() >= Versions.V6 ? in.texts() : List.of());
   }
 
   private static List<String> checked(List<String> names) {

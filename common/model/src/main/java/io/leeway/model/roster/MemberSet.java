@@ -1,6 +1,7 @@
 package io.leeway.model.roster;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
@@ -86,13 +87,13 @@ public final class MemberSet {
     return index < 0 ? 0 : sizes[index];
   }
 
-  /** Those that are members of a term. Any source may have any series. */
+  /** Those that are members of a term. */
   public MemberSet countingFor(Term term) {
     return countingFor(metricOf(term));
   }
 
   static String metricOf(Term term) {
-    return term.isOfGauge() ? term.metric() : MemberMetrics.SERIES;
+    return requireNonNullElse(term.metricOfMembers(), MemberMetrics.SERIES);
   }
 
   /** Those that have a metric, and are not in maintenance. */

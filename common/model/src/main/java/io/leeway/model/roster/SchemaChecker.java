@@ -8,24 +8,27 @@ import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a query's savings from changing its result. A query is about the series of every server,
  * where a server's own labels win and a gauge is a series with no other labels.
  *
  * <p>A term's <i>candidates</i> are the servers that pass its tests of the labels that they have.
- * Its metric may be read as a gauge only if every candidate has that gauge. A label may be read
- * from the roster only if every candidate has the label. No other server has a say.
+ * Its metric may be read as a gauge only if no candidate has series of it in place of the gauge. A
+ * label may be read from the roster only if every candidate whose series count has the label. No
+ * other server has a say.
  *
  * <p>An input's series hide a gauge of their name, except in a query of plain aggregates. That
- * takes the gauge of each server that has one, however it is read, and such a server needs no
- * label.
+ * takes the gauge of each server that has one and has all the query's labels, however it is read.
+ * If it was put as a query of gauges, the roster says which servers have series of its metrics.
  *
  * <p>For the coordinator's thread.
  */
@@ -35,10 +38,21 @@ public final class SchemaChecker {
     final Set<String> labels = new HashSet<>();
     boolean toGauges;
 
+    void addLacked(List<String> needed, Member member) {
+      needed.stream().filter(label -> member.label(label).isEmpty()).forEach(labels::add);
+    }
+
     boolean areNone() {
       return !toGauges && labels.isEmpty();
     }
   }
+
+  /**
+   * Another reading of a stored query.
+   *
+   * @param grouping null if that reading is refused, or does not divide the members
+   */
+  private record Regrouping(Schema schema, @Nullable Grouping grouping) {}
 
   private final RosterScanner scanner;
 
@@ -50,6 +64,8 @@ public final class SchemaChecker {
       new WeakHashMap<>();
 
   private final Map<Expression, Boolean> isPlain = new WeakHashMap<>();
+
+  private final Map<Expression, Regrouping> regroupings = new WeakHashMap<>();
 
   public SchemaChecker(RosterScanner scanner) {
     this.scanner = scanner;
@@ -73,7 +89,7 @@ public final class SchemaChecker {
     if (!stored.expression().isAnswerable()) {
       return stored;
     }
-    Schema schema = schemaFor(stored.expression(), roster);
+    Schema schema = withGroupsOfServers(stored, schemaFor(stored.expression(), roster), roster);
     if (schema.equals(current.expression().schema())) {
       return current;
     }
@@ -102,6 +118,39 @@ public final class SchemaChecker {
     boolean takesGauges = mustTakeGauges(stored, roster);
     seriesLabels.addAll(objectionsTo(stored, takesGauges, roster).labels);
     return schema.corrected(seriesLabels, takesGauges);
+  }
+
+  /**
+   * A query that was put before its servers is grouped by labels of series. Those that every server
+   * has come to have divide its members instead, unless that makes too many groups.
+   */
+  private Schema withGroupsOfServers(Query stored, Schema schema, Roster roster) {
+    Expression expression = stored.expression();
+    List<String> kept = new ArrayList<>(schema.seriesLabels());
+    if (!kept.removeIf(
+        label ->
+            roster.commonNames().hasLabel(label)
+                && expression.formula().labels().contains(label)
+                && hasComeToServers(label, expression, roster))) {
+      return schema;
+    }
+    Schema wanted = schema.corrected(kept, schema.prefersGauges());
+    Regrouping known = regroupings.get(expression);
+    if (known == null || !known.schema().equals(wanted)) {
+      known = new Regrouping(wanted, groupingOf(stored, wanted));
+      regroupings.put(expression, known);
+    }
+    Grouping grouping = known.grouping();
+    return grouping != null && grouping.findGroups(roster).isPresent() ? wanted : schema;
+  }
+
+  private @Nullable Grouping groupingOf(Query stored, Schema schema) {
+    try {
+      Expression read = stored.withSchema(schema).expression();
+      return read.isGrouped() ? new Grouping(read, scanner) : null;
+    } catch (QuerySyntaxException refused) {
+      return null;
+    }
   }
 
   /** Whether a label is one of servers, although agents look for it on their series. */
@@ -141,6 +190,10 @@ public final class SchemaChecker {
 
   private Objections search(Expression expression, boolean takesGauges, Roster roster) {
     Objections objections = new Objections();
+    List<String> named =
+        expression.labels().stream()
+            .filter(label -> !expression.schema().seriesLabels().contains(label))
+            .toList();
     for (Term term : expression.terms()) {
       Selector selector = candidatesOf(term, roster);
       List<String> metrics = term.expression().metrics();
@@ -152,12 +205,14 @@ public final class SchemaChecker {
                 : null;
         for (int index = 0; candidates != null && index < candidates.size(); index++) {
           Member member = zone.members().get(candidates.get(index));
-          boolean hasGauges = metrics.stream().allMatch(member.metrics()::includes);
-          if (!member.metrics().open() && !(takesGauges && hasGauges)) {
+          boolean hasSeries = !Collections.disjoint(member.metrics().series(), metrics);
+          if (member.metrics().open()) {
+            continue;
+          } else if (takesGauges && metrics.stream().allMatch(member.metrics()::includes)) {
+            objections.addLacked(hasSeries ? named : List.of(), member);
+          } else if (hasSeries || term.metricOfMembers() == null || !takesGauges) {
             objections.toGauges |= term.isOfGauge();
-            labels.stream()
-                .filter(label -> member.label(label).isEmpty())
-                .forEach(objections.labels::add);
+            objections.addLacked(labels, member);
           }
         }
       }
@@ -167,9 +222,15 @@ public final class SchemaChecker {
 
   private static boolean mayObject(
       CommonNames servers, Term term, Expression expression, boolean takesGauges) {
-    return !(takesGauges && servers.hasGauges(term.expression().metrics()))
-        && (term.isOfGauge()
-            || !labelsReadFromRoster(term, expression).stream().allMatch(servers::hasLabel));
+    List<String> metrics = term.expression().metrics();
+    if (takesGauges && (servers.hasGauges(metrics) || term.metricOfMembers() != null)) {
+      return servers.hasSeriesOfAny(metrics)
+          && !(servers.hasGauges(metrics)
+              && expression.labels().stream().allMatch(servers::hasLabel));
+    }
+    return term.isOfGauge()
+        || !labelsReadFromRoster(term, expression).stream().allMatch(servers::hasLabel)
+        || (takesGauges && servers.hasSeriesOfAny(metrics));
   }
 
   private static Selector candidatesOf(Term term, Roster roster) {

@@ -139,7 +139,8 @@ public final class Zone {
     for (int position = 0; position < size(); position++) {
       Member member = members.get(position);
       counting.set(
-          position, member.metrics().includes(metric) && !maintenance.containsKey(member.id()));
+          position,
+          member.metrics().hasGaugeOrSeries(metric) && !maintenance.containsKey(member.id()));
     }
     return counting;
   }

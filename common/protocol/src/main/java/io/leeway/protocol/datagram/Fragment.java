@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serial differs for each report that this incarnation sends in pieces
  * @param dating that of the report, whose bytes are in the oldest version and so have none
+ * @param held that of the report, for the same reason
  */
 public record Fragment(
     String source,
@@ -23,7 +24,8 @@ public record Fragment(
     int index,
     int count,
     Bytes bytes,
-    @Nullable Dating dating)
+    @Nullable Dating dating,
+    @Nullable HeldSeries held)
     implements Datagram {
   /** Enough for the largest report. */
   public static final int MAX_COUNT = 20;
@@ -37,26 +39,35 @@ public record Fragment(
     }
   }
 
-  /** Without a dating. */
+  /** Of an agent that has no inputs, and without a dating. */
   public Fragment(String source, long incarnation, long serial, int index, int count, Bytes bytes) {
-    this(source, incarnation, serial, index, count, bytes, null);
+    this(source, incarnation, serial, index, count, bytes, null, null);
   }
 
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
     // Gauges alone always fit.
     byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report);
-    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
+    int heldBytes = HeldSeries.bytesInReport(report.held());
+    if (whole.length + Dating.MAX_BYTES + heldBytes <= MAX_BYTES) {
       return List.of(report);
     }
-    int count = (whole.length + BYTES - 1) / BYTES;
+    int size = BYTES - heldBytes;
+    int count = (whole.length + size - 1) / size;
     List<Datagram> pieces = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      int end = Math.min(whole.length, (index + 1) * BYTES);
-      Bytes piece = Bytes.of(Arrays.copyOfRange(whole, index * BYTES, end));
+      int end = Math.min(whole.length, (index + 1) * size);
+      Bytes piece = Bytes.of(Arrays.copyOfRange(whole, index * size, end));
       pieces.add(
           new Fragment(
-              report.source(), report.incarnation(), serial, index, count, piece, report.dating()));
+              report.source(),
+              report.incarnation(),
+              serial,
+              index,
+              count,
+              piece,
+              report.dating(),
+              report.held()));
     }
     return pieces;
   }
@@ -66,6 +77,7 @@ public record Fragment(
     bytes.write(
         out.text(source).fixed64(incarnation).unsigned(serial).unsigned(index).unsigned(count));
     Dating.write(dating, out);
+    HeldSeries.writeInReport(held, out);
   }
 
   static Fragment read(WireReader in) {
@@ -76,6 +88,7 @@ public record Fragment(
         in.index(),
         in.index(),
         Bytes.read(in),
-        Dating.read(in));
+        Dating.read(in),
+        HeldSeries.readInReport(in));
   }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param readings one for each gauge
  * @param expressions the readings of the server expressions; null if the agent has none
  * @param dating null if the agent is of a release that gives none
+ * @param held null if the agent's inputs have had no series, or it is of a release that does not
+ *     say
  */
 public record Report(
     String source,
@@ -27,9 +29,10 @@ public record Report(
     boolean leaving,
     List<Reading> readings,
     @Nullable EncodedReadings expressions,
-    @Nullable Dating dating)
+    @Nullable Dating dating,
+    @Nullable HeldSeries held)
     implements Datagram {
-  /** Without a dating. */
+  /** Of an agent that has no inputs, and without a dating. */
   public Report(
       String source,
       long incarnation,
@@ -50,6 +53,7 @@ public record Report(
         leaving,
         readings,
         expressions,
+        null,
         null);
   }
 
@@ -77,6 +81,22 @@ public record Report(
         leaving,
         readings,
         expressions,
+        other,
+        held);
+  }
+
+  public Report withHeld(@Nullable HeldSeries other) {
+    return new Report(
+        source,
+        incarnation,
+        sentAtUs,
+        instantUs,
+        orderId,
+        wantsTime,
+        leaving,
+        readings,
+        expressions,
+        dating,
         other);
   }
 
@@ -86,6 +106,7 @@ public record Report(
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
     out.optional(expressions, EncodedReadings::write);
     Dating.write(dating, out);
+    HeldSeries.writeInReport(held, out);
   }
 
   static Report read(WireReader in) {
@@ -99,6 +120,7 @@ public record Report(
         in.flag(),
         in.list(Reading::read),
         in.optional(EncodedReadings::read),
-        Dating.read(in));
+        Dating.read(in),
+        HeldSeries.readInReport(in));
   }
 }

@@ -20,6 +20,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   private static final String GAUGE = "__gauge__";
   private static final String WITHDRAWN = "__withdrawn__";
   private static final String IF = "if";
+  private static final String ONLY_IF = "only-if";
 
   public SeriesSelector {
     Texts.checkName(metric);
@@ -38,15 +39,25 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   /**
    * Asks a server that has the metric as a gauge, and has these labels, for the gauge, whatever
    * series have its name. Every series passes the test, so an agent of version 5 can evaluate it.
+   *
+   * @param wasPutAsGauge whether the term is of series only because its query was corrected
    */
-  public static LabelMatcher preferringGauge(List<String> labels) {
-    String condition = Stream.concat(Stream.of(IF), labels.stream()).collect(joining(" "));
+  public static LabelMatcher preferringGauge(List<String> labels, boolean wasPutAsGauge) {
+    String condition =
+        Stream.concat(Stream.of(wasPutAsGauge ? ONLY_IF : IF), labels.stream())
+            .collect(joining(" "));
     return new LabelMatcher(GAUGE, LabelMatcher.Kind.NOT_EQUAL, condition);
   }
 
   /** Whether it {@linkplain #preferringGauge asks for the gauge} of a server with these labels. */
   public boolean prefersGaugeOf(Set<String> serverLabels) {
     return labelsForGauge().anyMatch(serverLabels::containsAll);
+  }
+
+  /** Whether it stands in for a gauge, so that only the servers with its metric are members. */
+  public boolean wasPutAsGauge() {
+    return matchers.stream()
+        .anyMatch(matcher -> matcher.label().equals(GAUGE) && matcher.value().startsWith(ONLY_IF));
   }
 
   /** Returns, for each request for the gauge, the labels that a server must have. */

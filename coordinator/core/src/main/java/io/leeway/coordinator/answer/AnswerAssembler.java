@@ -68,6 +68,14 @@ public final class AnswerAssembler {
     return assemble(parts, part -> undecided(part.evaluation().map(Result::unconfirmed)));
   }
 
+  /** Makes an answer in which some servers are in several groups count each of them once. */
+  public Answer withMembersOf(List<Part> disjoint, Answer answer) {
+    Coverage once = assemble(disjoint, part -> undecided(part.evaluation())).result().coverage();
+    boolean tolerated = answer.result().coverage().tolerated();
+    Coverage coverage = new Coverage(once.members(), once.missing(), tolerated, once.excluded());
+    return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
+  }
+
   /** Tells each group of members of its open episodes. All groups have the same label names. */
   private void shareOut(Episodes.OfQuery recorded, List<Part> parts) {
     Map<Labels, Map<Labels, Episode>> byMembers = new TreeMap<>();

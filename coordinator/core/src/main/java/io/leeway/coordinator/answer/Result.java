@@ -137,14 +137,17 @@ public record Result(
   }
 
   public Result withExcluded(int excluded) {
-    if (excluded == coverage.excluded()) {
-      return this;
-    }
+    return excluded == coverage.excluded()
+        ? this
+        : withCoverage(new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded));
+  }
+
+  Result withCoverage(Coverage other) {
     return new Result(
         status,
         range,
         allowedWidth,
-        new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded),
+        other,
         reason,
         reported,
         withinBound,

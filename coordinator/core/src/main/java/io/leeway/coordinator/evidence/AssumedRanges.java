@@ -62,6 +62,11 @@ final class AssumedRanges {
     return term.assumedRange(metrics, inSilentZones);
   }
 
+  /** The same for those of them that have only their gauges read. */
+  Range ofGaugesInSilentZones(ResolvedTerm term) {
+    return term.assumedRangeOfGauge(metrics, inSilentZones);
+  }
+
   /** Returns the range of each of some members, by its place among them. Any thread may ask. */
   IntFunction<Range> of(ResolvedTerm term, Zone zone, Positions sources) {
     List<Range> common = commonByZone.get(zone.number());

@@ -9,12 +9,12 @@ import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
 import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.formula.Formula;
-import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
@@ -210,28 +210,37 @@ public final class Certifier {
       if (all == null) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
       }
-      Result unguarded = whyGuardsFail(expression, all);
+      Guards guards = new Guards(expression, all, this::resultOf);
+      Result unguarded = guards.failure();
       if (unguarded != null) {
         return Answer.unavailable(standing, instantUs, expiresUs(), unguarded);
       }
       List<AnswerAssembler.Part> parts = new ArrayList<>(all.size());
+      List<AnswerAssembler.Part> withoutGuests = new ArrayList<>(all.size());
+      boolean hasGuests = false;
       for (Group group : all) {
-        int excluded = countExcluded(group);
-        Evaluation measured = evaluationOf(standing.query(), group, meter);
-        Evaluation evaluation =
-            excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
-        parts.add(new AnswerAssembler.Part(group.labels(), evaluation, group::alertDeciders));
+        AnswerAssembler.Part own = partOf(group, evaluationOf(standing.query(), group, meter));
+        MissingMembers guests = guards.guestsOf(group);
+        withoutGuests.add(own);
+        parts.add(
+            guests.count() == 0
+                ? own
+                : partOf(group, evaluate(standing.query(), group, guests, meter)));
+        hasGuests |= guests.count() > 0;
       }
       AnswerAssembler assembler = new AnswerAssembler(standing, instantUs, expiresUs());
-      return confirmed
-          ? assembler.confirmed(
-              parts, view.catalog().settings().timetable(), view.catalog().episodes())
-          : assembler.unconfirmed(parts);
+      Answer answer =
+          confirmed
+              ? assembler.confirmed(
+                  parts, view.catalog().settings().timetable(), view.catalog().episodes())
+              : assembler.unconfirmed(parts);
+      return hasGuests ? assembler.withMembersOf(withoutGuests, answer) : answer;
     }
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
-      return evaluations.computeIfAbsent(group, absent -> evaluate(query, group, meter));
+      return evaluations.computeIfAbsent(
+          group, absent -> evaluate(query, group, MissingMembers.NONE, meter));
     }
 
     /** Whether the terms of a group's formula lack the same ones of the members that they share. */
@@ -256,25 +265,6 @@ public final class Certifier {
      */
     public @Nullable TermResult resultOf(ResolvedTerm term, TermSummary merged) {
       return results.of(term, merged);
-    }
-
-    /** Returns null if no server can have series that belong in another group than its own. */
-    private @Nullable Result whyGuardsFail(
-        Expression expression, Collection<? extends Group> groups) {
-      for (int index = expression.termsBeforeGuards(); index < expression.terms().size(); index++) {
-        for (Group group : groups) {
-          TermResult guard = resultOf(group.terms().get(index));
-          KeyedSummary counts = guard.overReported();
-          if (guard.missing() > 0) {
-            return Result.unavailableWithout(guard);
-          } else if (counts.unlisted() != null
-              || counts.listed().stream()
-                  .anyMatch(count -> !count.key().values().stream().allMatch(String::isEmpty))) {
-            return Result.unavailable(Reason.AMBIGUOUS_SERIES);
-          }
-        }
-      }
-      return null;
     }
 
     /** Returns null if that would be more work than an answer may take unplanned. */
@@ -308,6 +298,13 @@ public final class Certifier {
       return known == null || known.version() != answeredBy.version();
     }
 
+    private AnswerAssembler.Part partOf(Group group, Evaluation measured) {
+      int excluded = countExcluded(group);
+      Evaluation evaluation =
+          excluded == 0 ? measured : measured.map(result -> result.withExcluded(excluded));
+      return new AnswerAssembler.Part(group.labels(), evaluation, group::alertDeciders);
+    }
+
     private int countExcluded(Group group) {
       int most = 0;
       for (ResolvedTerm term : group.terms()) {
@@ -316,7 +313,8 @@ public final class Certifier {
       return most;
     }
 
-    private Evaluation evaluate(Query query, Group group, WorkMeter meter) {
+    /** The guests are {@linkplain Guards missing members of other groups}. */
+    private Evaluation evaluate(Query query, Group group, MissingMembers guests, WorkMeter meter) {
       meter.charge(STEPS_PER_TERM * group.terms().size());
       Expression expression = query.expression();
       List<Term> asked =
@@ -334,8 +332,11 @@ public final class Certifier {
         return Evaluation.unavailable(Reason.NO_MEMBERS);
       }
       List<TermResult> terms =
-          group.terms().stream().limit(expression.termsBeforeGuards()).map(this::resultOf).toList();
-      int inAny = MemberSet.countInAny(members) + pending.countInAny(asked);
+          group.terms().stream()
+              .limit(expression.termsBeforeGuards())
+              .map(term -> results.withGuests(term, guests))
+              .toList();
+      int inAny = MemberSet.countInAny(members) + pending.countInAny(asked) + guests.count();
       boolean agree = termsAgree(query, group);
       Evaluation evaluation = Evaluation.of(query, terms, inAny, agree, meter);
       Dilution dilution = new Dilution(query, group.terms(), terms, answeredBy, scanner);

@@ -97,7 +97,7 @@ final class Dilution {
     for (Part part : result.missingMembers().parts()) {
       for (int index = 0; index < part.sources().size(); index++) {
         Member member = part.zone().members().get(part.sources().get(index));
-        if ((!takesGauges || member.metrics().includes(gauge))
+        if ((!takesGauges || member.metrics().hasGaugeOrSeries(gauge))
             && required.stream().noneMatch(label -> member.label(label).isEmpty())) {
           missingByGroup.merge(groupOf(member::label), 1, Integer::sum);
         }

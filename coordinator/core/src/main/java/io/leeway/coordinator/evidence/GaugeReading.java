@@ -8,6 +8,7 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ record GaugeReading(List<String> metrics, List<String> labels) {
   boolean appliesTo(Member member) {
     return !member.metrics().open()
         && metrics.stream().allMatch(member.metrics()::includes)
-        && member.labels().keySet().containsAll(labels);
+        && (member.labels().keySet().containsAll(labels)
+            || Collections.disjoint(member.metrics().series(), metrics));
   }
 
   /** Adds the labels on which that depends to the list. */

@@ -22,6 +22,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,11 @@ public class ResolvedTerm {
   private @Nullable Roster roster;
   private MemberSet members = MemberSet.NONE;
   private List<Metric> declared = List.of();
+
+  /**
+   * By zone, how many members have only their gauges read. A zone is searched when it is silent.
+   */
+  private final Map<Integer, Integer> readAsGauges = new HashMap<>();
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -100,6 +106,7 @@ public class ResolvedTerm {
       roster = in;
       members = membership.resolve(in).countingFor(term);
       declared = findDeclared(in);
+      readAsGauges.clear();
     }
     return members;
   }
@@ -158,9 +165,35 @@ public class ResolvedTerm {
 
   /** The same for one member, which is narrower if only its gauges are read. */
   final Range assumedRange(List<Metric> metrics, List<Range> ranges, Member member) {
-    return gaugeReading != null && gaugeReading.appliesTo(member)
-        ? ExpressionRange.ofOneSeries(term.expression(), byName(metrics, ranges))
+    return isReadAsGauge(member)
+        ? assumedRangeOfGauge(metrics, ranges)
         : assumedRange(metrics, ranges);
+  }
+
+  /** The same for any member of which only the gauges are read. */
+  final Range assumedRangeOfGauge(List<Metric> metrics, List<Range> ranges) {
+    return ExpressionRange.ofOneSeries(term.expression(), byName(metrics, ranges));
+  }
+
+  /** Whether it is a term of series that reads nothing but this member's gauges. */
+  final boolean isReadAsGauge(Member member) {
+    return gaugeReading != null && gaugeReading.appliesTo(member);
+  }
+
+  /** Returns how many of its members in some zones are {@linkplain #isReadAsGauge read so}. */
+  final int countReadAsGauges(Roster in, BitSet zones) {
+    int count = 0;
+    if (gaugeReading != null) {
+      for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {
+        List<Member> all = slice.zone().members();
+        count +=
+            readAsGauges.computeIfAbsent(
+                slice.zone().number(),
+                zone ->
+                    slice.positions().where(position -> isReadAsGauge(all.get(position))).size());
+      }
+    }
+    return count;
   }
 
   /** Whether members whose metrics have the same ranges are all assumed to be in one range. */

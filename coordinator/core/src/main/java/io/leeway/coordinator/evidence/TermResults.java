@@ -11,6 +11,7 @@ import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Applicants;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -67,7 +68,17 @@ final class TermResults {
 
   TermResult of(ResolvedTerm term) {
     return results.computeIfAbsent(
-        term, absent -> complete(term, merger.mergeNamingAll(term, term.resolveMembers(roster))));
+        term,
+        absent ->
+            complete(
+                term,
+                merger.mergeNamingAll(term, term.resolveMembers(roster)),
+                MissingMembers.NONE));
+  }
+
+  /** The same with some more missing members, of which nothing is assumed. */
+  TermResult withGuests(ResolvedTerm term, MissingMembers guests) {
+    return guests.count() == 0 ? of(term) : complete(term, of(term).summary(), guests);
   }
 
   /**
@@ -80,17 +91,17 @@ final class TermResults {
     boolean lacksNobody =
         merged.reporting() == scope.members() && applicants.of(term.term()).size() == 0;
     boolean fits = lacksNobody || listed == scope.membersIn(merger.coveredZones());
-    return fits ? complete(term, merged) : null;
+    return fits ? complete(term, merged, MissingMembers.NONE) : null;
   }
 
   /**
-   * Adds the members that the summary lists as absent, those in zones that it does not cover, and
-   * the applicants.
+   * Adds the members that the summary lists as absent, those in zones that it does not cover, the
+   * applicants and the guests.
    */
-  private TermResult complete(ResolvedTerm term, TermSummary summary) {
+  private TermResult complete(ResolvedTerm term, TermSummary summary, MissingMembers guests) {
     MemberSet scope = term.resolveMembers(roster);
     Positions pending = applicants.of(term.term());
-    int members = scope.members() + pending.size();
+    int members = scope.members() + pending.size() + guests.count();
     int missing = members - summary.reporting();
     MissingValues values = new MissingValues(term);
     KeyedSummary overReported = values.with(summary.values());
@@ -103,8 +114,11 @@ final class TermResults {
             new Kind(term.declaredIn(roster), !term.term().isOfGauge()), this::assume);
     MissingMembers inSilentZones = addSilentZones(term, assumed, values);
     int elsewhere = missing - inSilentZones.count();
-    int unlisted = elsewhere - pending.size();
-    int givenUp = pending.size() + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
+    int unlisted = elsewhere - pending.size() - guests.count();
+    int givenUp =
+        pending.size()
+            + guests.count()
+            + (absentZones == AbsentZones.AWAITED ? 0 : inSilentZones.count());
     List<Part> parts = new ArrayList<>();
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
@@ -122,6 +136,11 @@ final class TermResults {
     }
     if (pending.size() > 0) {
       parts.add(addApplicants(term, pending, values));
+    }
+    for (Part part : guests.parts()) {
+      values.add(Range.ALL, part.sources().size());
+      Assumption none = new Assumption(term.name(), member -> Range.ALL);
+      parts.add(new Part(part.zone(), part.sources(), part.reason(), none));
     }
     MissingMembers all =
         MissingMembers.ofDisjoint(List.of(new MissingMembers(elsewhere, parts), inSilentZones));
@@ -161,16 +180,26 @@ final class TermResults {
       return MissingMembers.NONE;
     }
     Range range = assumed.inSilentZones(term);
-    values.add(range, members);
-    Assumption assumption = new Assumption(term.name(), member -> range);
+    int gauges = term.countReadAsGauges(roster, zones);
+    Range ofGauge = gauges == 0 ? range : assumed.ofGaugesInSilentZones(term);
+    if (gauges > 0) {
+      values.add(ofGauge, gauges);
+    }
+    if (gauges < members) {
+      values.add(range, members - gauges);
+    }
     return MissingMembers.listedLater(
         members,
         Reason.ZONE_SILENT,
-        () ->
-            scope.slicesIn(zones).stream()
-                .map(
-                    slice ->
-                        new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, assumption)));
+        () -> scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofGauge)));
+  }
+
+  private static Part silentPart(ResolvedTerm term, Slice slice, Range ofSeries, Range ofGauge) {
+    List<Member> all = slice.zone().members();
+    IntFunction<Range> ranges =
+        member -> term.isReadAsGauge(all.get(slice.positions().get(member))) ? ofGauge : ofSeries;
+    return new Part(
+        slice.zone(), slice.positions(), Reason.ZONE_SILENT, new Assumption(term.name(), ranges));
   }
 
   /**

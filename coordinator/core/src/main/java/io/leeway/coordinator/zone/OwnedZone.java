@@ -312,6 +312,7 @@ public final class OwnedZone {
                         member.fingerprint(),
                         member.limits(),
                         member.metrics().former().stream().filter(declared::contains).toList(),
+                        member.metrics().series(),
                         member.salt()))
             .toList();
     return new Assignment(

@@ -48,7 +48,7 @@ final class RosterLimits {
   /** Whether an agent's hello could have led to this application. */
   static boolean fitsAHello(Member applicant) {
     WireWriter encoded = new WireWriter();
-    applicant.write(encoded);
+    applicant.withSeries(List.of()).write(encoded);
     return applicant.metrics().declared().size() <= Datagram.MAX_GAUGES
         && applicant.metrics().former().isEmpty()
         && encoded.toBytes().length <= Datagram.MAX_BYTES;
@@ -108,7 +108,9 @@ final class RosterLimits {
       Map<String, Double> limits = member.limits().byMetric();
       bytes += MEMBER_BYTES + member.id().length();
       bytes += (long) MAP_ENTRY_BYTES * (member.labels().size() + limits.size());
-      bytes += (long) REFERENCE_BYTES * member.metrics().declared().size();
+      bytes +=
+          (long) REFERENCE_BYTES
+              * (member.metrics().declared().size() + member.metrics().series().size());
       Stream.of(
               member.labels().keySet(),
               member.labels().values(),

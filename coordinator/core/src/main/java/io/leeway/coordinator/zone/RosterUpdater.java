@@ -15,6 +15,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
@@ -105,11 +106,13 @@ public final class RosterUpdater {
             RosterLimits.fitsAHello(member) && !isOutdated(member.id(), zone, applications, now);
     Stream<Member> permitted =
         applications.joining().stream()
+            .map(this::withSeriesThatCount)
             .filter(stands)
             .flatMap(
                 member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)));
     Stream<Member> forRefused =
         applications.refused().stream()
+            .map(this::withSeriesThatCount)
             .filter(member -> !isIn(member.id(), zone))
             .filter(stands)
             .flatMap(member -> Stream.ofNullable(standInFor(member, zone, Cause.LABELS)));
@@ -120,7 +123,9 @@ public final class RosterUpdater {
             .collect(Collectors.partitioningBy(member -> hasRoomFor(member, zone, nowUs)));
     List<Member> joining = byRoom.getOrDefault(true, List.of());
     long receivedUs = now.time().earliestUs();
-    for (Enrol enrol : inBatches(joining, members -> new Enrol(zone, members, receivedUs))) {
+    for (Enrol enrol :
+        inBatches(
+            joining, membersPerCommand(joining), members -> new Enrol(zone, members, receivedUs))) {
       if (allowance.tryTake(enrol, nowUs)) {
         propose(enrol, enrol.members());
       }
@@ -131,7 +136,9 @@ public final class RosterUpdater {
             .toList();
     for (TurnAway full :
         inBatches(
-            limits.fittingAnnexOf(zone, turnedAway), members -> new TurnAway(zone, members))) {
+            limits.fittingAnnexOf(zone, turnedAway),
+            membersPerCommand(turnedAway),
+            members -> new TurnAway(zone, members))) {
       if (replica.catalog().version() >= Versions.V6 && allowance.tryTake(full, nowUs)) {
         propose(full, full.applicants());
       }
@@ -150,6 +157,25 @@ public final class RosterUpdater {
     SourceTimes retirements = replica.catalog().fleet().retirementTimes();
     return Stream.concat(Stream.of(id), StandIns.idsOf(id, zone).stream())
         .anyMatch(one -> retirements.isAfter(one, heardByUs, now.time().latestUs()));
+  }
+
+  /** An older catalog would drop the series, and be asked for them again and again. */
+  private Member withSeriesThatCount(Member applicant) {
+    boolean areKept = replica.catalog().version() >= Versions.V6;
+    return applicant.withSeries(
+        applicant.metrics().series().stream()
+            .filter(name -> areKept && rosters().latest().metricIndex(name) >= 0)
+            .toList());
+  }
+
+  /** The names of a member's series come on top of what fits a hello. */
+  private static int membersPerCommand(List<Member> members) {
+    int mostBytes = 0;
+    for (Member member : members) {
+      int bytes = member.metrics().series().stream().mapToInt(name -> name.length() + 1).sum();
+      mostBytes = Math.max(mostBytes, bytes);
+    }
+    return MEMBERS_PER_COMMAND * Datagram.MAX_BYTES / (Datagram.MAX_BYTES + mostBytes);
   }
 
   private boolean hasRoomFor(Member member, String zone, long nowUs) {
@@ -231,9 +257,14 @@ public final class RosterUpdater {
   }
 
   static <T, C extends Command> List<C> inBatches(List<T> items, Function<List<T>, C> command) {
+    return inBatches(items, MEMBERS_PER_COMMAND, command);
+  }
+
+  private static <T, C extends Command> List<C> inBatches(
+      List<T> items, int size, Function<List<T>, C> command) {
     List<C> commands = new ArrayList<>();
-    for (int from = 0; from < items.size(); from += MEMBERS_PER_COMMAND) {
-      int to = Math.min(items.size(), from + MEMBERS_PER_COMMAND);
+    for (int from = 0; from < items.size(); from += size) {
+      int to = Math.min(items.size(), from + size);
       commands.add(command.apply(List.copyOf(items.subList(from, to))));
     }
     return commands;

@@ -7,7 +7,6 @@ import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server has a gauge, and series of the same name with a label that the server lacks. */
 class HiddenGaugeTest {
@@ -31,7 +30,6 @@ class HiddenGaugeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 731: another server's label decides between a gauge and series of its name")
   void aQueryMeansTheSameIfItIsPutAfterThat() {
     addServerWithTheLabel();
     fleet.put("q", QUERY);

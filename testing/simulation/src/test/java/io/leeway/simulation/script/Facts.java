@@ -58,6 +58,7 @@ final class Facts {
       case "below" -> result.range() != null && result.range().hi() < parseDouble(words[1]);
       case "reported" -> covers(result.reported(), parseDouble(words[1]), parseDouble(words[1]));
       case "members" -> result.members() == Integer.parseInt(words[1]);
+      case "excluded" -> result.coverage().excluded() == Integer.parseInt(words[1]);
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);

@@ -46,7 +46,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 862: a silent server without the label stops every group of a quantile")
   void aToleranceCoversASilentServerWithoutTheLabel() {
     run(
         "silent and unlabelled",
@@ -65,7 +64,26 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 810: a server with neither the gauge nor series of its name is a member")
+  @ExpectedToFail(
+      "Bug 862: beside a server without the label, a silence widens every group of a sum")
+  void aSilenceWidensOnlyItsOwnGroupBesideAServerWithoutTheLabel() {
+    run(
+        "groups beside no label",
+        """
+        page a requests=2
+        page b requests=4
+        page c requests=7
+        source a site=ams env=prod
+        source b site=ams env=test
+        query total sum by (env) (requests) within 1
+        source c site=ams
+        cut b
+        beat 3
+        expect total env=prod: bounded, holds 2
+        """);
+  }
+
+  @Test
   void aServerThatNeverHadAMetricDoesNotWidenItsQueries() {
     run(
         "rare gauge",
@@ -84,7 +102,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 810: a query that selects a server without its gauge has no notices")
   void aSpikeIsNoticedAlthoughAnotherServerLacksTheGauge() {
     run(
         "mixed fleet",
@@ -103,7 +120,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 801: the groups of a query that was put before its servers are of series")
   void aSilenceWidensOnlyItsOwnGroupOfAnEarlyQuery() {
     run(
         "early groups",
@@ -119,6 +135,16 @@ class QueryScriptsTest {
         beat 3
         expect late site=ams: bounded, holds 1
         expect early site=ams: bounded, holds 1
+        expect early site=fra: missing b
+        mend b
+        page c jobs{env=x}=4
+        query envs sum by (env) (jobs) within 1
+        source a site=ams env=x
+        source b site=fra env=y
+        expect envs env=y: bounded, holds 2, members 1
+        source c site=ams
+        expect envs env=x: bounded, from 5 to 5
+        expect early site=ams: bounded, from 5 to 5
         """);
   }
 

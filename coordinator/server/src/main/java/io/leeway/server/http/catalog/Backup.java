@@ -70,6 +70,11 @@ final class Backup {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long salt;
 
+    @JsonProperty
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    @JsonSetter(nulls = Nulls.FAIL)
+    List<String> series = List.of();
+
     @JsonCreator
     SavedSource(
         @JsonProperty("id") String id, @JsonProperty("labels") SortedMap<String, String> labels) {
@@ -83,6 +88,7 @@ final class Backup {
       this.labels = member.labels();
       this.limits = member.limits().byMetric();
       this.metrics = member.metrics().open() ? null : member.metrics().names();
+      this.series = member.metrics().series();
       this.salt = member.salt();
     }
 
@@ -91,7 +97,7 @@ final class Backup {
           id,
           labels,
           Limits.of(limits),
-          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics),
+          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics).withSeries(series),
           salt);
     }
   }
