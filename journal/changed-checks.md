@@ -6,7 +6,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 
 | change | verdict |
 | --- | --- |
-| The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (a86790f2, f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. `SeriesPathTest`'s queries of a gauge now leave such servers out, and the audit's leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. A fix of 810 must undo all this. |
+| The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (a86790f2, f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. `SeriesPathTest`'s queries of a gauge now leave such servers out, and the audit's leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. **All this was undone with the fix of 810,** and the reversed planted bug is kept beside the restored one. |
 | An answer may count a server that applied after its instant (5beaa5b3, ac68a38f). | **Stricter** for a server that had applied by the instant. **Looser** for a later one: the old checks would have shown bug 811, which a record of a real cluster found instead. The audit again demands the true value without such a server (dba14c7e), and still lets it be counted. |
 | Six planted bugs are caught by scripts, and not by seeds (40281391). | Right, since rare seeds caught them by luck, and the same invariants must still catch them. Nothing now shows that random trials reach those six. **A seventh** was taken off the seeds without cause, and is back: seed 21 catches it. |
 | The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |

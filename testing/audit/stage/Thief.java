@@ -14,16 +14,17 @@ public final class Thief {
   private static final Duration TIME_TO_RETIRE = Duration.ofSeconds(8);
 
   /**
-   * The arguments are the id, its site, the key's file, the token's file, the seconds to report
-   * for, the relays' port, and the relays.
+   * The arguments are the id, its site, its gauge, the key's file, the token's file, the seconds to
+   * report for, the relays' port, and the relays.
    */
   public static void main(String[] args) throws Exception {
-    Path keyFile = Path.of(args[2]);
-    Path tokenFile = Path.of(args[3]);
+    String gauge = args[2];
+    Path keyFile = Path.of(args[3]);
+    Path tokenFile = Path.of(args[4]);
     SourceConfig.Builder config = SourceConfig.builder(args[0]);
-    config.label("site", args[1]).label("rack", "loot").gauges("load");
-    for (int n = 6; n < args.length; n++) {
-      config.relay(new InetSocketAddress(args[n], Integer.parseInt(args[5])));
+    config.label("site", args[1]).label("rack", "loot").gauges(gauge);
+    for (int n = 7; n < args.length; n++) {
+      config.relay(new InetSocketAddress(args[n], Integer.parseInt(args[6])));
     }
     if (Files.exists(tokenFile)) {
       config.keyFile(keyFile, tokenFile);
@@ -31,9 +32,9 @@ public final class Thief {
       config.keyFile(keyFile);
     }
     try (Agent agent = Agent.start(config.build())) {
-      agent.gauge("load").set(FALSE_VALUE);
+      agent.gauge(gauge).set(FALSE_VALUE);
       boolean wasEnrolled = false;
-      for (int tenths = 0; tenths < 10 * Integer.parseInt(args[4]); tenths++) {
+      for (int tenths = 0; tenths < 10 * Integer.parseInt(args[5]); tenths++) {
         Thread.sleep(100);
         wasEnrolled |= agent.isEnrolled();
       }

@@ -62,7 +62,7 @@ class Cluster:
 
     # Whether its servers have series, and its coordinators an Alertmanager.
     has_series = False
-    # Whether agents with stolen keys join it.
+    # Whether intruders' agents that have the fleet's gauges join it.
     has_intruders = False
     # Each ends with its role.
     token_names = ("read", "write", "admin")
@@ -262,15 +262,14 @@ class Cluster:
 
 
 class AttackedCluster(Cluster):
-    has_intruders = True
     token_names = (*Cluster.token_names, "deploy", "other-deploy", "stolen-read", "stolen-write")
 
     def key_file(self, zone, id):
         return self.keys / "sources" / zone / f"{id}.key"
 
-    def run_thief(self, id, site, key_file, token_file, seconds, zone):
+    def run_thief(self, id, site, gauge, key_file, token_file, seconds, zone):
         """On the zone's own host. Returns whether it has a key, and whether it was enrolled."""
-        words = ["Thief", id, site, key_file, token_file, seconds, RELAY_PORT]
+        words = ["Thief", id, site, gauge, key_file, token_file, seconds, RELAY_PORT]
         words += map(self.network.address.get, RELAYS[zone])
         command = [*self.network.on(zone), *self._java, *map(str, words)]
         with open(self._log("thieves"), "a") as log:
@@ -294,6 +293,7 @@ class SeriesCluster(Cluster):
 
 
 class RelapseCluster(SeriesCluster, AttackedCluster):
+    has_intruders = True
     doomed_tokens = tuple(f"doomed{n}-read" for n in range(5))
     token_names = (*Cluster.token_names, *doomed_tokens)
 
@@ -319,7 +319,6 @@ class RelapseCluster(SeriesCluster, AttackedCluster):
 class DaemonCluster(SeriesCluster):
     """Each zone's host also runs agents that are processes of their own: daemons, and hogs."""
 
-    has_intruders = True
     token_names = (*Cluster.token_names, "stolen-read", "stolen-write")
 
     def __init__(self, *arguments):

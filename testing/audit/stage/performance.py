@@ -16,7 +16,6 @@ from .drills import RECOVERY_S
 from .hogs import Hogs
 from .incidents import Incidents
 from .intruders import Intruders
-from .journal import now_us
 from .restarts import RollingRestart
 from .thieves import Thieves
 
@@ -79,12 +78,10 @@ def _with_daemons(repository, folder, seed, links, coordinators):
     ask = partial(operator.api.insist, operator.dice)
     ask("PUT", "/v1/metrics/fullest", daemons.FULLEST)
     load = Load(cluster, seed, daemons.cast_for(cluster.coordinators))
-    started_us = now_us()
     for id, labels in workload.daemons().items():
         cluster.start_daemon(id, labels, senders.inputs_of(id))
     everyone = workload.servers() | workload.daemons()
     wait_until(lambda: ask("GET", "/v1/status")["sources"] == len(everyone), "the daemons")
-    operator.journal.note("without gauges", labels=workload.daemons(), sent_us=started_us)
     _put(operator, daemons.steady_queries(operator.dice))
     time.sleep(RECOVERY_S)
     daemons.Trouble(cluster, seed).run()

@@ -166,7 +166,7 @@ class Members(Relapse):
     def _run_agent(self, id, zone, site, seconds):
         self.cluster.run_keys("source", zone, id)
         files = self.cluster.key_file(zone, id), self.cluster.disk("no-token")
-        self.cluster.run_thief(id, site, *files, seconds, zone)
+        self.cluster.run_thief(id, site, "load", *files, seconds, zone)
 
     def _retire_with_many_labels(self):
         """Bug 102. With its own labels and the inventory's it has more than a source may."""

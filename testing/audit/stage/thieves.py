@@ -50,13 +50,13 @@ class Thieves(Drill):
         self.cluster.run_keys("source", self._zone, id)
         return shutil.copy(self.cluster.key_file(self._zone, id), self._new_file())
 
-    def _theft(self, name, id, allowed, key=None, token=None, seconds=8, **place):
+    def _theft(self, name, id, allowed, key=None, token=None, gauge="load", seconds=8, **place):
         """Returns what makes the attempt. `allowed` has the outcomes that must be just so."""
         zone, site = (place.get(part, self._zone) for part in ("zone", "site"))
         files = key or self._new_file(), token or self._new_file()
 
         def attempt():
-            got = self.cluster.run_thief(id, site, *files, seconds, zone)
+            got = self.cluster.run_thief(id, site, gauge, *files, seconds, zone)
             self.journal.note("theft", name=name, id=id, got=got, allowed=allowed)
 
         return attempt
@@ -68,18 +68,20 @@ class Thieves(Drill):
         expired = self._join_token("--valid-for", "1s")
         for_one = self._join_token("--id", "loot-one")
         stolen_id, foreign_id = victim(), foreigner()
-        # Without it the refusals would show nothing.
-        control = {"allowed": {"key": True, "enrolled": True}, "seconds": 12}
+        # It has no metric that the clients ask about. Without it the refusals would show nothing.
+        control = {"allowed": {"key": True, "enrolled": True}, "gauge": "loot", "seconds": 12}
+        # These have valid keys, so they are rightly missing from any query of their own gauge.
+        refused = {"allowed": unheard, "gauge": "loot"}
         at_once(
             theft("token, new id", "loot-new", token=token, **control),
             theft("token, enrolled id", victim(), no_key, token=token),
             theft("token, another zone", "loot-abroad", no_key, token=token, **elsewhere),
-            theft("token, another zone's id", foreigner(), unheard, token=token),
-            theft("token, unpinned site", "loot-pin", unheard, token=token, site=self._other_zone),
+            theft("token, another zone's id", foreigner(), token=token, **refused),
+            theft("token, unpinned site", "loot-pin", token=token, site=self._other_zone, **refused),
             theft("expired token", "loot-late", no_key, token=expired),
             theft("token for another id", "loot-two", no_key, token=for_one),
             theft("key of another id", victim(), unheard, key=self._key_of(stolen_id)),
-            theft("zone's key, foreign id", foreign_id, unheard, key=self._key_of(foreign_id)),
+            theft("zone's key, foreign id", foreign_id, key=self._key_of(foreign_id), **refused),
             theft("zone's key, abroad", foreign_id, unheard, self._key_of(foreign_id), **elsewhere),
         )
 
@@ -139,10 +141,10 @@ class Thieves(Drill):
         self.api.insist(self.dice, "PUT", "/v1/inventory", inventory, timeout_s=8)
         for id in spares:
             self.journal.note("expected", id=id, sent_us=sent_us)
-        unheard, key = {"enrolled": False}, self._key_of(spares[1])
+        refused, key = {"allowed": {"enrolled": False}, "gauge": "loot"}, self._key_of(spares[1])
         at_once(
-            self._theft("token, expected elsewhere", spares[0], unheard, token=self._token),
-            self._theft("zone's key, expected elsewhere", spares[1], unheard, key=key),
+            self._theft("token, expected elsewhere", spares[0], token=self._token, **refused),
+            self._theft("zone's key, expected elsewhere", spares[1], key=key, **refused),
         )
         for id in spares:
             self.cluster.tell("start", id)

@@ -96,8 +96,8 @@ def tolerant_query(dice):
 
 
 def without_intruders(query):
-    """Any server that a query selects is a member, whatever gauges it has. So an intruder's agents
-    have a rack of their own, and must cost nothing to the queries that leave it out."""
+    """An intruder's agent that has the query's gauge is a member. So it has a rack of its own, and
+    must cost nothing to the queries that leave that out."""
     if "text" in query:
         return query
     return query | {"where": [*query["where"], ["rack", "=~", "z.*"]]}

@@ -90,8 +90,7 @@ class Result:
 
     def demand(self, members):
         """(a, b) such that a true interval has lo <= a and hi >= b, wherever the missing are."""
-        without_values = self.truth.without_gauges.union(self.later_applicants)
-        members = [id for id in members if id not in without_values]
+        members = [id for id in members if id not in self.later_applicants]
         if not members:
             return 0, 0
         lows, highs = self._demands(members, self.query["metric"])

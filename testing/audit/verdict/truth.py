@@ -76,13 +76,6 @@ class Truth:
         self.expected = {entry["id"] for entry in notes["expected"]}
         for entry in notes["expected"]:
             self._joined[entry["id"]] = [entry["sent_us"], entry["at_us"] + ROSTER_NOTICE_US]
-        # They are members of each query that selects them, and have no value in it.
-        self.without_gauges = set()
-        for entry in notes["without gauges"]:
-            for id, labels in entry["labels"].items():
-                self.without_gauges.add(id)
-                self.labels[id] = {**labels, "id": id}
-                self._joined[id] = [entry["sent_us"], entry["at_us"] + ROSTER_NOTICE_US]
         self._left = {r["id"]: [r["effective_us"], _settled_us(r)] for r in notes["retired"]}
         self._left |= {death["id"]: _retired_between(death) for death in notes["abandoned"]}
         for path in folder.glob("*.values"):

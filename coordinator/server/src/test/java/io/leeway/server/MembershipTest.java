@@ -112,9 +112,8 @@ class MembershipTest {
       client.restore(backup);
       assertThat(await(() -> client.answer("all"), answer -> answer.members() > 0).members())
           .isEqualTo(2);
-      // The servers that lack the gauge are members too, since they might have it as series.
-      assertThat(await(() -> client.answer("gpu"), answer -> answer.members() == 2).excluded())
-          .isOne();
+      assertThat(await(() -> client.answer("gpu"), answer -> answer.excluded() > 0).members())
+          .isZero();
       assertThat(client.fleet().listInventory()).containsExactly("s1", "s2", "s3");
 
       client.fleet().endMaintenance("w");

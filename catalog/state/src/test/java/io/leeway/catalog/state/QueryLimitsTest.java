@@ -80,7 +80,7 @@ class QueryLimitsTest {
     assertThat(catalog.slowedQueries()).containsOnlyKeys("y");
   }
 
-  /** Any server that lacks a label may have series with it, and so is polled. */
+  /** A server that lacks a label may have it on its series of the metric, and so is polled. */
   @Test
   void aQueryThatComesToBeReadAsSeriesPaysForAllWhoArePolled() {
     assertThat(pollFast("a").kind()).isEqualTo(Kind.DONE);
@@ -92,7 +92,8 @@ class QueryLimitsTest {
                 .mapToObj(
                     n ->
                         new Member(
-                            "e" + n, new TreeMap<>(), Limits.NONE, MemberMetrics.of(List.of())))
+                                "e" + n, new TreeMap<>(), Limits.NONE, MemberMetrics.of(List.of()))
+                            .withSeries(List.of("load")))
                 .toList()));
 
     assertThat(catalog.slowedQueries()).isEqualTo(Map.of("a", 4));

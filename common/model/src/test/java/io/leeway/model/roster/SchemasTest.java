@@ -88,18 +88,20 @@ class SchemasTest {
   @Test
   void aCorrectedQueryIsStoredAsItWasPutAndSaysWhyItCostsMore() {
     Member bare = new Member("d", new TreeMap<>()).withMetrics(MemberMetrics.of(List.of()));
-    Roster mixed = roster.withZone(4, 1, "fra", List.of(bare));
+    Roster mixed = roster.withZone(4, 1, "fra", List.of(bare.withSeries(List.of("load"))));
     Query stored = Query.parse("sum(load{region='x'}) within 1");
     SchemaChecker checker = new SchemaChecker(new RosterScanner(() -> {}));
     Query corrected = checker.correct(stored, stored, mixed);
     LabelWarnings.Check check = new LabelWarnings().against(mixed);
 
     assertThat(checker.correct(stored, stored, roster)).isSameAs(stored);
+    assertThat(checker.correct(stored, stored, roster.withZone(4, 1, "fra", List.of(bare))))
+        .isSameAs(stored);
     assertThat(checker.isExact(stored.expression(), mixed)).isFalse();
     assertThat(checker.isExact(corrected.expression(), mixed)).isTrue();
     assertThat(corrected.expression().terms().get(0))
         .hasToString(
-            "sum(sum(load{__gauge__!=\"if\", __withdrawn__!=\"region\", region=\"x\"}){region=\"x\" or absent})");
+            "sum(sum(load{__gauge__!=\"only-if region\", __withdrawn__!=\"region\", region=\"x\"}){region=\"x\" or absent})");
     assertThat(corrected.storedText()).isEqualTo(stored.storedText());
     assertThat(check.isOutdated(corrected.expression())).isFalse();
     assertThat(check.of(corrected.expression()))

@@ -12,6 +12,7 @@ import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
@@ -57,13 +58,23 @@ public final class TrueValue {
         .toList();
   }
 
-  /**
-   * The sources that a term's labels select. One without its gauge may have series of that name.
-   */
   public static Stream<Member> members(Term term, Roster roster) {
-    // A relabelled source is in the roster twice, and counts by its first description that passes.
+    String metric = term.metricOfMembers();
+    return once(
+        described(term, roster).filter(member -> metric == null || hasMetric(member, metric)));
+  }
+
+  /** The sources that a term's labels select, whether they have its metric or not. */
+  static Stream<Member> selected(Term term, Roster roster) {
+    return once(described(term, roster));
+  }
+
+  /**
+   * A relabelled source is in the roster twice, and counts by its first description that passes.
+   */
+  private static Stream<Member> once(Stream<Member> descriptions) {
     Set<String> ids = new HashSet<>();
-    return described(term, roster).filter(member -> ids.add(member.id()));
+    return descriptions.filter(member -> ids.add(member.id()));
   }
 
   private static Stream<Member> described(Term term, Roster roster) {
@@ -153,6 +164,14 @@ public final class TrueValue {
         .filter(index -> new BigDecimal(index + 1).compareTo(needed) >= 0)
         .mapToObj(index -> new BigDecimal(sorted.get(index)))
         .findFirst();
+  }
+
+  private static boolean hasMetric(Member member, String gauge) {
+    MemberMetrics metrics = member.metrics();
+    return metrics.open()
+        || metrics.declared().contains(gauge)
+        || metrics.former().contains(gauge)
+        || metrics.series().contains(gauge);
   }
 
   private static boolean passes(Member member, Term term) {

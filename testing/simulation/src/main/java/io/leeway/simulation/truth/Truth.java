@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Everything that answers are checked against.
@@ -55,12 +57,25 @@ public record Truth(
 
   /** The same, by each of these rosters. */
   public List<MemberValues> moments(Query query, long instantUs, List<Roster> rosters) {
+    return moments(query, instantUs, rosters, TrueValue::members);
+  }
+
+  /** The same, for a query that is read as one of series, whose members need not have the gauge. */
+  public List<MemberValues> momentsOfSelected(Query query, long instantUs, List<Roster> rosters) {
+    return moments(query, instantUs, rosters, TrueValue::selected);
+  }
+
+  private List<MemberValues> moments(
+      Query query,
+      long instantUs,
+      List<Roster> rosters,
+      BiFunction<Term, Roster, Stream<Member>> members) {
     List<MemberValues> moments = new ArrayList<>();
     for (Roster roster : rosters) {
       List<Term> terms = query.expression().terms();
-      List<MemberValues> first = moments(query, terms.get(0), roster, instantUs);
+      List<MemberValues> first = moments(query, terms.get(0), roster, members, instantUs);
       if (terms.size() == 2) {
-        for (MemberValues denominator : moments(query, terms.get(1), roster, instantUs)) {
+        for (MemberValues denominator : moments(query, terms.get(1), roster, members, instantUs)) {
           first.forEach(numerator -> moments.add(numerator.over(denominator)));
         }
       } else {
@@ -82,7 +97,12 @@ public record Truth(
         .anyMatch(value -> !value.isNaN() && test.test(value));
   }
 
-  private List<MemberValues> moments(Query query, Term term, Roster roster, long instantUs) {
+  private List<MemberValues> moments(
+      Query query,
+      Term term,
+      Roster roster,
+      BiFunction<Term, Roster, Stream<Member>> members,
+      long instantUs) {
     int index = roster.metricIndex(term.metric());
     if (index < 0) {
       return List.of();
@@ -90,7 +110,7 @@ public record Truth(
     Metric metric = roster.metrics().get(index);
     Map<String, Double> limits = new HashMap<>();
     List<SortedMap<String, Double>> accounts = List.of(new TreeMap<>());
-    for (Member member : TrueValue.members(term, roster).toList()) {
+    for (Member member : members.apply(term, roster).toList()) {
       Double limit = member.limits().byMetric().get(metric.name());
       if (limit != null) {
         limits.put(member.id(), limit);

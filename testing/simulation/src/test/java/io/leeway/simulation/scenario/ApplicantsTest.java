@@ -154,9 +154,7 @@ class ApplicantsTest {
         .allMatch(answer -> requireNonNull(answer.range()).hi() >= 60_000);
   }
 
-  /**
-   * Two of the twelve that count have the gauge, and a quarter of those that have it may be out.
-   */
+  /** Two of the twelve servers have the gauge, and a quarter of those that have it may be out. */
   @ParameterizedTest
   @CsvSource({"gpu, false", "other, true"})
   void aToleratedShareHoldsAmongTheServersWithTheGaugeAsMoreJoin(String gauge, boolean isUsable) {
@@ -176,7 +174,7 @@ class ApplicantsTest {
     }
 
     Answer answer = fleet.answers("total", 1).get(0);
-    assertThat(answer.missingSources()).containsExactly("new1", "new2");
+    assertThat(answer.missingSources()).isEqualTo(isUsable ? List.of() : List.of("new1", "new2"));
     assertThat(answer.result().actOn() != null).isEqualTo(isUsable);
     assertThat(fleet.answers("total", 3).get(2).status()).isEqualTo(Status.BOUNDED);
   }

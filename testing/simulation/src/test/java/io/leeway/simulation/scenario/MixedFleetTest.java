@@ -102,13 +102,12 @@ class MixedFleetTest {
     }
   }
 
-  /** A server that has both the gauge and series has every label, which keeps clear of bug 731. */
   private Server randomServer(String id, boolean hadGauge) {
     int number = IDS.indexOf(id);
     String env = MixedQuestion.pick(random, List.of("x", "x", "y", ""));
     boolean hasGauge = random.nextInt(3) > 0;
     List<Line> lines = new ArrayList<>();
-    int count = hasGauge && env.isEmpty() ? 0 : random.nextInt(3);
+    int count = random.nextInt(3);
     while (lines.size() < count) {
       lines.add(
           new Line(MixedQuestion.pick(random, List.of("x", "y", "", "")), random.nextInt(100)));

@@ -138,12 +138,15 @@ record MixedQuestion(Kind kind, List<LabelTest> tests, boolean isScaled, String 
         .anyMatch(line -> !server.label(by, line).equals(server.label(by, new Line("", 0))));
   }
 
-  /** Series hide a gauge of their name, except from a plain aggregate. */
+  /** Series hide a gauge of their name, except from a plain aggregate of labels that it has. */
   private List<Line> selectedOf(Server server) {
     if (server.hasLostGauge()) {
       return List.of();
     }
-    boolean takesGauge = server.hasGauge() && (!isScaled || server.lines().isEmpty());
+    boolean namesEnv = by.equals("env") || tests.stream().anyMatch(it -> it.label().equals("env"));
+    boolean lacksLabel = namesEnv && server.env().isEmpty();
+    boolean takesGauge =
+        server.hasGauge() && (!(isScaled || lacksLabel) || server.lines().isEmpty());
     List<Line> lines = takesGauge ? List.of(new Line("", server.gauge())) : server.lines();
     return lines.stream().filter(line -> passes(server, line)).toList();
   }

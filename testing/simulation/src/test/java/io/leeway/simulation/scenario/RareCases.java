@@ -155,6 +155,17 @@ public final class RareCases {
     }
   }
 
+  /** A server has series with the name of the other servers' gauge. */
+  public static final class SeriesBesideAGauge implements Runnable {
+    @Override
+    public void run() {
+      ScenarioCluster scene = new ScenarioCluster();
+      scene.startWithSeries("a9", "a", 100);
+
+      assertThat(last(answersTo("all", scene.run(8 * BEAT_US))).members()).isEqualTo(9);
+    }
+  }
+
   private static Answer last(List<Answer> answers) {
     return answers.get(answers.size() - 1);
   }

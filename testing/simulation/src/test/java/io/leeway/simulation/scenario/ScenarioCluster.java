@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
@@ -68,18 +70,13 @@ final class ScenarioCluster {
 
   /** The same, in a world whose network is laid out first. */
   ScenarioCluster(Consumer<World> layOut) {
-    this(layOut, "");
-  }
-
-  /** The same, with queries that select only the servers which pass a further test. */
-  ScenarioCluster(Consumer<World> layOut, String matcher) {
     layOut.accept(world);
     IntStream.range(0, 3).forEach(unused -> addCoordinator());
     submit(new Command.DeclareMetric(LOAD));
     SITES.forEach(this::addSite);
     run(3 * BEAT_US);
-    put("all", "sum(load{" + matcher + "}) within 1%");
-    SITES.forEach(site -> put(site, "max(load{site=\"" + site + "\", " + matcher + "}) within 1"));
+    put("all", "sum(load) within 1%");
+    SITES.forEach(site -> put(site, "max(load{site=\"" + site + "\"}) within 1"));
     run(5 * BEAT_US + SECOND_US);
   }
 
@@ -202,6 +199,18 @@ final class ScenarioCluster {
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
     world.addSource(id, config.build()).start();
     Optional.ofNullable(series.get(id)).ifPresent(earlier -> earlier.end(nowUs()));
+  }
+
+  /** Starts an agent that has a steady value as a series, and no gauge. */
+  void startWithSeries(String id, String site, double value) {
+    SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
+    world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
+    SourceHost host = world.addSource(id, config.build());
+    host.addInput();
+    host.start();
+    Scrape page = new Scrape.Builder(name -> true).add(LOAD.name(), Labels.NONE, value).build();
+    world.timeline().every(SECOND_US, () -> host.publish(page));
+    truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), value);
   }
 
   private SourceHost start(String id, String site, SourceConfig.Builder config, double value) {

@@ -54,20 +54,16 @@ class SeriesPathTest {
   private static final String RATE = "sum(rate(requests_total[10s])) within 1%";
   private static final String TOP = "topk(3, sum by (customer) (sessions)) within 1%";
   private static final List<String> SERVERS = List.of("a8", "a9", "b9", "c9");
-  private static final String WITH_GAUGE = "instance!~'.[89]'";
 
   private record ZoneInstant(String zone, long instantUs) {}
 
-  private final ScenarioCluster scene = new ScenarioCluster(world -> {}, WITH_GAUGE);
+  private final ScenarioCluster scene = new ScenarioCluster();
   private final Map<String, SourceHost> hosts = new HashMap<>();
   private final Map<String, List<Line>> pages = new HashMap<>();
   private final List<Message> sent = new ArrayList<>();
   private final Map<Message, Host> senders = new IdentityHashMap<>();
 
-  /**
-   * Adds servers that have series and no gauges. No metric of theirs is declared. The queries of
-   * the gauge leave them out, and so stay queries of gauges.
-   */
+  /** Adds servers that have series and no gauges. No metric of theirs is declared. */
   SeriesPathTest() {
     SERVERS.forEach(this::addServer);
     scene
@@ -139,7 +135,7 @@ class SeriesPathTest {
   void betweenBeatsOnlyTheGroupsOfQueriesThatAskAreReported() {
     scene.put("slow", "max(sessions{site=\"b\"}) within 1%");
     scene.put("often", "sum(sessions{site=\"a\"}) within 1% every 450ms");
-    scene.put("gauge", "sum(load{" + WITH_GAUGE + "}) within 1% every 450ms");
+    scene.put("gauge", "sum(load) within 1% every 450ms");
     scene.run(3 * BEAT_US);
     sent.clear();
     List<Told> told = scene.run(2 * BEAT_US);

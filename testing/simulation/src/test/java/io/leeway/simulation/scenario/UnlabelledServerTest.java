@@ -17,6 +17,7 @@ import io.leeway.simulation.world.SourceHost;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +40,9 @@ class UnlabelledServerTest {
     for (int rack = 0; rack < QUERIES; rack++) {
       put("q" + rack, text.formatted(rack) + " within 0.1");
     }
-    fleet.show(fleet.addServer("new", "a"), "requests", "code", Map.of("200", 1000.0));
+    Scrape.Builder page = new Scrape.Builder(name -> true);
+    Stream.of("requests", "load").forEach(name -> page.add(name, Labels.of("code", "200"), 1000));
+    fleet.show(fleet.addServer("new", "a"), page.build());
     fleet.runBeats(8);
     assertRacksAreBounded();
 
@@ -80,7 +83,7 @@ class UnlabelledServerTest {
   void queriesOfAGaugeThatItLacksLeaveRoomForQueriesOfSeries() {
     fleet.declare(new Metric("load", "", 0, 1000, 0.01));
     addServerOfRack(7);
-    fleet.addServer("new", "a");
+    fleet.show(fleet.addServer("new", "a"), "load", "code", Map.of("200", 0.0));
     fleet.runBeats(4);
     for (int level = 0; level < QUERIES; level++) {
       put("q" + level, "count(load > %d) within 0.1".formatted(level));

@@ -439,16 +439,20 @@ reports[source] = new SourceReport(
         "ExpectedSources|RosterRetention",
         new Patch("catalog.state.Fleet", "&& !rosters.isEnrolled(source)", "")),
 
-    A_SOURCE_WITHOUT_THE_GAUGE_IS_LEFT_OUT(
+    A_SOURCE_WITHOUT_THE_METRIC_IS_A_MEMBER(
         "Membership|TrueGroups",
-        new Patch("model.roster.SchemaChecker", "objections.toGauges |= term.isOfGauge();", "")),
+        new Patch("model.roster.Zone", "member.metrics().hasGaugeOrSeries(metric) &&", "")),
+
+    A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES(
+        "GaugesAsSeries",
+        new Patch("model.roster.MemberMetrics", "|| series.contains(metric)", "")),
 
     A_RESTART_WITHOUT_A_GAUGE_SHRINKS_A_SUM(
         "MetricRetention",
         new Patch(
             "model.roster.MemberMetrics",
-            "(open, declared, dropped)",
-            "(open, declared, List.of())")),
+            "(open, declared, dropped, allSeries)",
+            "(open, declared, List.of(), allSeries)")),
 
     EVERY_MISSING_MEMBER_IS_TAKEN_FOR_AN_OUTLIER(
         "OwnRanges",
@@ -490,6 +494,9 @@ reports[source] = new SourceReport(
               entry(Bug.AN_ALERT_IS_CLEAR_IF_ITS_LISTED_GROUPS_ARE, new UnlistedOffender()),
               entry(Bug.A_REFUTED_CLOCK_IS_STILL_BELIEVED, new SteppedClocks()),
               entry(Bug.A_PAUSE_IS_TAKEN_TO_HIDE_NO_SLEEP, new HiddenSleep()),
+              entry(
+                  Bug.A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES,
+                  new RareCases.SeriesBesideAGauge()),
               entry(Bug.A_SITE_IS_COUNTED_TWICE, new RareCases.TwoOwners()),
               entry(
                   Bug.A_SHARE_IS_NOT_HELD_AGAINST_EACH_SUM_OF_A_RATIO,
