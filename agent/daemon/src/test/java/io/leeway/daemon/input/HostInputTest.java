@@ -8,20 +8,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostInputTest {
   @TempDir Path proc;
   @TempDir Path sys;
   private String moreRoutes = "";
-  private Set<String> nextHops = Set.of();
 
   @Test
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
@@ -92,9 +89,16 @@ class HostInputTest {
         .isCloseTo(160, within(1e-9));
   }
 
+  /** Nothing tells it from a further next hop of the default route. */
   @Test
-  void aContainersInterfaceBesideAPhysicalUplinkIsNoUplink() throws IOException {
+  void aContainersInterfaceBesideAPhysicalUplinkCallsForTheInterfacesToBeNamed()
+      throws IOException {
     Files.createDirectories(sys.resolve("class/net/bond0/device"));
+    assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
+    assertThat(secondSample(List.of("bond0")).get("egress_mbps")).isCloseTo(80, within(1e-9));
+
+    Files.writeString(
+        Files.createDirectories(sys.resolve("class/net/eth0")).resolve("operstate"), "down");
     assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
   }
 
@@ -113,17 +117,6 @@ class HostInputTest {
   }
 
   @Test
-  void aVirtualUplinkIsNoticedByTheAddressesThatTheKernelSendsFrom() throws IOException {
-    Files.createDirectories(sys.resolve("class/net/bond0/device"));
-    nextHops = Set.of("bond0", "eth0");
-    assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
-
-    nextHops = Set.of("bond0");
-    assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
-  }
-
-  @Test
-  @ExpectedToFail("Bug 304: nothing shows a virtual next hop if the route fixes its source address")
   void aVirtualUplinkBesideACardIsNotLeftOut() throws IOException {
     Files.createDirectories(sys.resolve("class/net/bond0/device"));
     moreRoutes = "eth0\t000300C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0\n";
@@ -131,7 +124,7 @@ class HostInputTest {
   }
 
   private Map<String, Double> limitsOf(String... interfaces) {
-    return new HostInput(proc, sys, () -> nextHops, List.of(interfaces), Sampling.DEFAULT).limits();
+    return new HostInput(proc, sys, List.of(interfaces), Sampling.DEFAULT).limits();
   }
 
   private void writeSpeed(String name, int mbps) throws IOException {
@@ -140,8 +133,7 @@ class HostInputTest {
   }
 
   private InputSample secondSample(List<String> interfaces) throws IOException {
-    Reader reader =
-        new Reader(new HostInput(proc, sys, () -> nextHops, interfaces, Sampling.DEFAULT));
+    Reader reader = new Reader(new HostInput(proc, sys, interfaces, Sampling.DEFAULT));
     writeProc(100);
     reader.next();
     writeProc(101);
