@@ -14,8 +14,9 @@ import java.util.List;
  *
  * @param metrics the gauges of each source
  * @param series its labelled series, most of which some query asks about
+ * @param rowSeries its values that are handed over as series at every step
  */
-public record Sizing(int cores, int sources, int metrics, int series) {
+public record Sizing(int cores, int sources, int metrics, int series, int rowSeries) {
   /** What one thread can send, or take in, within the burst. */
   private static final int SOURCES_PER_THREAD = 4_000;
 
@@ -29,7 +30,13 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   /** Series are handed over less often than gauges. */
   private static final int SERIES_PER_FEED = 4;
 
-  /** A value that is evaluated as a series at every step costs about as much as so many gauges. */
+  /**
+   * The thread that hands over a row of series also evaluates them, in about 7 us each. This many
+   * feeds for each leave that thread idle for over half of a step.
+   */
+  private static final int FEEDS_PER_ROW_SERIES = 12;
+
+  /** To report and keep such a series costs about as much as so many gauges. */
   private static final int GAUGES_PER_ROW_SERIES = 3;
 
   /**
@@ -54,7 +61,7 @@ public record Sizing(int cores, int sources, int metrics, int series) {
       List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=150", "-XX:LoopUnrollLimit=0");
 
   public static Sizing of(int sources, int metrics) {
-    return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics, 0);
+    return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics, 0, 0);
   }
 
   public static Sizing of(Workload workload) {
@@ -62,17 +69,19 @@ public record Sizing(int cores, int sources, int metrics, int series) {
     return new Sizing(
         Runtime.getRuntime().availableProcessors(),
         workload.fleet().size(),
-        workload.gauges().size() + rowSeries * GAUGES_PER_ROW_SERIES,
-        workload.exporters().isPresent() ? Exporters.SERIES_EACH : 0);
+        workload.gauges().size(),
+        workload.exporters().isPresent() ? Exporters.SERIES_EACH : 0,
+        rowSeries);
   }
 
   /** For a part of the fleet that has processes of its own. */
   Sizing forSources(int count) {
-    return new Sizing(cores, count, metrics, series);
+    return new Sizing(cores, count, metrics, series, rowSeries);
   }
 
   public int fleetProcesses() {
-    int toFeed = divideUp(sources * (2 + metrics + series / SERIES_PER_FEED), FEEDS_PER_PROCESS);
+    int feeds = 2 + metrics + series / SERIES_PER_FEED + rowSeries * FEEDS_PER_ROW_SERIES;
+    int toFeed = divideUp(sources * feeds, FEEDS_PER_PROCESS);
     return Math.min(threads(), Math.max(toFeed, divideUp(threads(), THREADS_PER_PROCESS)));
   }
 
@@ -82,7 +91,7 @@ public record Sizing(int cores, int sources, int metrics, int series) {
    */
   Duration spread() {
     long burstUs =
-        (long) (sources * (REPORT_US + metrics * READING_US + series * SERIES_US)) / cores;
+        (long) (sources * (REPORT_US + readings() * READING_US + series * SERIES_US)) / cores;
     return Duration.of(
         burstUs < 2 * ReportTimes.SPREAD_US
             ? ReportTimes.SPREAD_US
@@ -117,7 +126,7 @@ public record Sizing(int cores, int sources, int metrics, int series) {
     long liveBytes =
         30_000_000
             + 600L * sources
-            + 800L * sources * metrics / coordinators
+            + 800L * sources * readings() / coordinators
             + (3_000L + 150L * series) * queries;
     return (int) Math.max(512, 4 * liveBytes >> 20);
   }
@@ -170,6 +179,10 @@ public record Sizing(int cores, int sources, int metrics, int series) {
     return options;
   }
 
+  private int readings() {
+    return metrics + rowSeries * GAUGES_PER_ROW_SERIES;
+  }
+
   /** For the agents; the relays get as many again. */
   private int threads() {
     int load = (int) (sources * (1 + series * SERIES_US / REPORT_US));
@@ -177,7 +190,7 @@ public record Sizing(int cores, int sources, int metrics, int series) {
   }
 
   private int heapMegabytes(int sourcesHeld, long bytesPerSeries) {
-    long kilobytesEach = 20 + 10L * metrics + series * bytesPerSeries / 1_024;
+    long kilobytesEach = 20 + 10L * readings() + series * bytesPerSeries / 1_024;
     return (int) (256 + sourcesHeld * kilobytesEach / 1_024);
   }
 
