@@ -38,7 +38,6 @@ public final class HostInput implements Input {
   private final List<?> settings;
   private final Path proc;
   private final Path sys;
-  private final NextHops nextHops;
   private final List<String> namedInterfaces;
   private final Rate busy;
   private final Rate idle;
@@ -52,11 +51,6 @@ public final class HostInput implements Input {
    *     them would count a packet again for each bond, bridge or VLAN that it crosses.
    */
   public HostInput(Path proc, Path sys, List<String> interfaces, Sampling sampling) {
-    this(proc, sys, NextHops::askKernel, interfaces, sampling);
-  }
-
-  HostInput(Path proc, Path sys, NextHops nextHops, List<String> interfaces, Sampling sampling) {
-    this.nextHops = nextHops;
     this.proc = proc;
     this.sys = sys;
     this.settings = List.of(proc, sys, interfaces, sampling);
@@ -169,17 +163,7 @@ public final class HostInput implements Input {
     }
     InterfaceStack stack = new InterfaceStack(sys);
     interfaces = stack.lowest(interfaces);
-    List<String> active = activeInterfaces();
-    List<String> others = stack.otherWaysOut(interfaces, active, routed);
-    if (others.isEmpty()) {
-      // The rest look like the interfaces of containers, so only the kernel can tell.
-      List<String> virtual =
-          stack.besides(interfaces, active).stream().filter(routed::contains).toList();
-      others =
-          virtual.isEmpty()
-              ? virtual
-              : nextHops.interfaces().stream().filter(virtual::contains).toList();
-    }
+    List<String> others = stack.otherWaysOut(interfaces, activeInterfaces(), routed);
     if (!others.isEmpty()) {
       throw new IOException(
           "%s may be uplinks as well as %s: name those that count in host.interfaces"

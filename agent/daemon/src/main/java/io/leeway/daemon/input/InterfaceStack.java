@@ -14,10 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/**
- * Which network interfaces are devices, and which are built on others, as bonds, bridges and VLANs
- * are.
- */
+/** Which network interfaces are built on others, as bonds, bridges and VLANs are. */
 final class InterfaceStack {
   private static final String UPPER = "upper_";
 
@@ -29,20 +26,14 @@ final class InterfaceStack {
 
   /**
    * Returns those of the active interfaces by which traffic could leave the host without crossing a
-   * counted one. Where the counted ones rest on devices, only another device leads out. Where they
-   * do not, as in a container, any interface may. One that is beneath a counted one leads out only
-   * if it has routes of its own, and is not a member of a bond or a bridge.
+   * counted one. A virtual one may, though it looks just like that of a container. One that is
+   * beneath a counted one leads out only if it has routes of its own, and is not a member of a bond
+   * or a bridge.
    */
   List<String> otherWaysOut(
       Collection<String> counted, Collection<String> active, Collection<String> routed)
       throws IOException {
-    Set<String> onDevices =
-        andAllAbove(
-            active.stream()
-                .filter(name -> Files.exists(folder.resolve(name + "/device")))
-                .toList());
-    Set<String> others = new HashSet<>(onDevices.containsAll(counted) ? onDevices : active);
-    others.retainAll(active);
+    Set<String> others = new HashSet<>(active);
     others.removeAll(andAllAbove(counted));
     others.remove("lo");
     for (String name : List.copyOf(others)) {
@@ -53,12 +44,6 @@ final class InterfaceStack {
       }
     }
     return others.stream().sorted().toList();
-  }
-
-  /** Returns those of some interfaces that are neither counted nor above a counted one. */
-  List<String> besides(Collection<String> counted, Collection<String> names) throws IOException {
-    Set<String> covered = andAllAbove(counted);
-    return names.stream().filter(name -> !covered.contains(name)).toList();
   }
 
   /** Leaves out each interface whose traffic also crosses another of them, beneath it. */
