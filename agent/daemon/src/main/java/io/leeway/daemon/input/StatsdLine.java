@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
 
   private static final Pattern SEPARATOR = Pattern.compile("[:=]");
 
+  /** A name with the tags of Librato, Graphite or SignalFx, which would pass for another name. */
+  private static final Pattern OTHER_TAGS = Pattern.compile("([^#;\\[]++)[^=]++=");
+
   private static final Map<String, Type> TYPES =
       Map.of(
           "g", Type.GAUGE,
@@ -57,8 +61,16 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
       return null;
     }
     String name = line.substring(0, nameEnd);
+    Matcher otherTags = OTHER_TAGS.matcher(name);
+    if (otherTags.lookingAt()) {
+      return unreadable(otherTags.group(1));
+    }
     StatsdLine parsed = parseAfter(name, line.substring(nameEnd));
-    return parsed == null ? new StatsdLine(name, "", Type.UNREADABLE, List.of(), 1) : parsed;
+    return parsed == null ? unreadable(name) : parsed;
+  }
+
+  private static StatsdLine unreadable(String name) {
+    return new StatsdLine(name, "", Type.UNREADABLE, List.of(), 1);
   }
 
   /** Returns null unless every part of the line is understood, and can be in only one way. */
@@ -108,9 +120,11 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     return Set.copyOf(Arrays.asList(tags.split(",", -1)));
   }
 
-  /** What it adds to a counter, allowing for sampling. NaN if it is nonsense. */
+  /** What it adds to a counter, allowing for sampling. NaN if it is nonsense or has a fall. */
   double rise() {
-    return ExactSum.of(numbers()) / sampleRate;
+    List<Double> numbers = numbers();
+    boolean hasFall = type == Type.COUNTER && numbers.stream().anyMatch(number -> number < 0);
+    return hasFall ? Double.NaN : ExactSum.of(numbers) / sampleRate;
   }
 
   List<Double> numbers() {

@@ -13,6 +13,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.BindException;
@@ -81,10 +82,8 @@ final class OtlpServer implements AutoCloseable {
 
   private void handleMetrics(HttpExchange exchange, String type) throws IOException {
     try {
-      byte[] body = bodyOf(exchange).readNBytes(MAX_REQUEST_BYTES + 1);
-      if (body.length > MAX_REQUEST_BYTES) {
-        throw new RequestSize.TooLarge();
-      } else if (body.length > 0) {
+      byte[] body = bodyOf(exchange);
+      if (body.length > 0) {
         take(body, type, exchange);
       }
     } catch (RequestSize.TooLarge e) {
@@ -123,15 +122,32 @@ final class OtlpServer implements AutoCloseable {
 
   private static boolean mayHaveBody(HttpExchange exchange) {
     try {
-      return bodyOf(exchange).read() >= 0;
+      return bodyOf(exchange).length > 0;
     } catch (IOException e) {
       return true;
     }
   }
 
-  private static InputStream bodyOf(HttpExchange exchange) throws IOException {
-    boolean zipped = header(exchange, "Content-Encoding").equalsIgnoreCase("gzip");
-    return zipped ? new GZIPInputStream(exchange.getRequestBody()) : exchange.getRequestBody();
+  /** A body in an unknown encoding could pass for protobuf that has only unknown fields. */
+  private static byte[] bodyOf(HttpExchange exchange) throws IOException {
+    byte[] sent = readWithinLimit(exchange.getRequestBody());
+    String encoding = header(exchange, "Content-Encoding");
+    if (sent.length == 0 || encoding.isEmpty() || encoding.equalsIgnoreCase("identity")) {
+      return sent;
+    } else if (!encoding.equalsIgnoreCase("gzip")) {
+      throw new IOException("it is neither plain nor gzipped");
+    }
+    try (InputStream unzipped = new GZIPInputStream(new ByteArrayInputStream(sent))) {
+      return readWithinLimit(unzipped);
+    }
+  }
+
+  private static byte[] readWithinLimit(InputStream in) throws IOException {
+    byte[] bytes = in.readNBytes(MAX_REQUEST_BYTES + 1);
+    if (bytes.length > MAX_REQUEST_BYTES) {
+      throw new RequestSize.TooLarge();
+    }
+    return bytes;
   }
 
   private static String header(HttpExchange exchange, String name) {

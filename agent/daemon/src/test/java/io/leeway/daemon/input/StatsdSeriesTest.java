@@ -109,6 +109,10 @@ class StatsdSeriesTest {
         "hits,peer=10.0.0.1:8080:1|c",
         "hits:1|c|#k:v:2|c",
         "hits:1|c|T1700000000",
+        "hits#code=200:1|c",
+        "hits;code=200:1|c",
+        "hits[code=200,ssl=on]:1|c",
+        "hits:5:-3|c",
         "hits:1d|c"
       })
   void aLineThatCannotBeReadSpoilsItsOwnMetricForAWhile(String line) {
