@@ -162,11 +162,13 @@ public final class ConfigFile {
   }
 
   private Input otlp(Section section, Sampling sampling) {
-    section.allowOnly("listen", "max_silence", "forget_after", "whole_collections");
+    section.allowOnly(
+        "listen", "max_silence", "forget_after", "whole_collections", "unique_resources");
     return new OtlpInput(
         section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
         staleness(section),
         section.flag("whole_collections"),
+        section.flag("unique_resources"),
         sampling);
   }
 

@@ -21,6 +21,7 @@ final class Arrivals {
 
   private final Kind kind;
   private final long maxSilenceUs;
+  private final boolean mayBeShared;
 
   /** The times of the latest data points, in rising order. They start as zeros. */
   private final long[] timesNs;
@@ -31,16 +32,19 @@ final class Arrivals {
   private long requestTimeNs;
   private long heardAtUs;
 
-  /**
-   * The connection that the latest data point came by, or 0, and whether the one before did too.
-   */
+  /** The connection that the latest data point came by, or 0, and when it came. */
   private long connection;
 
-  private boolean keepsConnection;
-  private long distrustsConnectionsUntilUs;
+  private long connectionUsedAtUs;
+
+  /** Until when a sender that used the connection before may be silent and yet alive. */
+  private long mayBeRivalledUntilUs = Long.MIN_VALUE;
+
   private boolean mayBeOfAnotherSender;
 
-  Arrivals(Kind kind, long maxSilenceUs) {
+  /** {@code mayBeShared} says whether two processes may have the series' resource. */
+  Arrivals(Kind kind, long maxSilenceUs, boolean mayBeShared) {
+    this.mayBeShared = mayBeShared;
     this.kind = kind;
     this.maxSilenceUs = maxSilenceUs;
     this.timesNs = new long[kind == Kind.CUMULATIVE ? 1 : REMEMBERED];
@@ -53,10 +57,13 @@ final class Arrivals {
       heardAtUs = arrival.atUs();
     }
     Outcome outcome = judge(data);
-    if ((outcome == Outcome.NEW || outcome == Outcome.MISSED)
-        && !(kind == Kind.DELTA && data.hasStart())
-        && showsTwoByConnection(data, arrival)) {
-      outcome = Outcome.CONFLICT;
+    if (outcome == Outcome.NEW || outcome == Outcome.MISSED) {
+      boolean onlyConnectionsTell = mayBeShared && !(kind == Kind.DELTA && data.hasStart());
+      if (onlyConnectionsTell && showsTwoByConnection(data, arrival)) {
+        outcome = Outcome.CONFLICT;
+      }
+      connection = arrival.connection();
+      connectionUsedAtUs = arrival.atUs();
     }
     if (outcome != Outcome.OLD) {
       if (data.timeNs() > latestNs()) {
@@ -78,6 +85,11 @@ final class Arrivals {
   /** Whether a data point that is yet to be taken has a total that started when the last did. */
   boolean showsNoRestart(DataPoint data) {
     return kind == Kind.CUMULATIVE && data.hasStart() && data.startNs() == startNs;
+  }
+
+  /** Whether a data point that is yet to be taken came by another connection than the last. */
+  boolean changesConnection(Arrival arrival) {
+    return connection != 0 && connection != arrival.connection();
   }
 
   /** Returns the sender's time of the latest request that had the series. */
@@ -105,23 +117,23 @@ final class Arrivals {
   }
 
   /**
-   * Workers that were forked may share both their start time and the name of their process. One
-   * sender never goes back to an older connection, though a collector that passes on both may do so
-   * now and then. A new connection may be a second sender's, unless it gives one of the two and has
-   * long used a new connection for each request.
+   * Workers that were forked may share both their start time and the name of their process. So a
+   * change of connection may be a second sender's, until the first has been silent for too long to
+   * be alive. A further change in that time is taken to show two. So is any change by a sender that
+   * gives neither of those, and a return to an older connection unless it gives both.
    */
   private boolean showsTwoByConnection(DataPoint data, Arrival arrival) {
-    long before = connection;
-    boolean mayGoBack = keepsConnection && data.hasStart() && arrival.namesItsProcess();
-    connection = arrival.connection();
-    if (before == 0 || keepsConnection) {
-      distrustsConnectionsUntilUs = arrival.atUs() + maxSilenceUs;
+    boolean wasInQuestion = mayBeOfAnotherSender;
+    boolean isChange = changesConnection(arrival);
+    if (isChange) {
+      mayBeRivalledUntilUs = connectionUsedAtUs + maxSilenceUs;
     }
-    keepsConnection = connection == before;
-    boolean isInQuestion = before != 0 && !keepsConnection;
-    boolean isNameless = !data.hasStart() && !arrival.namesItsProcess();
-    mayBeOfAnotherSender = isInQuestion && arrival.atUs() <= distrustsConnectionsUntilUs;
-    return isInQuestion && ((connection < before && !mayGoBack) || isNameless);
+    mayBeOfAnotherSender = isChange || arrival.atUs() < mayBeRivalledUntilUs;
+    boolean mayChange =
+        arrival.connection() < connection
+            ? data.hasStart() && arrival.namesItsProcess()
+            : data.hasStart() || arrival.namesItsProcess();
+    return isChange && (wasInQuestion || !mayChange);
   }
 
   private Outcome judge(DataPoint data) {

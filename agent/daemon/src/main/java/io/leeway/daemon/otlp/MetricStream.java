@@ -34,10 +34,11 @@ import java.util.function.Supplier;
  *
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
  * {@code max_silence}. That holds for deltas too, since one that is left out may be zero or late,
- * unless the operator has promised whole collections and none has come late for a while. Nothing
- * says which series to await in the first collection, so that one is never taken to be whole. Any
- * counter may have been left out of it, so none is surely new until the sender has gone on for
- * {@code max_silence}, and then only a histogram whose start time says so.
+ * unless the operator has promised whole collections. For a while after one has come late, every
+ * delta that is left out is awaited, however long it has been idle. Nothing says which series to
+ * await in the first collection, so that one is never taken to be whole. Any counter may have been
+ * left out of it, so none is surely new until the sender has gone on for {@code max_silence}, and
+ * then only a histogram whose start time says so.
  */
 final class MetricStream {
   enum Kind {
@@ -152,6 +153,7 @@ final class MetricStream {
   /** Until when the totals may lack a delta that an earlier collection left out. */
   private long mayLackDeltasUntilUs = Long.MIN_VALUE;
 
+  private long possibleWholeTotalAtUs = Long.MIN_VALUE;
   private boolean mustRestartWindows;
 
   /** Since when the sender has seemed to have news that no collection has brought, if it has. */
@@ -248,6 +250,16 @@ final class MetricStream {
     restartWindows();
   }
 
+  /** Notes a delta that may be a callback's whole total, and so no rise. */
+  void onPossibleWholeTotal(long nowUs) {
+    possibleWholeTotalAtUs = nowUs;
+    restartWindows();
+  }
+
+  boolean hasLatelyHadPossibleWholeTotal(long nowUs) {
+    return possibleWholeTotalAtUs >= nowUs - staleness.maxSilenceUs();
+  }
+
   /** Says that the windows lack something which the sender has sent, so that they must refill. */
   void restartWindows() {
     mustRestartWindows = true;
@@ -322,10 +334,15 @@ final class MetricStream {
         : beganAtUs - Math.max(point.arrivals.heardAtUs(), resumedAtUs);
   }
 
-  /** Whether some time has passed between a series' last delta and one that is yet to be taken. */
-  boolean followsGap(Point point, DataPoint delta) {
+  /**
+   * Whether some time may have passed between a series' last delta and one that is yet to be taken.
+   * Without a start time, only a new connection shows that the sender may have restarted.
+   */
+  boolean followsGap(Point point, DataPoint delta, Arrival arrival) {
     long sinceNs = Math.max(closedTimeNs, delta.hasStart() ? delta.startNs() : 0);
-    return !point.isNew() && sinceNs - point.arrivals.requestTimeNs() > SKEW_NS;
+    boolean mayHaveRestarted = !delta.hasStart() && point.arrivals.changesConnection(arrival);
+    return !point.isNew()
+        && (mayHaveRestarted || sinceNs - point.arrivals.requestTimeNs() > SKEW_NS);
   }
 
   private void advanceTo(long requestTimeNs, long latestInRequestNs, long nowUs) {
@@ -430,12 +447,13 @@ final class MetricStream {
   }
 
   private boolean isAwaited(Point point) {
-    return (kind() != Kind.DELTA
-            || !senders.sendWholeCollections()
-            || beganAtUs < awaitsDeltasUntilUs)
-        && !isInLatestCollection(point)
-        && !point.arrivals.hasEnded()
-        && leftOutForUs(point) <= staleness.maxSilenceUs();
+    if (isInLatestCollection(point) || point.arrivals.hasEnded()) {
+      return false;
+    }
+    boolean wasSentLately = leftOutForUs(point) <= staleness.maxSilenceUs();
+    return kind() == Kind.DELTA
+        ? beganAtUs < awaitsDeltasUntilUs || (wasSentLately && !senders.sendWholeCollections())
+        : wasSentLately;
   }
 
   private boolean mayBeOfAnotherSender(Point point) {

@@ -23,14 +23,25 @@ public final class OtlpInput implements Input {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable OtlpServer server;
 
-  /** {@code wholeCollections} promises that no sender splits a collection between requests. */
+  /**
+   * Makes an input that is yet to be opened.
+   *
+   * @param wholeCollections a promise that no sender splits a collection between requests
+   * @param uniqueResources a promise that no two processes have the same resource
+   */
   public OtlpInput(
-      InetSocketAddress listen, Staleness staleness, boolean wholeCollections, Sampling sampling) {
+      InetSocketAddress listen,
+      Staleness staleness,
+      boolean wholeCollections,
+      boolean uniqueResources,
+      Sampling sampling) {
     this.listen = listen;
-    this.settings = List.of(listen, staleness, wholeCollections, sampling);
+    this.settings = List.of(listen, staleness, wholeCollections, uniqueResources, sampling);
     this.streams =
         new OtlpStreams(
-            staleness, sampling.maxAge(), new Senders(wholeCollections, OtlpInput::isCurrent));
+            staleness,
+            sampling.maxAge(),
+            new Senders(wholeCollections, uniqueResources, OtlpInput::isCurrent));
     this.pauses = new PauseDetector(Clock.SYSTEM, streams::onPause);
   }
 

@@ -137,7 +137,7 @@ final class OtlpStreams {
     List<String> problems = new ArrayList<>(refusals);
     if (refusals.stream().anyMatch(refusal -> refusal.endsWith(Unknown.AMBIGUOUS.explanation()))) {
       problems.add(
-          "senders may share a resource: give each process its own service.instance.id, and have it send by one connection");
+          "senders may share a resource: give each process its own service.instance.id, and set unique_resources unless each keeps one connection");
     }
     if (refusals.stream()
         .anyMatch(refusal -> refusal.endsWith(Unknown.INPUT_FAILED.explanation()))) {
@@ -157,6 +157,9 @@ final class OtlpStreams {
             name ->
                 name
                     + " lacks deltas that may be late: send it as cumulative, or see whole_collections")
+        .ifPresent(problems::add);
+    firstName(stream -> stream.hasLatelyHadPossibleWholeTotal(nowUs))
+        .map(name -> name + " had a delta that may be a whole total: send it as cumulative")
         .ifPresent(problems::add);
     firstName(stream -> stream.isOverdue() && stream.kind() != MetricStream.Kind.DELTA)
         .map(name -> name + " lacks series that it had, which are awaited for max_silence")
@@ -247,6 +250,12 @@ final class OtlpStreams {
     return new MetricStream(id, job, feed, () -> points.entriesOf(id.name()), staleness, senders);
   }
 
+  private Point newPoint(MetricStream stream, Labels labels) {
+    boolean mayBeShared = !senders.haveUniqueResources();
+    return new Point(
+        stream, labels, new Arrivals(stream.kind(), staleness.maxSilenceUs(), mayBeShared));
+  }
+
   /** Takes one data point. Returns why its metric must be given up, or null if it need not be. */
   private @Nullable Unknown take(
       MetricStream stream, DataPoint data, long requestTimeNs, Arrival arrival) {
@@ -259,19 +268,14 @@ final class OtlpStreams {
       return Unknown.INPUT_FAILED;
     }
     PointId id = new PointId(stream, labels);
-    Point point =
-        points.find(
-            stream.name(),
-            id,
-            data.weight(),
-            () -> new Point(stream, labels, staleness.maxSilenceUs()));
+    Point point = points.find(stream.name(), id, data.weight(), () -> newPoint(stream, labels));
     if (point == null) {
       return null;
     }
     boolean isSecondInRequest = point.arrivals.requestTimeNs() == requestTimeNs;
     boolean followsRestart = point.arrivals.showsRestart(data);
     boolean followsNoRestart = point.arrivals.showsNoRestart(data);
-    boolean followsGap = stream.followsGap(point, data);
+    boolean followsGap = stream.followsGap(point, data, arrival);
     Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, arrival);
     if (outcome == Arrivals.Outcome.OLD) {
       return null;
@@ -284,8 +288,11 @@ final class OtlpStreams {
     }
     boolean hidesReset = followsRestart && point.seemsToGoOn();
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;
-    if (hidesReset || losesSample || (isTaken && point.mayBeWholeTotal())) {
+    if (hidesReset || losesSample) {
       stream.restartWindows();
+    }
+    if (isTaken && point.mayBeWholeTotal()) {
+      stream.onPossibleWholeTotal(arrival.atUs());
     }
     boolean isOfTwoTotals = followsNoRestart && point.hasFallen();
     return outcome == Arrivals.Outcome.CONFLICT || isOfTwoTotals

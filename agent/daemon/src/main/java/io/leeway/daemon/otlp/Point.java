@@ -68,11 +68,9 @@ final class Point {
   /** The sum of a sum's deltas, from the last that may have been a whole total. */
   private double sinceWholeTotal;
 
-  private double lastDelta;
-
-  Point(MetricStream stream, Labels labels, long maxSilenceUs) {
+  Point(MetricStream stream, Labels labels, Arrivals arrivals) {
     this.stream = stream;
-    this.arrivals = new Arrivals(stream.kind(), maxSilenceUs);
+    this.arrivals = arrivals;
     this.labels = labels;
   }
 
@@ -112,11 +110,8 @@ final class Point {
     boolean isRise = number >= 0 && Double.isFinite(number);
     expect((data.hasAsInt() || data.hasAsDouble()) && (isRise || !isOfDeltas()));
     if (isOfDeltas()) {
-      // Equal deltas, as of rare events, would otherwise each pass for the total before.
-      double least = number == lastDelta ? valueOf(Part.NUMBER).number : sinceWholeTotal;
-      mayBeWholeTotal = followsGap && number > 0 && number >= least * (1 - ROUNDING);
+      mayBeWholeTotal = followsGap && number > 0 && number >= sinceWholeTotal * (1 - ROUNDING);
       sinceWholeTotal = mayBeWholeTotal ? number : sinceWholeTotal + number;
-      lastDelta = number;
     }
     put(Part.NUMBER, number);
   }

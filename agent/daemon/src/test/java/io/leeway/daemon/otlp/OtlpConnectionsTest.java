@@ -2,14 +2,19 @@ package io.leeway.daemon.otlp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One honest sender, which gives its process and its start time, changes its connection. */
+/** Requests that give one process and one start time come by several connections, or by one. */
 class OtlpConnectionsTest extends OtlpFixture {
+  private static final ServerExpression DEPTH =
+      Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+
   @Test
   void aSenderThatNeverKeepsItsConnectionHasARate() throws IOException {
     assertThat(rateAt(230, timeS -> timeS)).isEqualTo("100.0");
@@ -30,6 +35,26 @@ class OtlpConnectionsTest extends OtlpFixture {
   @Test
   void aSenderThatUsedASecondConnectionOnceHasARateAWindowLater() throws IOException {
     assertThat(rateAt(300, timeS -> timeS == 200 ? 2 : 1)).isEqualTo("100.0");
+  }
+
+  @Test
+  void workersThatTakeTurnsAtSendingSeveralCollectionsAreNotOneSender() throws IOException {
+    probe.want(DEPTH);
+    for (int timeS = 100; timeS < 160; timeS += 2) {
+      connection = 1 + timeS / 4 % 2;
+      pushAfter(2, "a", startedAt(1, gauge(timeS, "x", connection == 1 ? 500 : 10)));
+      assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 305: workers with one resource behind one connection pass for one sender")
+  void workersThatShareAConnectionAreNotOneSender() throws IOException {
+    probe.want(DEPTH);
+    for (int timeS = 100; timeS < 160; timeS += 2) {
+      pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));
+    }
+    assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
   }
 
   private String rateAt(int endS, IntUnaryOperator connectionAt) throws IOException {

@@ -30,7 +30,7 @@ abstract class OtlpFixture {
   static final String JSON = "application/json";
 
   final SeriesProbe probe = new SeriesProbe();
-  OtlpStreams streams = streamsOf(new Senders(false, timeNs -> true));
+  OtlpStreams streams = streamsOf(new Senders(false, false, timeNs -> true));
 
   /** The number of the connection that requests come by. */
   long connection = 1;

@@ -16,7 +16,7 @@ public final class OtlpPort {
         new OtlpStreams(
             Staleness.DEFAULT,
             Sampling.DEFAULT.maxAge(),
-            new Senders(wholeCollections, timeNs -> true));
+            new Senders(wholeCollections, false, timeNs -> true));
     streams.addFeeds(store);
   }
 

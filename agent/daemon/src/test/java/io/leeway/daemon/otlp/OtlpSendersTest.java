@@ -255,8 +255,6 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 305: workers that give one process and keep no connection pass for one sender")
   void workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender() throws IOException {
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 160; timeS += 2) {
@@ -378,7 +376,7 @@ class OtlpSendersTest extends OtlpFixture {
   /** A collector that has been cut off sends its whole queue when it can. */
   @Test
   void aDataPointFromLongAgoIsNotCurrent() throws IOException {
-    startAgainWith(new Senders(false, OtlpInput::isCurrent));
+    startAgainWith(new Senders(false, false, OtlpInput::isCurrent));
     probe.want(DEPTH);
     int nowS = (int) (Clock.SYSTEM.wallUs() / 1_000_000);
     begin(10, "a", gauge(nowS - 3_600, "x", 5));

@@ -48,7 +48,7 @@ class OtlpTest extends OtlpFixture {
   @Test
   void aDeltaCountsOnceThoughItIsSentAgainAndIsZeroWhenAWholeCollectionLeavesItOut()
       throws IOException {
-    startAgainWith(new Senders(true, timeNs -> true));
+    startAgainWith(new Senders(true, false, timeNs -> true));
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
     pushAfter(10, "a", counter(DELTA, 100, 7));

@@ -42,7 +42,7 @@ public final class OtlpTarget implements Target {
     store.setExpressions(List.of(SeriesSelector.of("x"), SeriesSelector.of("x_bucket")));
     OtlpStreams streams =
         new OtlpStreams(
-            Staleness.DEFAULT, Duration.ofSeconds(2), new Senders(false, timeNs -> true));
+            Staleness.DEFAULT, Duration.ofSeconds(2), new Senders(false, false, timeNs -> true));
     streams.addFeeds(store);
     streams.take(data, 1, 0);
     streams.publish(0);
