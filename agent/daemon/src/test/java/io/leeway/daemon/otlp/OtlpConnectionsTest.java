@@ -16,7 +16,8 @@ class OtlpConnectionsTest extends OtlpFixture {
       Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
 
   @Test
-  void aSenderThatNeverKeepsItsConnectionHasARate() throws IOException {
+  void aSenderThatNeverKeepsItsConnectionHasARateIfResourcesAreUnique() throws IOException {
+    startAgainWith(new Senders(false, true, timeNs -> true));
     assertThat(rateAt(230, timeS -> timeS)).isEqualTo("100.0");
   }
 
@@ -27,9 +28,15 @@ class OtlpConnectionsTest extends OtlpFixture {
 
   /** A collector may do this when two of its exports overlap. */
   @Test
-  @ExpectedToFail("Bug 836: one request by a second connection looks like a second sender")
-  void aSenderThatUsesASecondConnectionOnceKeepsItsRate() throws IOException {
+  void aSenderThatUsesASecondConnectionOnceKeepsItsRateIfResourcesAreUnique() throws IOException {
+    startAgainWith(new Senders(false, true, timeNs -> true));
     assertThat(rateAt(230, timeS -> timeS == 200 ? 2 : 1)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aSenderThatUsesAPoolInTurnHasARateIfResourcesAreUnique() throws IOException {
+    startAgainWith(new Senders(false, true, timeNs -> true));
+    assertThat(rateAt(230, timeS -> 1 + timeS / 5 % 3)).isEqualTo("100.0");
   }
 
   @Test

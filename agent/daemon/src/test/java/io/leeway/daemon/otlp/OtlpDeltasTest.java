@@ -68,22 +68,24 @@ class OtlpDeltasTest extends OtlpFixture {
 
   /** Some SDKs date a delta from its first event, which leaves a gap before every one. */
   @Test
-  void steadyDeltasThatStartLateAreNotTakenForATotalThatIsFoundAgain() throws IOException {
+  void steadyDeltasThatStartLateAreRisesOnceOneHasBeenLessThanTheLast() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
-    for (int timeS = 100; timeS < 150; timeS += 5) {
-      pushAfter(5, "a", startedAt(timeS - 4, counter(DELTA, timeS, 5)));
+    for (int timeS = 100; timeS < 200; timeS += 5) {
+      pushAfter(5, "a", startedAt(timeS - 4, counter(DELTA, timeS, timeS < 130 ? 10 : 5)));
+      if (timeS >= 115) {
+        assertThat(probe.read(rate)).isEqualTo(timeS < 130 ? "WINDOW_FILLING" : "1.0");
+      }
     }
-    assertThat(probe.read(rate)).isEqualTo("1.0");
   }
 
   @Test
-  void rareEventsAreNotTakenForATotalThatIsFoundAgain() throws IOException {
+  void rareEventsAreRisesOnceTwoHaveComeWithNoGapBetween() throws IOException {
     startAgainWith(new Senders(true, false, timeNs -> true));
     ServerExpression rate = rateOf("hits_total", 20);
     probe.want(rate);
     for (int timeS = 100; timeS < 300; timeS += 5) {
-      if (timeS % 20 == 0) {
+      if (timeS % 20 == 0 || timeS == 105) {
         pushAfter(5, "a", startedAt(timeS - 5, counter(DELTA, timeS, 1)), gauge(timeS, "x", 1));
       } else {
         pushAfter(5, "a", gauge(timeS, "x", 1));

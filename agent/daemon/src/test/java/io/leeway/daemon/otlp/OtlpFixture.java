@@ -48,7 +48,7 @@ abstract class OtlpFixture {
     startBeforeThePresent();
   }
 
-  private static OtlpStreams streamsOf(Senders senders) {
+  static OtlpStreams streamsOf(Senders senders) {
     return new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2), senders);
   }
 

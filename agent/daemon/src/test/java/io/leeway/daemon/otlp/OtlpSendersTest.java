@@ -116,9 +116,19 @@ class OtlpSendersTest extends OtlpFixture {
 
   @ParameterizedTest
   @CsvSource({"a, 0", "'', 1"})
-  void aSenderWithAnIdOrAStartTimeNeedNotKeepItsConnection(String sender, int startS)
+  void aSenderThatKeepsNoConnectionIsKnownOnlyIfResourcesAreUnique(String sender, int startS)
       throws IOException {
     probe.want(DEPTH);
+    for (int timeS = 100; timeS < 160; timeS += 2) {
+      connection++;
+      pushAfter(2, sender, startedAt(startS, gauge(timeS, "x", 10)));
+      assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
+    }
+    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("unique_resources");
+
+    streams.removeFeeds();
+    streams = streamsOf(new Senders(false, true, timeNs -> true));
+    streams.addFeeds(probe.store);
     for (int timeS = 100; timeS < 130; timeS += 2) {
       connection++;
       pushAfter(2, sender, startedAt(startS, gauge(timeS, "x", 10)));
