@@ -50,7 +50,8 @@ def inputs_of(daemon):
     lines = [f'[[prometheus]]\nurl = "http://{at[e]}/"\njob = "{job}"' for e, job in JOBS.items()]
     lines += ["gauges.fullest = 'disk_pct{disk=\"d0\"}'"]
     lines += [f'[statsd]\nlisten = "{at["statsd"]}"\njob = "statsd"', _PUSH_SETTINGS]
-    return "\n".join([*lines, f'[otlp]\nlisten = "{at["otlp"]}"', _PUSH_SETTINGS])
+    lines += [f'[otlp]\nlisten = "{at["otlp"]}"\nunique_resources = true', _PUSH_SETTINGS]
+    return "\n".join(lines)
 
 
 def send(actor, over):
