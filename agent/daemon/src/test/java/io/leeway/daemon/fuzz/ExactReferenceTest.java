@@ -80,6 +80,18 @@ class ExactReferenceTest {
     assertThat(checked).as("readings that were known").isGreaterThan(readings * 4 / 10);
   }
 
+  @Test
+  void sendersThatStopKeepingTheirConnectionsDoNotMisleadIt() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      Wild wild = new Wild(seed, true);
+      SeriesProbe agent = new SeriesProbe();
+      MessyOtlp sender = new MessyOtlp(wild, false, agent.store);
+      sender.reconnectFrom(HISTORY_US / 2);
+      play(seed, wild, agent, List.of(sender));
+    }
+    assertThat(checked).as("readings that were known").isGreaterThan(readings / 10);
+  }
+
   private void run(long seed, boolean setsTraps) {
     Wild wild = new Wild(seed, setsTraps);
     SeriesProbe agent = new SeriesProbe();
@@ -93,6 +105,10 @@ class ExactReferenceTest {
     while (inputs.isEmpty() || (inputs.size() < 2 && wild.oneIn(3))) {
       inputs.add(new MessyExporter(wild, endpoint, agent.store));
     }
+    play(seed, wild, agent, inputs);
+  }
+
+  private void play(long seed, Wild wild, SeriesProbe agent, List<MessyInput> inputs) {
     RandomExpressions random = new RandomExpressions(wild, inputs.get(0).maySkipSamples());
     List<ServerExpression> expressions =
         Stream.generate(() -> random.next(wild.random.nextInt(4))).limit(EXPRESSIONS).toList();

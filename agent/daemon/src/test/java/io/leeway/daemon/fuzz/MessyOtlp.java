@@ -62,6 +62,8 @@ final class MessyOtlp implements MessyInput {
   private List<Sample> deltaTotals = List.of();
   private long collectsAtUs;
   private boolean lostTheLast;
+  private long reconnectsFromUs = Long.MAX_VALUE;
+  private long lastConnection = 2;
   private long twinSinceUs = Long.MAX_VALUE;
 
   MessyOtlp(Wild wild, boolean isUnreliable, SeriesStore store) {
@@ -75,6 +77,11 @@ final class MessyOtlp implements MessyInput {
     }
   }
 
+  /** Has the sender and its twin open a connection for every request, from a certain time on. */
+  void reconnectFrom(long timeUs) {
+    reconnectsFromUs = timeUs;
+  }
+
   @Override
   public void advanceTo(long nowUs) {
     for (; collectsAtUs <= nowUs; collectsAtUs += periodUs) {
@@ -85,7 +92,8 @@ final class MessyOtlp implements MessyInput {
     }
     while (!underWay.isEmpty() && underWay.element().arrivesAtUs() <= nowUs) {
       Request request = underWay.remove();
-      port.receive(request.json(), request.connection(), request.arrivesAtUs());
+      long connection = nowUs < reconnectsFromUs ? request.connection() : ++lastConnection;
+      port.receive(request.json(), connection, request.arrivesAtUs());
       if (arrived.stream().noneMatch(earlier -> earlier.json().equals(request.json()))) {
         arrived.add(request);
       }
