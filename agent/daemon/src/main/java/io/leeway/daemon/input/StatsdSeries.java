@@ -37,11 +37,14 @@ final class StatsdSeries {
   private record Id(Type type, Labels labels, List<?> spelling) {}
 
   private final Staleness staleness;
-  private final SeriesTable<Id, Entry> table = new SeriesTable<>(Entry::bytes);
+  private final SeriesTable<Id, Entry> table =
+      new SeriesTable<>(Entry::bytes, entry -> onDropped(entry.metric, entry.id, entry.heard));
+  private final AwaitedSenders awaited;
   private final PushRounds rounds;
 
   StatsdSeries(Staleness staleness) {
     this.staleness = staleness;
+    this.awaited = new AwaitedSenders(staleness);
     this.rounds = new PushRounds(staleness);
   }
 
@@ -62,7 +65,10 @@ final class StatsdSeries {
     List<?> spelling = line.type() == Type.GAUGE ? List.of(line.name(), line.tagSet()) : List.of();
     Id id = new Id(line.type(), labels, spelling);
     Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id, line));
-    if (entry != null) {
+    if (entry == null) {
+      onDropped(metric, id, arrival);
+    } else {
+      awaited.onKept(metric, id);
       entry.take(line, arrival);
       table.reweigh(metric, id);
     }
@@ -88,7 +94,16 @@ final class StatsdSeries {
     } else {
       table.entries().forEach(entry -> entry.collect(scrape, nowUs));
     }
-    return table.reportRefused(scrape);
+    List<String> refusals = table.reportRefused(scrape);
+    awaited.report(scrape, nowUs);
+    return refusals;
+  }
+
+  /** Silence adds nothing to a total, so only a gauge is awaited. */
+  private void onDropped(String metric, Id id, TimeInterval heard) {
+    if (id.type() == Type.GAUGE) {
+      awaited.onDropped(metric, id, heard.latestUs());
+    }
   }
 
   /** A counter that is sent a fall is a level, which cannot be had from its changes alone. */

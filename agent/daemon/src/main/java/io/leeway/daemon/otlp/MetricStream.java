@@ -323,6 +323,10 @@ final class MetricStream {
     return id.kind();
   }
 
+  long heardAtUs() {
+    return heardAtUs;
+  }
+
   long silenceUs(long nowUs) {
     return nowUs - beganAtUs;
   }

@@ -9,6 +9,7 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.input.AwaitedSenders;
 import io.leeway.daemon.input.PushRounds;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Unknown;
@@ -50,7 +51,9 @@ final class OtlpStreams {
   private final Duration maxAge;
   private final Senders senders;
   private final PushRounds rounds;
-  private final SeriesTable<PointId, Point> points = new SeriesTable<>(Point::bytes);
+  private final SeriesTable<PointId, Point> points =
+      new SeriesTable<>(Point::bytes, point -> onDropped(point.stream));
+  private final AwaitedSenders awaited;
   private final Map<MetricStream.Id, MetricStream> streams = new HashMap<>();
   private @Nullable Feeds feeds;
   private List<String> refusals = List.of();
@@ -67,6 +70,7 @@ final class OtlpStreams {
     this.senders = senders;
     this.staleness = staleness;
     this.maxAge = maxAge;
+    this.awaited = new AwaitedSenders(staleness);
     this.rounds = new PushRounds(staleness);
   }
 
@@ -227,6 +231,7 @@ final class OtlpStreams {
         || SeriesLimits.isBeyondQueries(id.name())
         || (streams.size() >= MAX_STREAMS && !streams.containsKey(id))) {
       points.refuse(id.name(), Unknown.TOO_MANY_SERIES);
+      awaited.onDropped(id.name(), id, arrival.atUs());
       return;
     }
     MetricStream stream = streams.computeIfAbsent(id, first -> newStream(id, origin));
@@ -236,8 +241,13 @@ final class OtlpStreams {
       Unknown problem = take(stream, one, requestTimeNs, arrival);
       if (problem != null) {
         points.refuse(id.name(), problem);
+        onDropped(stream);
       }
     }
+  }
+
+  private void onDropped(MetricStream stream) {
+    awaited.onDropped(stream.name(), stream.id(), stream.heardAtUs());
   }
 
   private MetricStream newStream(MetricStream.Id id, Labels origin) {
@@ -270,8 +280,10 @@ final class OtlpStreams {
     PointId id = new PointId(stream, labels);
     Point point = points.find(stream.name(), id, data.weight(), () -> newPoint(stream, labels));
     if (point == null) {
+      onDropped(stream);
       return null;
     }
+    awaited.onKept(stream.name(), stream.id());
     boolean isSecondInRequest = point.arrivals.requestTimeNs() == requestTimeNs;
     boolean followsRestart = point.arrivals.showsRestart(data);
     boolean followsNoRestart = point.arrivals.showsNoRestart(data);
@@ -315,6 +327,7 @@ final class OtlpStreams {
   private void publishRest(long nowUs) {
     Scrape.Builder scrape = new Scrape.Builder(metric -> false);
     refusals = points.reportRefused(scrape);
+    awaited.report(scrape, nowUs);
     if (lacksARequest(nowUs)) {
       scrape.othersUnknown(whyUnread);
     } else if (rounds.isFirst()) {

@@ -202,6 +202,18 @@ class StatsdSeriesTest {
     assertThat(agent.read("up")).isEqualTo("0.0");
   }
 
+  @Test
+  void aGaugeThatFallsSilentWhileItsMetricIsGivenUpIsUnknownUntilItIsForgotten() {
+    readAfter(0, "depth");
+    send("depth:500|g|#queue:a", "depth:10|g|#queue:b", "depth:1|s");
+    for (int seconds = 5; seconds <= 300; seconds += 5) {
+      send("depth:10|g|#queue:b");
+      assertThat(readAfter(5, "depth")).isIn("MALFORMED", "INPUT_FAILED");
+    }
+    send("depth:10|g|#queue:b");
+    assertThat(readAfter(5, "depth")).isEqualTo("[queue, b]=10.0");
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
       Optional.ofNullable(StatsdLine.parse(line))

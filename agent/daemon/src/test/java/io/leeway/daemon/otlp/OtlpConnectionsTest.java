@@ -64,6 +64,20 @@ class OtlpConnectionsTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
   }
 
+  @Test
+  void aSenderThatFallsSilentWhileItsMetricIsGivenUpIsUnknownUntilItIsForgotten()
+      throws IOException {
+    probe.want(DEPTH);
+    begin(10, "a", gauge(100, "x", 500));
+    pushAfter(1, "b", gauge(100, "x", 10), gauge(100, "x", 11));
+    for (int timeS = 105; timeS <= 395; timeS += 5) {
+      pushAfter(5, "b", gauge(timeS, "x", 10));
+      assertThat(probe.read(DEPTH)).isIn("AMBIGUOUS", "NOT_EVALUATED", "INPUT_FAILED");
+    }
+    pushAfter(5, "b", gauge(400, "x", 10));
+    assertThat(probe.read(DEPTH)).isEqualTo("10.0");
+  }
+
   private String rateAt(int endS, IntUnaryOperator connectionAt) throws IOException {
     ServerExpression rate = rateOf("hits_total", 60);
     probe.want(rate);

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -40,6 +41,7 @@ public final class SeriesTable<K, T> {
 
   private final Map<String, Metric> metrics = new HashMap<>();
   private final ToIntFunction<T> bytesOf;
+  private final Consumer<T> onDropped;
   private long maxBytes = SeriesLimits.INPUT_BYTES;
   private int series;
   private long bytes;
@@ -50,7 +52,13 @@ public final class SeriesTable<K, T> {
 
   /** Makes an empty table, with a function that says about how much memory an entry takes. */
   public SeriesTable(ToIntFunction<T> bytesOf) {
+    this(bytesOf, entry -> {});
+  }
+
+  /** Makes an empty table that also tells of each entry that it drops with its metric. */
+  public SeriesTable(ToIntFunction<T> bytesOf, Consumer<T> onDropped) {
     this.bytesOf = bytesOf;
+    this.onDropped = onDropped;
   }
 
   public synchronized void limitBytes(long most) {
@@ -115,6 +123,9 @@ public final class SeriesTable<K, T> {
     bytes -= dropped == null ? 0 : dropped.bytes;
     if (dropped != null || (refused.size() < MAX_REFUSED && !SeriesLimits.isBeyondQueries(name))) {
       refused.put(name, reason);
+    }
+    if (dropped != null) {
+      dropped.entries.values().forEach(it -> onDropped.accept(it.entry()));
     }
   }
 
