@@ -86,9 +86,7 @@ final class MessyOtlp implements MessyInput {
   public void advanceTo(long nowUs) {
     for (; collectsAtUs <= nowUs; collectsAtUs += periodUs) {
       collect(collectsAtUs);
-      // A metric that is given up keeps nothing of its senders, so twins that stopped would be
-      // gone.
-      collectsAtUs += wild.trapsOneIn(60) && twinSinceUs == Long.MAX_VALUE ? 15_000_000 : 0;
+      collectsAtUs += wild.trapsOneIn(60) ? 15_000_000 : 0;
     }
     while (!underWay.isEmpty() && underWay.element().arrivesAtUs() <= nowUs) {
       Request request = underWay.remove();
