@@ -265,7 +265,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [608](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. *Open for the figures.*. |
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
 | [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
-| [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.*. |
+| [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window, and its replay of series had too few processes. |
 | [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
 | [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |
 | [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
@@ -291,7 +291,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.*. |
-| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections is seldom known. *Open.*. |
+| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. |
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
 | [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
@@ -309,3 +309,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |
+| [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |

@@ -25,3 +25,10 @@ temporality was taken to be cumulative. Each is now unknown (`OtlpSendersTest.aR
 (`OtlpSendersTest.aRequestWithoutABodyHadNoMetric`). Tags that alternate, sampled changes and negative counts held, by reading. The three tests whose inputs were replaced keep every assertion.
 
 **A third attack** found that an empty body still cost every series if its type was JSON. It is now an empty request, as in protobuf, which the same test shows.
+
+**A fourth attack** sent empty and cut requests over a bare socket. A body that was promised and never came is not taken for an empty one. Four other things were wrong, and are mended:
+
+- An empty body that was said to be gzipped still cost every series.
+- A body in an unknown `Content-Encoding` was read as plain, and could pass for protobuf with no metric. It is now a request that cannot be read. `OtlpServerTest` shows both.
+- The tags of Librato, Graphite and SignalFx (`hits#code=200`, `hits;code=200`, `hits[code=200]`) became part of a new name, so `hits` lacked those lines. They now make it unknown.
+- A negative count was accepted if it was packed with a greater one (`hits:5:-3|c`). `aLineThatCannotBeReadSpoilsItsOwnMetricForAWhile` shows both.

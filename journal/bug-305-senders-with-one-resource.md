@@ -4,15 +4,12 @@
 
 **Cause.** Senders were told apart only by their start times, and a gauge need have none.
 
-**Fix.** Where a data point has no start time, `Arrivals` goes by its connection. A return to an older connection shows two senders. A new connection makes the
-metric unknown too, unless the resource has `service.instance.id` or `process.pid`, and even then it is not trusted at once after a connection that was kept.
-Start times that move, as they do beside deltas, show two senders by overlapping. **One case is open.** Two senders that give the same process id or start time, and
-open a new connection for every request, send exactly what one sender could.
-`OtlpSendersTest.workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender` is expected to fail.
+**Fix.** `Arrivals` also goes by connections, except for deltas with start times, which show two senders by overlapping. After a change of connection the metric is unknown until the old one has been silent for `max_silence`.
+A further change in that time is taken to show two senders. The new setting `unique_resources` promises that there are never two, and connections then do not count. One case is open, as the end of this page says.
 
 **Test.** `OtlpSendersTest.forkedWorkersThatKeepTheirConnectionsAreToldApartByThem`, and the three tests after it.
 
-**Cost.** Series without start times are unknown if their sender names no process and does not keep its connection, or if it uses a pool of connections in turn.
+**Cost.** Without that setting, the gauges and cumulative metrics of a sender that keeps no connection, or uses a pool in turn, are never known, and a sender that reconnects loses up to `max_silence`.
 The log says what to set. A callback's total that is reset without a new start is unknown for a while.
 
 **Attack.** Workers that inherit their start time passed for one sender, and so did any two senders of deltas. Connections now tell those
@@ -26,7 +23,14 @@ and their sum was bounded at 10 for 510. Connections now count for every sender,
 (`aNamedSenderThatChangesItsConnectionLosesOneCollection`), and more if it uses a pool in turn, so a Collector should send by one.
 Single senders of the real SDK for Java are bounded as before, and pairs never are.
 
-The review agrees that the rest cannot be mended. Workers that open a connection for every request send, byte for byte, what one process with a shorter period could.
+**A third attack** found that a sender which goes back to an older connection is seldom known, which is [bug 836](bug-836-pool-of-connections.md).
 
-**A third attack** tried honest senders that give their process and their start time, for 120 collections each. One that reconnected for every request was always known, except that each new series of a gauge cost `max_silence`.
-One that reconnected at every second, third or twelfth lost only that collection, and kept its windows (`OtlpConnectionsTest`). One that goes back to an older connection loses far more, which is [bug 836](bug-836-pool-of-connections.md).
+**A fourth** took up workers that open a connection for every request. They send what one such process could, and had been trusted for its sake. Both are now unknown without `unique_resources`
+(`OtlpSendersTest.workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender` and `aSenderThatKeepsNoConnectionIsKnownOnlyIfResourcesAreUnique`). Workers that each sent two collections in turn were bounded at every second one,
+since a change cost only one collection (`OtlpConnectionsTest.workersThatTakeTurnsAtSendingSeveralCollectionsAreNotOneSender`). The exact reference now has such senders, fails at its first seed without the fix, and found [bug 940](bug-940-dropped-senders.md).
+
+## Why the rest cannot be mended
+
+Two workers with one resource and one start time, whose requests a Collector or a proxy passes on by one connection, send byte for byte what one ordinary SDK with half the period sends, on the same socket.
+Any answer that is cautious about them is just as cautious about every healthy sender, so no gauge of OTLP could be bounded by default. OTLP itself requires each series to have a single writer.
+Their counters still show by a total that falls, or by deltas that overlap. `OtlpConnectionsTest.workersThatShareAConnectionAreNotOneSender` is expected to fail.

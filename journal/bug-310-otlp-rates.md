@@ -9,15 +9,14 @@ out is taken to be zero.
 **Fix.** A histogram has restarted only if it starts after its last data point and before its own time. A request counts as a metric's collection only if that
 is about due and the request has a metric which came with it before (`Cadence`). A delta that is left out is awaited, as any series is. Until a late request
 arrives, the agent has heard exactly what it would from a sender whose other series were idle, so it cannot know, and asks for a setting: `whole_collections`
-promises that no collection is split. Totals are unknown for `max_silence` after a collection that lacked a delta, even if later ones are whole. **One case is
-open.** A late part may have a series that the agent does not know, or that has not been sent for `max_silence`. Nothing shows that it exists, and OTLP does not
-mark a collection's end. Holding every collection back would make every answer old, and would still be wrong for a part that came later yet.
+promises that no collection is split. Totals are unknown for `max_silence` after a collection that lacked a delta, even if later ones are whole. Once a part has come late, no delta of that metric is taken for zero for
+`forget_after`, however long it has been idle. One case is open, as the end of this page says.
 
 **Test.** `OtlpSendersTest.aHistogramWhoseStartIsNotKnownAddsOnlyWhatIsNew` and `thePushesOfAnotherPipelineAreNotDeltasOfZero`. Then
-`deltasThatAreStillOnTheirWayAreNotZeros` and `aDeltaMayStillComeAfterTheNextCollection`. `aNewSeriesThatIsStillOnItsWayIsNotLeftOut` is expected to fail.
+`deltasThatAreStillOnTheirWayAreNotZeros` and `aDeltaMayStillComeAfterTheNextCollection`. Last, `OtlpDeltasTest.anIdleDeltaIsNotZeroWhileItsSenderHasLatelyBeenLate`.
 
 **Cost.** An idle delta is unknown, and not zero, once its sender has made a collection far sooner than usual, until it is sent again. Without
-`whole_collections`, a metric of deltas is unknown while any of its series has lately been idle.
+`whole_collections`, a metric of deltas is unknown while any of its series has lately been idle. For `forget_after` after a late part, it is unknown while any is idle.
 
 **Attack.** The exact reference now requires every delta that is sent to count, however late. The real SDK for Java sent deltas every 2 s, with one series that
 rose only every 7 s. That metric was never bounded without `whole_collections`, and was bounded and right at all 45 beats with it. Busy deltas, and cumulative
@@ -25,3 +24,14 @@ metrics, were always bounded without it.
 
 **A second review** agrees that the open case cannot be mended. Until the late part arrives, the agent has heard exactly what a sender without that series would have sent, for which it must answer.
 No wait is long enough for every delay. With default settings, busy deltas stay bounded, also when their SDK starts each at its first event, and deltas that are often idle do not, as the cost says.
+
+## Why the rest cannot be mended
+
+A late part may have a series that the agent has never heard of, or a long idle delta of a sender that has not been late before. OTLP marks no end of a collection, and gives no count of its parts.
+So until that part arrives, the agent has heard byte for byte what a healthy sender without that series sends, at every collection. There are three ways to be cautious, and none leaves such a sender bounded and right:
+
+- To widen for a series that may exist opens an end of every sum, since it may have any value.
+- To hold each collection back for some time gives old values as current ones, and is still wrong for a part that is later yet.
+- To be unknown unless `whole_collections` is set makes all of OTLP unknown by default, and for good behind any Collector that makes batches.
+
+`OtlpSendersTest.aNewSeriesThatIsStillOnItsWayIsNotLeftOut` is expected to fail.

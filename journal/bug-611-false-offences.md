@@ -21,7 +21,15 @@ The round trip is measured by reads of a query, and is still never more than the
 
 **Test.** Each check must notice its forgery in every run: an old query that is warming up, and reads that are slowed.
 
-## Still open
+## The replay of rows as series
 
-`bench --as-series` falls behind on `storm`, by 1.6 s with 10,000 sources, which fails the run. That is the speed of the bench's own fleet, and no answer is wrong. Nothing has been tried yet.
-It has no test that is expected to fail, since one would pass or fail by the machine's speed.
+**How it showed.** `bench --as-series` fell behind on `storm`, by 1.6 s with 10,000 sources and by 6 to 19 s with 60,000, which fails the run. No answer was wrong.
+
+**Cause.** It was the bench's sizing, and not the agent. One thread in each process of the fleet hands over all its rows, and with this option also evaluates them. In a run of 2,000 sources on two cores, that took a median of 18 us for a row,
+and did not grow during the run or in any fault. `Sizing` gave that thread 10,000 rows for each step of 200 ms in the first case, and 12,000 in the second, which is 180 and 216 ms of work, however many cores were idle.
+
+**Fix.** `Sizing` gives such a thread at most 4,000 of those rows, if the machine has the cores: 3 processes for 10,000 sources, and 15 for 60,000.
+
+**Test.** `SizingTest`. The larger runs have not been repeated. The run on two shared cores fell 2.5 s behind while its processes started, for plain lack of cores.
+
+**Cost.** At full size the fleet's heaps may take 10 GB in place of 8.
