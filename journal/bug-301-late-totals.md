@@ -25,14 +25,16 @@ It passed 460 such histories, and failed within seven when any of five fixes of 
 **A second attack** lost and found a total twice. The first whole total had been added to the deltas, so the second was less than their sum, and a true rate of 100 was bounded at 202,000.
 A delta after a gap is now compared with those since the last that may have been a whole total (`OtlpDeltasTest.aTotalIsNotOneStepsDeltaHoweverOftenItIsFoundAgain`).
 At first a delta that equalled the one before was excused, for the sake of rare events. But an idle total that is sent in only one collection each time that it is found gives just such deltas, and 0 was bounded at 200,000.
-The excuse is gone, and the log says to send the metric as cumulative (`anIdleTotalThatIsSentOnceAfterEachRestartIsNoRise`). A sender without start times showed no gap when it restarted, so there a new connection now counts as one
+The excuse is gone (`anIdleTotalThatIsSentOnceAfterEachRestartIsNoRise`). A sender without start times showed no gap when it restarted, so there a new connection now counts as one
 (`aSenderWithoutStartTimesMayHaveRestartedIfItsConnectionIsNew`).
 
-**That costs** a series whose deltas all follow gaps and never fall, as those of rare single events do. Each starts its metric's windows again, until one is less than the last or follows no gap
-(`rareEventsAreRisesOnceTwoHaveComeWithNoGapBetween` and `steadyDeltasThatStartLateAreRisesOnceOneHasBeenLessThanTheLast`, which replace two tests that required the excuse).
+With the real SDK, one series of rare events then kept its whole metric unknown, since each event started the windows again. So such a delta now widens a rise by its own size instead (`Scrape.Builder.doubtLastRise`),
+and only other functions start again (`aRareEventWidensTheRateOfABusyCounterOnlyByItself` and `aDeltaThatMayBeAWholeTotalStartsOtherWindowsAgain`).
+
+**That costs** a series whose deltas all follow gaps and never fall, as those of rare single events do. The lower end of its own rate is zero, until a delta is less than the last or follows no gap.
 
 The review also read the replacement of the exact reference. Its old seeds draw what they drew, and keep their limits. Their reliable sender now promises whole collections, and the new histories do not.
 The old seeds also passed, with their limits, when that promise was taken away.
 
-**A third attack,** by reading, found nothing new. Every delta that the first rule took for a whole total is still taken for one. Honest deltas cannot restart the windows for good unless each follows a gap and is no less than the last,
+**A third attack,** by reading, found nothing new. Every delta that the first rule took for a whole total is still taken for one. Honest deltas cannot be in doubt for good unless each follows a gap and is no less than the last,
 since the sum that they are compared with only grows once one has passed.

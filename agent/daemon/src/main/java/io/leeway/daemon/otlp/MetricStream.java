@@ -153,7 +153,6 @@ final class MetricStream {
   /** Until when the totals may lack a delta that an earlier collection left out. */
   private long mayLackDeltasUntilUs = Long.MIN_VALUE;
 
-  private long possibleWholeTotalAtUs = Long.MIN_VALUE;
   private boolean mustRestartWindows;
 
   /** Since when the sender has seemed to have news that no collection has brought, if it has. */
@@ -248,16 +247,6 @@ final class MetricStream {
   void onRequestLost() {
     showsEveryCounter = false;
     restartWindows();
-  }
-
-  /** Notes a delta that may be a callback's whole total, and so no rise. */
-  void onPossibleWholeTotal(long nowUs) {
-    possibleWholeTotalAtUs = nowUs;
-    restartWindows();
-  }
-
-  boolean hasLatelyHadPossibleWholeTotal(long nowUs) {
-    return possibleWholeTotalAtUs >= nowUs - staleness.maxSilenceUs();
   }
 
   /** Says that the windows lack something which the sender has sent, so that they must refill. */

@@ -162,9 +162,6 @@ final class OtlpStreams {
                 name
                     + " lacks deltas that may be late: send it as cumulative, or see whole_collections")
         .ifPresent(problems::add);
-    firstName(stream -> stream.hasLatelyHadPossibleWholeTotal(nowUs))
-        .map(name -> name + " had a delta that may be a whole total: send it as cumulative")
-        .ifPresent(problems::add);
     firstName(stream -> stream.isOverdue() && stream.kind() != MetricStream.Kind.DELTA)
         .map(name -> name + " lacks series that it had, which are awaited for max_silence")
         .ifPresent(problems::add);
@@ -302,9 +299,6 @@ final class OtlpStreams {
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;
     if (hidesReset || losesSample) {
       stream.restartWindows();
-    }
-    if (isTaken && point.mayBeWholeTotal()) {
-      stream.onPossibleWholeTotal(arrival.atUs());
     }
     boolean isOfTwoTotals = followsNoRestart && point.hasFallen();
     return outcome == Arrivals.Outcome.CONFLICT || isOfTwoTotals

@@ -62,11 +62,16 @@ final class Point {
   private boolean seemsToGoOn;
   private boolean hasFallen;
   private boolean followsGap;
-  private boolean mayBeWholeTotal;
   private boolean isNew = true;
 
   /** The sum of a sum's deltas, from the last that may have been a whole total. */
   private double sinceWholeTotal;
+
+  /**
+   * Whether a sum has had a delta, since it was last collected, that follows a gap and is no less
+   * than those. An SDK that has lost sight of a callback's total sends all of it.
+   */
+  private boolean hasDoubtfulRise;
 
   Point(MetricStream stream, Labels labels, Arrivals arrivals) {
     this.stream = stream;
@@ -83,7 +88,6 @@ final class Point {
     followsGap = afterGap;
     seemsToGoOn = false;
     hasFallen = false;
-    mayBeWholeTotal = false;
     data.update().accept(this);
   }
 
@@ -97,21 +101,15 @@ final class Point {
     return hasFallen;
   }
 
-  /**
-   * Whether the latest data point is a sum's delta that follows a gap, and is no less than all
-   * those since the last such. An SDK that has lost sight of a callback's total sends all of it.
-   */
-  boolean mayBeWholeTotal() {
-    return mayBeWholeTotal;
-  }
-
   void take(NumberDataPoint data) {
     double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
     boolean isRise = number >= 0 && Double.isFinite(number);
     expect((data.hasAsInt() || data.hasAsDouble()) && (isRise || !isOfDeltas()));
     if (isOfDeltas()) {
-      mayBeWholeTotal = followsGap && number > 0 && number >= sinceWholeTotal * (1 - ROUNDING);
+      boolean mayBeWholeTotal =
+          followsGap && number > 0 && number >= sinceWholeTotal * (1 - ROUNDING);
       sinceWholeTotal = mayBeWholeTotal ? number : sinceWholeTotal + number;
+      hasDoubtfulRise |= mayBeWholeTotal;
     }
     put(Part.NUMBER, number);
   }
@@ -194,6 +192,10 @@ final class Point {
   void collect(Scrape.Builder scrape) {
     isNew = false;
     values.forEach((part, value) -> collect(part, value, scrape));
+    if (hasDoubtfulRise) {
+      scrape.doubtLastRise(stream.name());
+      hasDoubtfulRise = false;
+    }
   }
 
   /** A start that equals the data point's own time is not known, and shows no restart. */

@@ -53,7 +53,7 @@ public final class Feed implements AutoCloseable {
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
     evaluator.publish(
-        this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true, null));
+        this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true));
   }
 
   /**
@@ -65,8 +65,7 @@ public final class Feed implements AutoCloseable {
 
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(
-        this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false, null));
+    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false));
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */

@@ -30,6 +30,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
    *
    * @param upperValues the same array, unless each value is only known to be in a range
    * @param residuals by index, what rounding has taken from each total that the agent keeps exactly
+   * @param doubtfulRises the indexes of the totals that may have risen by less than they seem to
+   *     have since the scrape before
    * @param problem why they are not given, though the input may have some
    */
   public record Family(
@@ -37,21 +39,23 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       double[] values,
       double[] upperValues,
       Map<Integer, Range> residuals,
+      Set<Integer> doubtfulRises,
       @Nullable Unknown problem) {
     private static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
 
     public static Family of(List<Labels> series, double[] values) {
-      return new Family(series, values, values, Map.of(), null);
+      return new Family(series, values, values, Map.of(), Set.of(), null);
     }
 
     /** Makes one series without labels, for an input that no window will be taken of. */
     public static Family within(double lo, double hi) {
-      return new Family(List.of(Labels.NONE), new double[] {lo}, new double[] {hi}, Map.of(), null);
+      return new Family(
+          List.of(Labels.NONE), new double[] {lo}, new double[] {hi}, Map.of(), Set.of(), null);
     }
 
     public static Family unknown(Unknown problem) {
-      return new Family(List.of(), new double[0], new double[0], Map.of(), problem);
+      return new Family(List.of(), new double[0], new double[0], Map.of(), Set.of(), problem);
     }
 
     /** Writes one series' value into an array. A range with an open end is unknown. */
@@ -145,6 +149,14 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       return this;
     }
 
+    /** Says that the metric's last total may have risen by any part of what it seems to have. */
+    public void doubtLastRise(String metric) {
+      Gathered family = gathered.get(metric);
+      if (family != null) {
+        family.doubtfulRises.add(family.series.size() - 1);
+      }
+    }
+
     public long maxBytes() {
       return maxBytes;
     }
@@ -190,7 +202,10 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       Map<String, Family> metrics = new HashMap<>(unknown);
       gathered.forEach(
           (name, it) ->
-              metrics.put(name, new Family(it.series, it.values, it.values, it.residuals, null)));
+              metrics.put(
+                  name,
+                  new Family(
+                      it.series, it.values, it.values, it.residuals, it.doubtfulRises, null)));
       return new Scrape(metrics, others, mayBeOld);
     }
 
@@ -222,6 +237,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
   private static final class Gathered {
     final List<Labels> series = new ArrayList<>();
     final Map<Integer, Range> residuals = new HashMap<>();
+    final Set<Integer> doubtfulRises = new HashSet<>();
     double[] values = new double[4];
     long bytes;
 

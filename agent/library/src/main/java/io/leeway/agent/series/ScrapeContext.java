@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import io.leeway.agent.series.FeedConfig.NewCounters;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,14 +13,29 @@ import org.jspecify.annotations.Nullable;
  * @param isWhole false if the scrape is known to lack some series
  * @param residuals what rounding has taken from each selected series, or null if it has taken
  *     nothing
+ * @param hasDoubtfulRise whether a selected series may have risen by less than it seems to have
  */
 record ScrapeContext(
-    long atUs, long doubtUs, NewCounters newCounters, boolean isWhole, @Nullable Values residuals) {
+    long atUs,
+    long doubtUs,
+    NewCounters newCounters,
+    boolean isWhole,
+    @Nullable Values residuals,
+    IntPredicate hasDoubtfulRise) {
+  ScrapeContext(long atUs, long doubtUs, NewCounters newCounters, boolean isWhole) {
+    this(atUs, doubtUs, newCounters, isWhole, null, series -> false);
+  }
+
+  ScrapeContext withDoubtfulRises(IntPredicate isDoubtful) {
+    return new ScrapeContext(atUs, doubtUs, newCounters, isWhole, residuals, isDoubtful);
+  }
+
   ScrapeContext withCountersThatMayBeOld() {
-    return new ScrapeContext(atUs, doubtUs, NewCounters.MAY_BE_OLD, isWhole, residuals);
+    return new ScrapeContext(
+        atUs, doubtUs, NewCounters.MAY_BE_OLD, isWhole, residuals, hasDoubtfulRise);
   }
 
   ScrapeContext withResiduals(Values amounts) {
-    return new ScrapeContext(atUs, doubtUs, newCounters, isWhole, amounts);
+    return new ScrapeContext(atUs, doubtUs, newCounters, isWhole, amounts, hasDoubtfulRise);
   }
 }

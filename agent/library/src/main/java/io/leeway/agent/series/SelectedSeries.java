@@ -69,7 +69,7 @@ final class SelectedSeries {
     }
     long atUs = scrape.atUs();
     Labels[] before = series;
-    boolean restarts = sampled && !continuesAt(atUs);
+    boolean restarts = sampled && (!continuesAt(atUs) || wouldBeMisledBy(family));
     boolean same = !restarts && family.series().equals(offered) && !hasExpired(atUs);
     if (!same) {
       Map<Labels, Integer> selected = selection.select(family.series(), feed.config());
@@ -81,8 +81,7 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
-    sample(
-        family, family.residuals().isEmpty() ? scrape : scrape.withResiduals(residualsOf(family)));
+    sample(family, withDoubtsOf(family, scrape));
     if (series != before) {
       return Change.SERIES;
     }
@@ -136,6 +135,20 @@ final class SelectedSeries {
     long gapUs = atUs - sampledAtUs;
     long longestUs = Math.max(feed.maxAgeUs(), reachUs / LONGEST_GAP_DIVISOR);
     return stages.length == 0 || (gapUs > 0 && gapUs <= longestUs);
+  }
+
+  private boolean wouldBeMisledBy(Family family) {
+    return !family.doubtfulRises().isEmpty()
+        && stages.length > 0
+        && !stages[0].allowsForDoubtfulRises();
+  }
+
+  private ScrapeContext withDoubtsOf(Family family, ScrapeContext scrape) {
+    ScrapeContext rounded =
+        family.residuals().isEmpty() ? scrape : scrape.withResiduals(residualsOf(family));
+    return family.doubtfulRises().isEmpty()
+        ? rounded
+        : rounded.withDoubtfulRises(selected -> family.doubtfulRises().contains(indexes[selected]));
   }
 
   private Change giveUp(Unknown reason) {

@@ -12,6 +12,11 @@ interface Stage {
    */
   @Nullable Unknown apply(Values values, ScrapeContext scrape);
 
+  /** Whether its results allow for a doubtful rise. If not, its history must start again at one. */
+  default boolean allowsForDoubtfulRises() {
+    return false;
+  }
+
   /** Follows a change in the list of series: each has its old index, or -1 if it is new. */
   void rearrange(int[] origins);
 

@@ -72,7 +72,11 @@ final class StepWindow implements Stage {
       if (values.isPresent(i)) {
         double value = values.get(i).lo();
         Range residual = residuals == null ? null : residuals.find(i);
-        addStep(i, value, residual, newSeries);
+        if (scrape.hasDoubtfulRise().test(i)) {
+          add(i, stepFromLast(i, value, residual).hull(ZERO));
+        } else {
+          addStep(i, value, residual, newSeries);
+        }
         if (lastResiduals != null) {
           lastResiduals.set(i, residual);
         }
@@ -88,6 +92,11 @@ final class StepWindow implements Stage {
       writeResults(values, scrape.doubtUs());
     }
     return problem;
+  }
+
+  @Override
+  public boolean allowsForDoubtfulRises() {
+    return isOfCounters;
   }
 
   @Override
