@@ -288,7 +288,7 @@ class OtlpSendersTest extends OtlpFixture {
       pushAfter(5, "a", gauge(timeS, "x", 1));
     }
     pushAfter(5, "a", startedAt(timeS - 3, counter(DELTA, timeS, 1_000_000)));
-    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
+    assertThat(probe.read(rate)).isEqualTo("0.0..200000.0");
     pushAfter(5, "a", startedAt(timeS, counter(DELTA, timeS + 5, 500)));
     assertThat(probe.read(rate)).isEqualTo("100.0");
   }
