@@ -22,7 +22,8 @@ class SaltedKeysTest {
 
   @Test
   void aKeyKeepsItsSaltInItsFile() {
-    assertThat(KeyRing.parse(own.get().text())).isEqualTo(own.get());
+    KeyRing keys = zone.forSource("s", 7);
+    assertThat(KeyRing.parse(keys.text())).isEqualTo(keys);
   }
 
   @Test
