@@ -17,3 +17,6 @@ And the budget counted a query's members as it was put, although one that has co
 **Still open.** An answer that a sharp reading keeps too wide is still probed, as `FutileProbesTest` shows. A replay of `--planet --profile white_noise` with 60,000 sources, 70 s and `--clock-error 1ms` had reports of 10.00%, and was 84.3% bounded.
 We tried to stop whenever `ProbePlanner.isBeyondProbes` holds. With 12,000 sources that took reports from 5.95% to 5.85%, and the bounded share from 88.78% to 88.76%. We did not keep it: a term's target is that of its strictest query,
 so a hopeless query would stop the probes that a looser one needs. The target must carry the loosest width too, and only the owner of the reading's zone knows that probes are futile.
+
+A second attempt gave each target the loosest width that any of its queries could use, and a coordinator whose own sharp readings passed that width sent no probe. The test still failed, with three probes:
+a coordinator sees only its own zones' readings, and the term's home sees only the width of each partial. So every partial would have to say how much of its width is sharp, which each owner would work out for each term at each beat.
