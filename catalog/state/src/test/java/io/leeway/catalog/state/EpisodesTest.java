@@ -124,6 +124,21 @@ class EpisodesTest {
         .isEqualTo(overflow.endedAt(200).omittingExcused());
   }
 
+  @Test
+  void anOverflowStandsForEveryGroupOnceItsMembersAreDividedOtherwise() {
+    OverflowScope scope = OverflowScope.NONE.dividedBy(List.of("site"));
+    scope.open().set(scope.slotOf(Map.of("site", "ams")));
+    Episode overflow = Episode.after(null, new TreeMap<>(), 100, Map.of());
+    Episodes.OfQuery recorded =
+        new Episodes.OfQuery(new TreeMap<>(), new TreeMap<>(), overflow, scope);
+    Query bySite = Query.parse("max(load) by (site) > 9");
+    Query byRack = Query.parse("max(load) by (rack) > 9");
+
+    assertThat(recorded.overflowOf(bySite, Map.of("site", "ams"))).isEqualTo(overflow);
+    assertThat(recorded.overflowOf(bySite, Map.of("site", "fra"))).isNull();
+    assertThat(recorded.overflowOf(byRack, Map.of("rack", "r1"))).isEqualTo(overflow);
+  }
+
   private void recordOverflow(String id, Episode overflow) {
     StandingQuery query = Objects.requireNonNull(catalog.queries().get(id));
     BitSet open = new BitSet();
