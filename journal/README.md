@@ -291,7 +291,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.*. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
-| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow can outlast its incident for good. *Open.*. |
 | [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. |
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
