@@ -23,6 +23,7 @@ public final class Feed implements AutoCloseable {
   private boolean closed;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
+  private volatile boolean hasLeftOutNames;
   private long readAtUs;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
@@ -84,11 +85,16 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  /** Returns whether the input has a metric that it has not had before. */
+  /** Returns whether the input may have a metric that it has not had before. */
   boolean onRead(Scrape scrape, boolean isWhole, long nowUs) {
     failed = !isWhole;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
+    boolean beginsToLeaveOut =
+        !hasLeftOutNames && scrape.others().problem() == Unknown.TOO_MANY_SERIES;
+    if (beginsToLeaveOut) {
+      hasLeftOutNames = true;
+    }
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
       Set<String> all = new HashSet<>(metrics);
       all.addAll(scrape.metrics().keySet());
@@ -98,7 +104,7 @@ public final class Feed implements AutoCloseable {
       metrics = Set.copyOf(all);
       return true;
     }
-    return false;
+    return beginsToLeaveOut;
   }
 
   /** An input that fails before it has shown any metric may have any. */
@@ -122,7 +128,8 @@ public final class Feed implements AutoCloseable {
 
   /** Whether the input has had the metric, or more metrics than are remembered. */
   boolean mayHaveHad(String metric) {
-    return config.mayHave().test(metric) && (hasHadTooManyMetrics || hasHad(metric));
+    return config.mayHave().test(metric)
+        && (hasHadTooManyMetrics || hasLeftOutNames || hasHad(metric));
   }
 
   boolean hasHad(String metric) {
