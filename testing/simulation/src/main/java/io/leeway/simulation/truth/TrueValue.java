@@ -59,9 +59,7 @@ public final class TrueValue {
   }
 
   public static Stream<Member> members(Term term, Roster roster) {
-    String metric = term.metricOfMembers();
-    return once(
-        described(term, roster).filter(member -> metric == null || hasMetric(member, metric)));
+    return once(withMetric(term, roster));
   }
 
   /** The sources that a term's labels select, whether they have its metric or not. */
@@ -77,6 +75,11 @@ public final class TrueValue {
     return descriptions.filter(member -> ids.add(member.id()));
   }
 
+  private static Stream<Member> withMetric(Term term, Roster roster) {
+    String metric = term.metricOfMembers();
+    return described(term, roster).filter(member -> metric == null || hasMetric(member, metric));
+  }
+
   private static Stream<Member> described(Term term, Roster roster) {
     return roster.zones().stream()
         .flatMap(
@@ -90,7 +93,7 @@ public final class TrueValue {
   public static Set<Map<String, String>> groups(Query query, Roster roster) {
     List<String> by = query.expression().by();
     return query.expression().terms().stream()
-        .flatMap(term -> described(term, roster))
+        .flatMap(term -> withMetric(term, roster))
         .map(member -> by.stream().collect(Collectors.toMap(name -> name, member::label)))
         .collect(Collectors.toSet());
   }
