@@ -12,10 +12,17 @@
 `ManyKeysTest.theQuantilesOfFourHundredHistogramsAreBounded` and `sixHundredHistogramsThatEveryZoneHasAreBoundedAsTheirQuantilesMove` failed before. `HistogramQuantileTest.cellsThatAreMadeOfMergedCellsAddUpToo`
 tries the merging, and passed a million cases.
 
-**Cost.** Such a summary is worked out again at each merge. It is still limited to 200 KB, so the more histograms it has, the closer each one's zones must be. With 600 of them, zones that are a bucket apart are bounded.
-Beyond that limit the answer is open, and never wrong.
+**Cost.** Such a summary is worked out again at each merge. It is still limited to 200 KB, and each histogram needs four cells. That is about 900 histograms with labels of 20 characters.
+Beyond that limit the answer is open with `too_many_groups`, and never wrong.
 
 **The attack.** A review held 400 and 500 histograms in three zones against quantiles worked out by hand, for 16 beats of noisy counts in which the quantiles jumped and some histograms emptied. No interval was wrong.
 
-**What is open.** Where the zones agreed, every histogram with observations was bounded. But 72 of 400 whose zones were nine or ten buckets apart never were, nor any of 500 whose zones were each three apart.
-`ManyKeysTest.fourHundredHistogramsAreBoundedAlthoughTheirZonesAreFarApart` shows it, and is expected to fail. Each zone keeps the buckets near its own quantile, and a fix needs a window for each histogram in the plan.
+**Zones that are far apart.** That review also found that 72 of 400 histograms whose zones were nine or ten buckets apart were never bounded. Each zone kept the buckets near its own quantile, and hid those that the others had kept.
+Such a histogram now gets a window of its own in the plan (`HistogramCells.windowsFor`), and every zone keeps the buckets around that. The sum then shows the quantile, or on which side it lies, and the next plan moves the window that way.
+A window needs no new field, since it is among the keys that a listing wants. A relay of version 5 ignores it. The cells are made as before, so any window gives a true answer.
+
+Three tests in `ManyKeysTest` show it: `fourHundredHistogramsAreBoundedAlthoughTheirZonesAreFarApart`, `theQuantilesOfZonesThatAreFarApartAreFoundAndFollowed`, in which the quantiles jump and a coordinator dies, and
+`noisyExponentialHistogramsOfZonesThatAreFarApartStayBounded`. The last two hold every interval against the truth.
+
+The cost is time. A window moves by one to five buckets a beat, so such a query is widened at first, and after a quantile jumps further than the buckets that are kept. In those tests that lasted from 2 to 12 beats.
+A first attempt dropped every window as soon as the answer was bounded, because cells that a merge had made again were not seen to leave buckets out.

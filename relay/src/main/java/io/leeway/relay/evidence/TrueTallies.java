@@ -73,7 +73,7 @@ public final class TrueTallies {
       combiner = new Combiner(subject.combination());
       KeyedSummary cells =
           HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size());
-      combiner.add(HistogramCells.fit(cells, labels, q));
+      combiner.add(HistogramCells.fit(cells, labels, q, listing.wanted()));
       listing = Listing.ALL;
     }
 

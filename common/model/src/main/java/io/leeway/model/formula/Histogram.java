@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A histogram, as one quantile sees it. The <i>remainder</i> at an edge is the quantile's rank less
@@ -125,9 +126,34 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
 
   /** Returns the edges of the quantile's bucket and of so many more on each side. */
   Range bucketsAround(int margin) {
-    Bucket first = buckets.get(Math.max(0, lowestBucket() - margin));
-    Bucket last = buckets.get(Math.min(buckets.size() - 1, highestBucket() + margin));
-    return first.span().hull(last.span());
+    return edgesOf(lowestBucket() - margin, highestBucket() + margin);
+  }
+
+  /**
+   * Returns the edges of the buckets that reach into a window, or else of the next, and of so many
+   * more on each side.
+   */
+  Range bucketsAround(Range window, int margin) {
+    int first = 0;
+    while (first < buckets.size() - 1 && buckets.get(first).span().hi() <= window.lo()) {
+      first++;
+    }
+    int last = first;
+    while (last < buckets.size() - 1 && buckets.get(last + 1).span().lo() < window.hi()) {
+      last++;
+    }
+    return edgesOf(first - margin, last + margin);
+  }
+
+  /** Returns whether the quantile may be among the buckets that were left out at either end. */
+  boolean hidesQuantile() {
+    return Stream.of(buckets.get(lowestBucket()), buckets.get(highestBucket()))
+        .anyMatch(bucket -> bucket.isUnknown() && bucket.span().isOpen());
+  }
+
+  private Range edgesOf(int first, int last) {
+    Range lowest = buckets.get(Math.max(0, first)).span();
+    return lowest.hull(buckets.get(Math.min(buckets.size() - 1, last)).span());
   }
 
   /**

@@ -7,14 +7,18 @@ import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a {@link Histogram} into cells that can be added up key by key, and their sum back into a
@@ -44,6 +48,11 @@ public final class HistogramCells {
      */
     static Cell covering(double lo, double hi) {
       return new Cell(Bucket.unknown(new Range(lo, hi)), hi);
+    }
+
+    /** Returns whether it stands for buckets that were left out, here or before a merge. */
+    boolean isCovering() {
+      return bucket.isUnknown() && bucket.span().isOpen() && !bucket.span().equals(BEFORE_ALL);
     }
 
     String text() {
@@ -117,8 +126,12 @@ public final class HistogramCells {
    * Returns the same cells if one summary can list them. Otherwise each histogram keeps only as
    * many buckets around its own quantile as there is room for, since a cell that was cut would
    * leave every quantile open.
+   *
+   * @param windows from {@link #windowsFor}. A histogram that has one keeps the buckets around it
+   *     instead
    */
-  public static KeyedSummary fit(KeyedSummary cells, List<String> labels, double q) {
+  public static KeyedSummary fit(
+      KeyedSummary cells, List<String> labels, double q, Set<Key> windows) {
     if (cells.unlisted() != null || KeyedSummary.canList(cells.listed())) {
       return cells;
     }
@@ -134,12 +147,14 @@ public final class HistogramCells {
     } catch (WorkMeter.Overrun e) {
       return cells;
     }
+    Map<Key, Range> planned = windowsByHistogram(windows, labels);
     for (int margin = WIDEST_MARGIN; margin >= 0; margin--) {
       List<KeyedValue> fewer = new ArrayList<>();
       for (Map.Entry<Key, List<KeyedValue>> part : parts.entrySet()) {
         Histogram histogram = histograms.get(part.getKey());
         if (histogram != null) {
-          fewer.addAll(nearQuantile(histogram, margin, part.getValue(), index));
+          Range window = planned.get(part.getKey());
+          fewer.addAll(nearQuantile(histogram, window, margin, part.getValue(), index));
         }
       }
       if (KeyedSummary.canList(fewer)) {
@@ -149,9 +164,12 @@ public final class HistogramCells {
     return cells;
   }
 
-  /** Replaces one histogram's cells with those of so many buckets on each side of its quantile. */
+  /**
+   * Replaces one histogram's cells with those of so many buckets on each side of its window, or
+   * else of its quantile.
+   */
   private static List<KeyedValue> nearQuantile(
-      Histogram histogram, int margin, List<KeyedValue> cells, int index) {
+      Histogram histogram, @Nullable Range window, int margin, List<KeyedValue> cells, int index) {
     // Unknown buckets would not show whether it is classic.
     if (histogram.isDefined() != Truth.TRUE
         || histogram.buckets().stream().allMatch(Bucket::isUnknown)) {
@@ -160,7 +178,11 @@ public final class HistogramCells {
     int surely = cells.stream().mapToInt(KeyedValue::surely).max().orElse(0);
     int possibly = cells.stream().mapToInt(KeyedValue::possibly).max().orElse(0);
     List<KeyedValue> near = new ArrayList<>();
-    of(histogram, histogram.bucketsAround(margin))
+    of(
+            histogram,
+            window == null
+                ? histogram.bucketsAround(margin)
+                : histogram.bucketsAround(window, margin))
         .forEach(
             (text, value) ->
                 near.add(
@@ -196,6 +218,80 @@ public final class HistogramCells {
       return Range.ALL;
     }
     return reaches.stream().reduce(Range::hull).orElse(Range.ALL);
+  }
+
+  /**
+   * Returns windows for the histograms whose zones have {@linkplain #fit kept} different buckets,
+   * and so have hidden the quantile. Each is a key with a range in place of its bucket. It moves
+   * towards the quantile at each call, and then follows it for as long as any buckets are left out.
+   * Any windows give true answers.
+   *
+   * @param cells the sum over all zones
+   * @param held the result of the last call
+   */
+  public static Set<Key> windowsFor(
+      KeyedSummary cells, List<String> labels, double q, Set<Key> held) {
+    int index = labels.indexOf(HistogramQuantile.bucketLabel(labels));
+    Map<Key, Range> before = windowsByHistogram(held, labels);
+    Set<Key> windows = new TreeSet<>();
+    WorkMeter meter = new WorkMeter(MAX_PLANNING_STEPS);
+    try {
+      for (Map.Entry<Key, Map<String, Sample>> one : byHistogram(cells, labels).entrySet()) {
+        Range next =
+            cells.unlisted() == null
+                ? nextWindow(q, one.getValue(), before.containsKey(one.getKey()), meter)
+                : middleBucket(one.getValue().keySet());
+        if (next != null) {
+          windows.add(one.getKey().with(index, Cell.covering(next.lo(), next.hi()).text()));
+        }
+      }
+    } catch (WorkMeter.Overrun e) {
+      return held;
+    }
+    return windows;
+  }
+
+  /** Returns null if a histogram needs no window. */
+  private static @Nullable Range nextWindow(
+      double q, Map<String, Sample> sums, boolean hadOne, WorkMeter meter) {
+    if (sums.keySet().stream().map(Cell::parse).noneMatch(Cell::isCovering)) {
+      return null;
+    }
+    sums.replaceAll((cell, sum) -> sum.atMiddle());
+    Histogram histogram = add(q, sums, meter);
+    Range bucket = histogram.bucket();
+    if (!hadOne && !histogram.hidesQuantile()) {
+      return null;
+    } else if (bucket.equals(Range.ALL)) {
+      return middleBucket(sums.keySet());
+    } else if (bucket.hi() == INFINITY) {
+      return new Range(bucket.lo(), Math.nextUp(bucket.lo()));
+    }
+    return bucket.isOpen() ? new Range(Math.nextDown(bucket.hi()), bucket.hi()) : bucket;
+  }
+
+  /** Returns the middle one of the buckets that some zone has kept, or null if there are none. */
+  private static @Nullable Range middleBucket(Set<String> cells) {
+    List<Range> spans =
+        cells.stream()
+            .map(text -> Cell.parse(text).bucket().span())
+            .filter(span -> !span.isOpen())
+            .sorted(Comparator.comparingDouble(Range::hi).thenComparingDouble(Range::lo))
+            .toList();
+    return spans.isEmpty() ? null : spans.get(spans.size() / 2);
+  }
+
+  /** Terms that share a subject may each have a window for one histogram. */
+  private static Map<Key, Range> windowsByHistogram(Set<Key> windows, List<String> labels) {
+    int index = labels.indexOf(HistogramQuantile.bucketLabel(labels));
+    Map<Key, Range> ranges = new HashMap<>();
+    for (Key window : windows) {
+      if (index >= 0 && window.values().size() == labels.size()) {
+        Range span = Cell.parse(window.values().get(index)).bucket().span();
+        ranges.merge(window.with(index, ""), span, Range::hull);
+      }
+    }
+    return ranges;
   }
 
   /** Returns a key that all the cells of one histogram share. */

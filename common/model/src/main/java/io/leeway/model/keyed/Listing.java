@@ -14,7 +14,8 @@ import java.util.TreeSet;
  * Which keys a summary is to list. The others are bounded together, so any choice is sound.
  *
  * @param leaders how many of the highest to list, or of the lowest for a min
- * @param wanted these are listed besides, even if no server has them
+ * @param wanted these are listed besides, even if no server has them. For a term of histograms,
+ *     they are the windows of some of those instead
  * @param window any other key is listed only if its value reaches into this range. A {@link
  *     Distribution} tells apart only the values that do
  * @param limits a distribution's first and last bins end here, unless a value is further out

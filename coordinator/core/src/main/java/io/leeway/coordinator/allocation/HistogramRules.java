@@ -1,5 +1,7 @@
 package io.leeway.coordinator.allocation;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Slack;
@@ -76,21 +78,28 @@ final class HistogramRules {
             key -> allowed.getOrDefault(key, HalfWidth.NONE).amount());
     // Without any slack a window would only cause probes.
     boolean hasSlack = allowed.values().stream().anyMatch(width -> width.amount() > 0);
-    Listing listing = hasSlack ? listingAround(needed) : Listing.ALL;
+    Listing held = requireNonNullElse(term.statistics().listing(), Listing.ALL);
+    Range window = hasSlack ? windowAround(needed, held.window()) : Range.ALL;
+    Listing listing = Listing.of(Integer.MAX_VALUE, windowsOfEach(latest, held), window);
     term.statistics().onListingChosen(listing);
     subjects.forEach(subject -> subject.require(term, ruleOf(subject, allowed, listing)));
   }
 
-  private Listing listingAround(Range needed) {
-    Listing held = term.statistics().listing();
+  /** Buckets that only the common window has hidden are no sign that zones are short of room. */
+  private Set<Key> windowsOfEach(KeyedSummary latest, Listing held) {
+    boolean mayLackRoom =
+        held.window().equals(Range.ALL) || !held.wanted().isEmpty() || latest.unlisted() != null;
+    return mayLackRoom
+        ? HistogramCells.windowsFor(latest, term.term().keys(), q, held.wanted())
+        : Set.of();
+  }
+
+  private static Range windowAround(Range needed, Range held) {
     if (needed.isOpen()) {
-      return Listing.ALL;
-    } else if (held != null
-        && held.window().contains(needed)
-        && widened(needed, LARGEST_MARGIN).contains(held.window())) {
-      return held;
+      return Range.ALL;
     }
-    return Listing.of(Integer.MAX_VALUE, Set.of(), widened(needed, MARGIN));
+    boolean isKept = held.contains(needed) && widened(needed, LARGEST_MARGIN).contains(held);
+    return isKept ? held : widened(needed, MARGIN);
   }
 
   /** A rule names only the cells of the looser histograms, so with one histogram it names none. */

@@ -73,10 +73,12 @@ public record TermSummary(
     }
 
     public TermSummary build(Term term, Listing listing) {
-      KeyedSummary values = combiner.summary(listing);
+      // The keys that a listing wants of histograms are their windows.
+      KeyedSummary values = combiner.summary(term.isOfHistogram() ? Listing.ALL : listing);
       if (values.unlisted() != null && term.reduction() instanceof HistogramSum sum) {
         values =
-            HistogramCells.fit(combiner.uncut(), term.keys(), sum.q()).cut(listing, combination);
+            HistogramCells.fit(combiner.uncut(), term.keys(), sum.q(), listing.wanted())
+                .cut(Listing.ALL, combination);
       }
       return new TermSummary(reporting, combination, values, peak, isSharp, List.copyOf(absences));
     }

@@ -115,7 +115,7 @@ public final class ProbePlanner {
     Listing listing = listingFor(term, pass, width);
     // A histogram's window is of its buckets, which only relays have.
     Listing ownListing = listing.equals(Listing.NAMED) ? term.listing() : listing;
-    own.onProbed(term, term.term().isOfHistogram() ? Listing.ALL : ownListing, nowUs);
+    own.onProbed(term, term.term().isOfHistogram() ? term.listing() : ownListing, nowUs);
     for (Prober.Part part : new Prober(term, own, pass.target()).choose(width)) {
       ask(part.session(), part.tally().subject(), besideEarlier(listing, term, part));
     }
@@ -134,7 +134,7 @@ public final class ProbePlanner {
       return Listing.ofBins(window, Range.ALL, Distribution.bitsFor(window, width, members));
     } else if (term.term().isOfHistogram()) {
       return width == 0
-          ? Listing.ALL
+          ? term.listing()
           : Objects.requireNonNullElse(term.statistics().listing(), Listing.ALL);
     }
     if (!term.isCoarse()) {

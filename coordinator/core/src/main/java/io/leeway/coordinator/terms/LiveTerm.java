@@ -82,6 +82,9 @@ public final class LiveTerm extends ResolvedTerm {
   /** Returns the keys that this coordinator's summary is to list, unless the term is probed. */
   public Listing listing() {
     Listing planned = statistics.listing();
+    if (planned != null && term().isOfHistogram()) {
+      return Listing.of(Integer.MAX_VALUE, planned.wanted(), Range.ALL);
+    }
     return planned != null && isCoarse() ? planned : firstListing();
   }
 

@@ -1,8 +1,10 @@
 package io.leeway.simulation.scenario;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.instrument.Buckets;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.coordinator.answer.AlertState;
@@ -11,6 +13,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets that have more keys than one summary can list. */
 class ManyKeysTest {
@@ -193,7 +195,6 @@ class ManyKeysTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 508: a summary has no room for the buckets between two zones' quantiles")
   void fourHundredHistogramsAreBoundedAlthoughTheirZonesAreFarApart() {
     for (int server = 0; server < 24; server++) {
       int busiest = server < 12 ? 1 : 10;
@@ -210,6 +211,102 @@ class ManyKeysTest {
     fleet.runBeats(4);
 
     assertThat(fleet.latest("p90").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  /** Long labels make few histograms as large as 400 to 900 ordinary ones. */
+  @ParameterizedTest(name = "{0} histograms, {1} coordinators")
+  @CsvSource({"100, 1", "60, 3"})
+  void theQuantilesOfZonesThatAreFarApartAreFoundAndFollowed(int routes, int coordinators) {
+    ExporterFleet cluster = new ExporterFleet(coordinators);
+    int perZone = 30;
+    List<SourceHost> hosts =
+        IntStream.range(0, 3 * perZone)
+            .mapToObj(n -> cluster.addServer("s" + n, "site" + n / perZone))
+            .toList();
+    cluster.put("p50", "histogram_quantile(0.5, sum by (le, route) (latency_bucket)) within 5%");
+
+    // Each zone has its own busiest bucket, and the median is in that of the heavy zone.
+    int[] busiest = {1, 5, 10};
+    for (int turn = 0; turn < 2; turn++) {
+      if (turn == 1 && coordinators > 1) {
+        cluster.world.coordinators().get(1).kill();
+        cluster.runBeats(4);
+      }
+      for (int server = 0; server < hosts.size(); server++) {
+        int zone = server / perZone;
+        Scrape.Builder page = new Scrape.Builder(name -> true);
+        for (int route = server % perZone; route < routes; route += perZone) {
+          int weight = (route + turn) % 3 == zone ? 1000 : 100;
+          for (int edge = 0; edge < EDGES.size(); edge++) {
+            Labels labels =
+                Labels.of("le", EDGES.get(edge), "route", "r".repeat(400) + "-" + route);
+            page.add("latency_bucket", labels, edge < busiest[zone] ? 0 : weight);
+          }
+        }
+        cluster.show(hosts.get(server), page.build());
+      }
+      List<Answer> answers = cluster.answers("p50", 14);
+      for (Answer answer : answers) {
+        for (Answer.Group group : answer.groups()) {
+          int route =
+              Integer.parseInt(requireNonNull(group.labels().get("route")).split("-", -1)[1]);
+          int heavy = (route + turn) % 3;
+          double lo = Double.parseDouble(EDGES.get(busiest[heavy] - 1));
+          double hi = Double.parseDouble(EDGES.get(busiest[heavy]));
+          double median = lo + (hi - lo) * (600 - 100 * heavy) / 1000;
+          Range range = requireNonNullElse(group.result().range(), Range.ALL);
+          assertThat(median).isBetween(range.lo() - 1e-12, range.hi() + 1e-12);
+        }
+      }
+      assertThat(answers.subList(11, 14)).extracting(Answer::status).containsOnly(Status.BOUNDED);
+      assertThat(cluster.latest("p50").groups()).hasSize(routes);
+    }
+  }
+
+  @Test
+  void noisyExponentialHistogramsOfZonesThatAreFarApartStayBounded() {
+    ExporterFleet cluster = new ExporterFleet(3);
+    List<SourceHost> hosts =
+        IntStream.range(0, 45).mapToObj(n -> cluster.addServer("s" + n, "site" + n / 15)).toList();
+    cluster.put("p90", "histogram_quantile(0.9, sum by (route) (latency)) within 5%");
+    Random random = new Random(1);
+
+    for (int beat = 0; beat < 20; beat++) {
+      double[][] counts = new double[45][100];
+      for (int server = 0; server < hosts.size(); server++) {
+        Scrape.Builder page = new Scrape.Builder(name -> true);
+        for (int route = server % 15; route < counts.length; route += 15) {
+          int first = 30 * (server / 15);
+          for (int bucket = first; bucket < first + 40; bucket++) {
+            double count = (route % 3 == server / 15 ? 10_000 : 100) + random.nextInt(50);
+            String span = Buckets.positive(Buckets.SCALE, bucket);
+            page.add(
+                "latency",
+                Labels.of("bucket", span, "route", "r".repeat(100) + "-" + route),
+                count);
+            counts[route][bucket] += count;
+          }
+        }
+        cluster.show(hosts.get(server), page.build());
+      }
+      Answer answer = cluster.answers("p90", 1).get(0);
+
+      for (Answer.Group group : answer.groups()) {
+        int route = Integer.parseInt(requireNonNull(group.labels().get("route")).split("-", -1)[1]);
+        Range range = requireNonNullElse(group.result().range(), Range.ALL);
+        assertThat(ninthDecileOf(counts[route])).isBetween(range.lo() - 1e-9, range.hi() + 1e-9);
+      }
+      assertThat(beat < 16 || answer.status() == Status.BOUNDED).isTrue();
+    }
+  }
+
+  private static double ninthDecileOf(double[] counts) {
+    double rank = 0.9 * Arrays.stream(counts).sum();
+    int bucket = 0;
+    while (rank > counts[bucket]) {
+      rank -= counts[bucket++];
+    }
+    return Math.pow(2, (bucket + rank / counts[bucket]) / 8);
   }
 
   private static void assertBounded(Answer answer, double truth) {
