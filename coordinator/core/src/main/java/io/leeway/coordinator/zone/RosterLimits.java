@@ -11,6 +11,7 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -91,9 +92,15 @@ final class RosterLimits {
     return zone.size() * MAX_MEMBER_BYTES > bytes && bytesOf(zone) > bytes;
   }
 
+  /** The largest zone is left out, so that no one zone can make the roster crowded. */
   private long bytesOf(Roster roster) {
     return bytesByRoster.computeIfAbsent(
-        roster, first -> roster.zones().stream().mapToLong(this::bytesOf).sum());
+        roster,
+        first -> {
+          LongSummaryStatistics zones =
+              roster.zones().stream().mapToLong(this::bytesOf).summaryStatistics();
+          return zones.getSum() - zones.getMax();
+        });
   }
 
   private long bytesOf(Zone zone) {

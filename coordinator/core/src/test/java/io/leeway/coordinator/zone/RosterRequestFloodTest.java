@@ -115,6 +115,22 @@ class RosterRequestFloodTest {
   }
 
   @Test
+  void oneZoneCannotCrowdTheRoster() {
+    replica.submit("", new Command.Announce("c", "c:1", "c:2"), outcome -> {});
+    replica.submit("", new Command.DeclareHeap("c", 24 << 20), outcome -> {});
+    for (String zone : List.of("greedy", "honest")) {
+      for (int from = 0; from < (zone.equals("greedy") ? 1_000 : 400); from += 50) {
+        List<Member> joining =
+            IntStream.range(from, from + 50).mapToObj(n -> heavy(zone + n, zone + n)).toList();
+        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
+        applyAllEntries();
+      }
+    }
+
+    assertThat(replica.catalog().rosters().latest().zones().get(1).size()).isEqualTo(400);
+  }
+
+  @Test
   void aSourceThatAppliesAgainIsProposedOnce() {
     for (int repeat = 0; repeat < 5; repeat++) {
       rosterUpdater.onApplications("z", applications("s", 100, new TreeMap<>()), at(0));
