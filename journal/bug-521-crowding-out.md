@@ -19,8 +19,12 @@ The command line spells out control characters (`TerminalText`).
 No rule that looks only at present costs can do the same for large queries. Let a query over server a and one over server b be one step over the share together. That state is reached when a has grown, and also when b has,
 and each time the other's query must stay. So the coordinators would have to agree on who grew last, through the catalog. That has not been tried.
 
-**What is left.** One server's keys can still stop the larger queries of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). A token can also use up a relay's budget for series
-(`RelayMemoryTest.aTokensQueriesLeaveRoomAtARelayForAnothers`). A relay does not know whose a subject is. Plans could tell it, for its cells, but a report and its dictionary hold every token's series together, so agents would have to share them out too.
-That has not been tried.
+**A relay's budget.** One token's many terms of series took a relay's room for keys from another's newer term of the same size, since each term had an equal share. A plan now numbers the token that each subject is charged to (protocol version 6).
+The keys that a relay combines, and those that a digest lists, are divided among tokens first (`FairShare.byToken`). `RelayMemoryTest.aTokensQueriesLeaveRoomAtARelayForAnothers` failed before.
+It costs a byte for each subject in a plan. A subject that two tokens need is charged to the one that needed it first.
+
+**What is left.** One server's keys can still stop the larger queries of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). A token can also fill a server's report,
+which drops its largest expressions whoever needs them (`RelayMemoryTest.aTokensQueriesLeaveRoomInAReportForAnothers`), and so a relay's room for reports. Orders would have to tell agents whose each expression is, and a relay would have to
+tell them how much room it has. That has not been tried.
 
 [SECURITY.md](../SECURITY.md#what-is-not-defended) lists other ways, which cost time, traffic or history and have no tests: the rate of requests and handshakes with no token, one long search, the shared history, and a zone that is made to resend.

@@ -1,5 +1,11 @@
 package io.leeway.relay.evidence;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 
 /** Divides a total among some demands so that only the largest are cut. */
@@ -25,5 +31,26 @@ final class FairShare {
       left -= rising[served++];
     }
     return left / (rising.length - served);
+  }
+
+  /**
+   * Divides a total among tokens first, and then each token's part among its demands, so that a
+   * token gains nothing by making many. Returns the limit on each token's demands.
+   */
+  static Int2IntMap byToken(int[] demands, int[] tokens, int total) {
+    Int2ObjectMap<IntList> grouped = new Int2ObjectOpenHashMap<>();
+    for (int index = 0; index < demands.length; index++) {
+      grouped.computeIfAbsent(tokens[index], first -> new IntArrayList()).add(demands[index]);
+    }
+    int part = of(grouped.values().stream().mapToInt(FairShare::sumOf).toArray(), total);
+    Int2IntMap limits = new Int2IntOpenHashMap();
+    for (int token : grouped.keySet().toIntArray()) {
+      limits.put(token, part == UNLIMITED ? UNLIMITED : of(grouped.get(token).toIntArray(), part));
+    }
+    return limits;
+  }
+
+  private static int sumOf(IntList demands) {
+    return (int) Math.min(Integer.MAX_VALUE, demands.intStream().asLongStream().sum());
   }
 }

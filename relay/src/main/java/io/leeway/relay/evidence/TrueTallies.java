@@ -17,6 +17,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -109,7 +110,11 @@ public final class TrueTallies {
   private final OutlierFinder outliers;
   private final BitSet present;
   private final @Nullable Running[] bySubject;
-  private final int mostWeight;
+
+  /** By token, how much each of its subjects may list. */
+  private final Int2IntMap mostWeights;
+
+  private final boolean hasRoomForAll;
   private final Layout layout;
   private final ZoneBudget budget;
   private final int presentCount;
@@ -152,14 +157,17 @@ public final class TrueTallies {
     SubjectsBySource subjects = indexSubjects();
     present.stream().forEach(source -> addSource(source, subjects.of(source)));
     numbers().stream().forEach(this::finish);
-    this.mostWeight =
-        FairShare.of(
-            Arrays.stream(bySubject)
-                .mapToInt(one -> one == null ? 0 : one.combiner.weight(one.listing))
-                .toArray(),
-            MAX_WEIGHT);
-    numbers().stream()
-        .forEach(number -> requireNonNull(bySubject[number]).combiner.fitBins(mostWeight));
+    int[] numbers = numbers().stream().toArray();
+    int[] weights =
+        Arrays.stream(numbers)
+            .mapToObj(number -> requireNonNull(bySubject[number]))
+            .mapToInt(one -> one.combiner.weight(one.listing))
+            .toArray();
+    this.mostWeights = FairShare.byToken(weights, tokensOf(numbers), MAX_WEIGHT);
+    this.hasRoomForAll = FairShare.of(weights, MAX_WEIGHT) == FairShare.UNLIMITED;
+    for (int number : numbers) {
+      requireNonNull(bySubject[number]).combiner.fitBins(mostWeights.get(layout.token(number)));
+    }
   }
 
   /** Returns the numbers of the subjects. */
@@ -183,12 +191,12 @@ public final class TrueTallies {
   public KeyedSummary listed(int number) {
     Running running = requireNonNull(bySubject[number]);
     of(number);
-    return running.combiner.summary(running.listing, mostWeight);
+    return running.combiner.summary(running.listing, mostWeights.get(layout.token(number)));
   }
 
   /** Returns whether a digest has room for every subject's listing. */
   public boolean hasRoomForAll() {
-    return mostWeight == FairShare.UNLIMITED;
+    return hasRoomForAll;
   }
 
   InstantReports reports() {
@@ -255,21 +263,26 @@ public final class TrueTallies {
   }
 
   /**
-   * Refuses the newest of the subjects that hold more than an equal share of the cells, until an
-   * eighth of the budget is free.
+   * Refuses the newest of the subjects that hold more than an equal share of their token's share of
+   * the cells, until an eighth of the budget is free.
    */
   private void makeRoom() {
     int target = budget.cells() - budget.cells() / 8;
     int[] oldestFirst = layout.numbers();
     int[] held = Arrays.stream(oldestFirst).map(this::cellsOf).toArray();
-    int share = Math.max(1, FairShare.of(held, target));
+    int[] tokens = tokensOf(oldestFirst);
+    Int2IntMap shares = FairShare.byToken(held, tokens, target);
     for (int age = held.length - 1; age >= 0 && cells > target; age--) {
-      if (held[age] > share) {
+      if (held[age] > Math.max(1, shares.get(tokens[age]))) {
         Running running = requireNonNull(bySubject[oldestFirst[age]]);
         running.refuse(running.subject.sources().within(present));
         cells -= held[age];
       }
     }
+  }
+
+  private int[] tokensOf(int[] numbers) {
+    return Arrays.stream(numbers).map(layout::token).toArray();
   }
 
   private int cellsOf(int number) {

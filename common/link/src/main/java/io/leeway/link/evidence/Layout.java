@@ -48,6 +48,7 @@ public final class Layout {
   private static final class Entry {
     final Subject subject;
     final long sinceUs;
+    final int token;
     Rule rule = Rule.exact(Listing.ALL);
     List<KeyedValue> centres = List.of();
     List<Tally.UnknownSources> unknown = List.of();
@@ -55,9 +56,10 @@ public final class Layout {
     /** It follows from the fields above, and is worked out when it is next needed. */
     @Nullable Tally filter;
 
-    Entry(Subject subject, long sinceUs) {
+    Entry(Subject subject, long sinceUs, int token) {
       this.subject = subject;
       this.sinceUs = sinceUs;
+      this.token = token;
     }
 
     /** Returns whether it is a histogram of which a probe could tell more buckets. */
@@ -122,6 +124,11 @@ public final class Layout {
     return entry(number).sinceUs;
   }
 
+  /** Returns a number that is the same for the subjects that are charged to one token. */
+  public int token(int number) {
+    return entry(number).token;
+  }
+
   public Rule rule(int number) {
     return entry(number).rule;
   }
@@ -150,7 +157,11 @@ public final class Layout {
     plans++;
     plan.removed().stream().forEach(this::remove);
     plan.added()
-        .forEach(added -> add(added.number(), new Entry(intern(added.subject()), plan.sinceUs())));
+        .forEach(
+            added ->
+                add(
+                    added.number(),
+                    new Entry(intern(added.subject()), plan.sinceUs(), added.token())));
     for (Plan.NewRule changed : plan.rules()) {
       Entry entry = entry(changed.number());
       entry.rule = changed.rule();

@@ -1,6 +1,7 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -24,14 +25,26 @@ public record Plan(
     List<NewRule> rules,
     @Nullable MovePlan moves)
     implements Frame {
-  /** A subject, and a number that no other subject has. */
-  public record Addition(int number, Subject subject) {
+  /**
+   * A subject, and a number that no other subject has.
+   *
+   * @param token stands, in this session, for the token whose share of the relay it uses
+   */
+  public record Addition(int number, Subject subject, int token) {
+    public Addition(int number, Subject subject) {
+      this(number, subject, 0);
+    }
+
     private void write(WireWriter out) {
       subject.write(out.unsigned(number));
+      if (out.version() >= Versions.V6) {
+        out.unsigned(token);
+      }
     }
 
     private static Addition read(WireReader in) {
-      return new Addition(in.index(), Subject.read(in));
+      return new Addition(
+          in.index(), Subject.read(in), in.version() >= Versions.V6 ? in.index() : 0);
     }
   }
 

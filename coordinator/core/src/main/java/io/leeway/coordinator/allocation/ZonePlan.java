@@ -63,6 +63,10 @@ public final class ZonePlan {
   private final Map<PlannedSubject, String> owners = new HashMap<>();
 
   private final Map<String, Long> membersByOwner = new HashMap<>();
+
+  /** A relay shares its budget out by token, and knows them only by these numbers. */
+  private final Map<String, Integer> tokens = new HashMap<>();
+
   private BitSet removed = new BitSet();
   private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
@@ -151,7 +155,9 @@ public final class ZonePlan {
         byNumber.add(null);
       }
       byNumber.set(number, planned);
-      added.add(new Plan.Addition(number, subject));
+      added.add(
+          new Plan.Addition(
+              number, subject, tokens.computeIfAbsent(owner, first -> tokens.size())));
       addedSinceUs = Math.min(addedSinceUs, term.sinceUs());
     }
     return planned;

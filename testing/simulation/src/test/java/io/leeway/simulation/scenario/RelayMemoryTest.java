@@ -154,7 +154,6 @@ class RelayMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 521: a relay's budget for series is not shared out by token")
   void aTokensQueriesLeaveRoomAtARelayForAnothers() {
     fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
     Map<String, Double> values =
@@ -169,6 +168,24 @@ class RelayMemoryTest {
     fleet.runBeats(6);
 
     assertThat(fleet.answers("own", 4)).allSatisfy(answer -> assertBoundedAround(answer, 1));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 521: a server's report is not shared out by token")
+  void aTokensQueriesLeaveRoomInAReportForAnothers() {
+    Map<String, Double> values =
+        IntStream.range(0, 400).boxed().collect(Collectors.toMap(n -> "k" + n, n -> 1 + n / 7e3));
+    fleet.show(fleet.addServer("s", "a"), "m", "k", values);
+    fleet.put("own", "count(sum by (k) (m)) within 1");
+    assertThat(fleet.answers("own", 4).get(3).status()).isEqualTo(Status.BOUNDED);
+
+    for (int factor = 2; factor < 30; factor++) {
+      Query query = Query.parse("max(sum by (k) (m{k!~'k1.'} * " + factor + ")) within 1");
+      fleet.submit(new Command.PutQuery("q" + factor, query, "greedy"));
+    }
+    fleet.runBeats(6);
+
+    assertThat(fleet.answers("own", 4)).allSatisfy(answer -> assertBoundedAround(answer, 400));
   }
 
   private List<SourceHost> fillTwoThirds() {
