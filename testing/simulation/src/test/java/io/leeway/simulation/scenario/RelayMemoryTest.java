@@ -121,12 +121,12 @@ class RelayMemoryTest {
   }
 
   /** Either limit alone allows more than half of the heap. */
-  @ParameterizedTest(name = "{0} keys of {1} characters")
-  @CsvSource({"200, 1", "1, 700"})
-  void seriesHaveOnlyTheRoomThatTheMembersOfSubjectsLeave(int keys, int length) {
-    fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES / 4).start();
+  @ParameterizedTest(name = "{0} keys of {1} characters on {2} servers")
+  @CsvSource({"250, 1, 1", "1, 900, 100"})
+  void seriesHaveOnlyTheRoomThatTheMembersOfSubjectsLeave(int keys, int length, int holders) {
+    fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
     fleet.declare(new Metric("load", "", 0, 100, 1));
-    for (int n = 0; n < SERVERS; n++) {
+    for (int n = 0; n < 100; n++) {
       SourceHost server = fleet.addServer("s" + n, "a", config -> config.gauges("load"));
       server.set(0, 50);
       String suffix = "x".repeat(length);
@@ -134,7 +134,7 @@ class RelayMemoryTest {
           server,
           "m",
           "k",
-          IntStream.range(0, n < SERVERS / keys + 1 ? keys : 0)
+          IntStream.range(0, n < holders ? keys : 0)
               .boxed()
               .collect(Collectors.toMap(key -> key + suffix, key -> 1.0)));
     }
@@ -142,13 +142,13 @@ class RelayMemoryTest {
     fleet.runBeats(6);
     assertBoundedAround(fleet.latest("series"), keys);
 
-    for (int n = 0; n < 440; n++) {
+    for (int n = 0; n < 400; n++) {
       fleet.submit(new Command.PutQuery("q" + n, Query.parse("count(load > " + n + ") within 1")));
     }
     fleet.runBeats(6);
     assertThat(fleet.latest("series").reason()).isEqualTo(Reason.OVER_LIMIT);
 
-    IntStream.range(0, 440).forEach(n -> fleet.submit(new Command.DeleteQuery("q" + n)));
+    IntStream.range(0, 400).forEach(n -> fleet.submit(new Command.DeleteQuery("q" + n)));
     fleet.runBeats(10);
     assertBoundedAround(fleet.latest("series"), keys);
   }
