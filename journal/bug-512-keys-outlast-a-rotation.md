@@ -30,3 +30,6 @@ check the exchange, `SaltedKeysTest` the packets, and `SourceTableTest.aKeyThatL
 **Cost.** A packet of such a key has 8 more bytes. Agents and relays of version 5 can use neither the new tokens nor their keys. Keys get no salt until the catalog has version 6, and each zone starts one new session when it does.
 The thief can still make the server missing, as the threat model allows. A server that is given a key with no salt in place of its salted one is missing for a beat or two, as if it were relabelled.
 If a backup that is restored has an id under an earlier key, that server needs a token for its id.
+
+**With real processes,** an agent with a new token and one of version 5 with an old token both joined. Their answer stayed bounded through a failover to a relay that had met neither, and through two steps of a rotation.
+After `revoke-source` the first was missing for about 7 s, until it had used a token for its id. Nobody but its author has attacked this fix yet.
