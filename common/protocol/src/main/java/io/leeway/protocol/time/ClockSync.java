@@ -102,7 +102,7 @@ public final class ClockSync {
       TimeInterval fresh = echo.arrivingAt(nowUs).time();
       boolean isShorterBothWays =
           known.latestUs() - fresh.latestUs() > ReportTimes.SITE_ROUND_TRIP_US;
-      if (known.overlaps(fresh) && !isShorterBothWays) {
+      if (!isShorterBothWays) {
         allowForLag(echo.time(), nowUs);
       }
     }
@@ -140,17 +140,29 @@ public final class ClockSync {
 
   /**
    * A message that seems to have come faster than any before it may instead show that the clocks
-   * have lagged by as much. Both ends of the time are raised, which is right in either case.
+   * have lagged by as much. Both ends of the time are raised, which is right in either case, and
+   * however small the lag, since many can add up. Returns whether it is large.
    */
   private boolean allowForLag(TimeInterval sent, long nowUs) {
     TimeInterval known = requireNonNull(measured).at(nowUs);
     long lagUs = sent.earliestUs() - known.earliestUs();
+    if (lagUs > 0) {
+      measured = new TimeFix(nowUs, new TimeInterval(sent.earliestUs(), known.latestUs() + lagUs));
+    }
     if (lagUs <= ReportTimes.SITE_ROUND_TRIP_US) {
       return false;
     }
-    measured = new TimeFix(nowUs, new TimeInterval(sent.earliestUs(), known.latestUs() + lagUs));
     laggedAtUs = nowUs;
     return true;
+  }
+
+  /**
+   * A request that seems to have gone faster than any before it may instead show that the clocks
+   * have gained as much, so the earliest time is lowered with the latest.
+   */
+  private static TimeInterval allowForGain(TimeInterval known, TimeInterval fresh) {
+    long gainUs = Math.max(0, known.latestUs() - fresh.latestUs());
+    return new TimeInterval(known.earliestUs() - gainUs, known.latestUs());
   }
 
   private void onEcho(Echo echo, boolean isOfRelay) {
@@ -172,7 +184,8 @@ public final class ClockSync {
                     echo.time().latestUs() - known.latestUs())
                 > ReportTimes.SITE_ROUND_TRIP_US;
     if (known.overlaps(fresh) && !knowsTooMuch) {
-      measured = new TimeFix(nowUs, known.intersect(fresh));
+      TimeInterval kept = isOfRelay ? known : allowForGain(known, fresh);
+      measured = new TimeFix(nowUs, kept.intersect(fresh));
       doubted =
           doubted
               && echo.askedAtUs() - corrections.getLast().fresh().monotonicUs()

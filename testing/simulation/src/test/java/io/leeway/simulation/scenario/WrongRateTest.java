@@ -119,6 +119,34 @@ class WrongRateTest {
     assertIsCounted(scene.run(5 * BEAT_US));
   }
 
+  /** The reply to its digest waits in its socket, and the round trip seems to have been short. */
+  @Test
+  void aRelayThatIsPausedDuringARoundTripGivesNoWrongAnswer() {
+    scene = new ScenarioCluster(world -> world.network().lengthenUplinks(100_000));
+    List<Host> hosts = startSharpSourceBesideItsRelays("");
+    scene.runPastBeat(BEAT_US + 110_000);
+
+    freeze(hosts, 220);
+    scene.run(4 * BEAT_US);
+
+    assertIsCounted(scene.run(3 * BEAT_US));
+  }
+
+  /** No round trip differs much from the last, but the errors add up to more than any of them. */
+  @ParameterizedTest
+  @ValueSource(longs = {-20_000, -5_000, 5_000, 20_000})
+  void aSlewOfAFarRelayGivesNoWrongAnswer(long ppm) {
+    moveRelaysFarAway();
+    startSharpSourceBesideItsRelays("");
+    List<Runnable> ends =
+        scene.world.relaysOf("a").stream().map(relay -> relay.clock().slew(ppm)).toList();
+    scene.run(30 * BEAT_US);
+    ends.forEach(Runnable::run);
+    scene.run(2 * BEAT_US);
+
+    assertIsCounted(scene.run(3 * BEAT_US));
+  }
+
   /** The default limit of chronyd is 83,333 ppm. */
   @ParameterizedTest
   @ValueSource(longs = {-83_333, -20_000, -1_000, 1_000, 20_000, 83_333})
