@@ -1,7 +1,9 @@
 package io.leeway.simulation.truth;
 
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.Timetable;
@@ -61,6 +63,15 @@ public final class ReceptionLog implements Wiretap {
       if (timeline.nowUs() < refresh.instantUs() + AnswerTimes.EXTRA_INSTANT_US) {
         refreshes.computeIfAbsent(to, host -> new HashSet<>()).add(refresh);
       }
+    }
+  }
+
+  /** A relay that is paused cannot tell when a report came, so that time is no silence. */
+  @Override
+  public void onKeptWaiting(Host from, MessageCodec.Message message, long sinceUs) {
+    if (from instanceof SourceHost source
+        && (message instanceof Report || message instanceof Fragment)) {
+      timesOf(source.config().id()).add(sinceUs);
     }
   }
 

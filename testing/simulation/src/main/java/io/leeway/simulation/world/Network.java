@@ -200,6 +200,16 @@ public final class Network {
           noteReceived(from, to.host(), received);
           to.receiver().accept(fromAddress, received);
         };
-    sendPacket(from, to.host(), () -> to.host().program().handle(receive));
+    long sentAtUs = timeline.nowUs();
+    sendPacket(from, to.host(), () -> deliver(from, to.host(), datagram, sentAtUs, receive));
+  }
+
+  private void deliver(Host from, Host to, Datagram datagram, long sentAtUs, Runnable receive) {
+    SimulatedProcess program = to.program();
+    if (!program.isRunning()) {
+      long sinceUs = Math.max(sentAtUs, program.pausedAtUs());
+      program.handle(() -> taps.forEach(tap -> tap.onKeptWaiting(from, datagram, sinceUs)));
+    }
+    program.handle(receive);
   }
 }

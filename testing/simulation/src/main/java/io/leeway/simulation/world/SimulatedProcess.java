@@ -27,6 +27,7 @@ final class SimulatedProcess {
   private StateMachine machine = () -> NEVER;
   private boolean alive = true;
   private int pauses;
+  private long pausedAtUs;
   private boolean batchOpen;
   private long wantedAtUs = NEVER;
   private long timerAtUs = NEVER;
@@ -51,6 +52,11 @@ final class SimulatedProcess {
 
   boolean isRunning() {
     return alive && pauses == 0;
+  }
+
+  /** When its latest pause began. */
+  long pausedAtUs() {
+    return pausedAtUs;
   }
 
   void start(StateMachine started) {
@@ -80,7 +86,9 @@ final class SimulatedProcess {
   }
 
   void pause() {
-    pauses++;
+    if (pauses++ == 0) {
+      pausedAtUs = timeline.nowUs();
+    }
   }
 
   /** A process may wake to its timers or to its sockets, and must be right either way. */

@@ -10,6 +10,9 @@ public interface Wiretap {
   /** A state machine takes a message, which a paused one does late. */
   default void onReceived(Host from, Host to, MessageCodec.Message message) {}
 
+  /** A paused process is about to take a datagram, which it could have had at an earlier time. */
+  default void onKeptWaiting(Host from, MessageCodec.Message message, long sinceUs) {}
+
   /** What really goes on the network: for a link, also copies, parity and acknowledgements. */
   default void onTransmitted(Host from, Host to, MessageCodec.Message message, int bytes) {}
 
