@@ -64,6 +64,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final UnclaimedStandIns standIns;
   private final StandbyCheck standbyCheck;
   private final DeclaredMetrics declared;
+  private final StallWatch stalls;
 
   /** The latest one. Agents are still served by it while the link is down. */
   private @Nullable Assignment assignment;
@@ -89,6 +90,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.collectors = new ReportCollectors(clock, port);
     this.standbyCheck = new StandbyCheck(port);
     this.declared = new DeclaredMetrics(port);
+    this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time);
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
@@ -164,6 +166,9 @@ public final class Relay implements StateMachine, Link.Listener {
   public long poll() {
     TimeFix now = time.read();
     long nowUs = clock.monotonicUs();
+    if (stalls.mustReadFirst(nowUs)) {
+      return nowUs;
+    }
     long nextUs = Long.MAX_VALUE;
     if (assignment != null && !assignment.active()) {
       nextUs = standbyCheck.poll(sourceTable.roster(), nowUs, assignment.timetable());
@@ -187,7 +192,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));
     }
-    return Math.min(nextUs, time.nextReadAtUs());
+    return stalls.expectPoll(Math.min(nextUs, time.nextReadAtUs()), nowUs);
   }
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
@@ -286,7 +291,7 @@ public final class Relay implements StateMachine, Link.Listener {
             incarnation.fingerprint(),
             incarnation.gauges(),
             readings);
-    boolean collected = collectors.onReport(source, said, now);
+    boolean collected = collectors.onReport(source, said, now, stalls.stalledUs(nowUs));
     boolean credible = said.isCredible(now.time());
     boolean lags = source.keepsLagging(report.dating(), now.time());
     if (!collected
@@ -300,7 +305,7 @@ public final class Relay implements StateMachine, Link.Listener {
       source.lastHeard().onReport(said);
     }
     if (!credible) {
-      collectors.askToDateAgain(source, report.instantUs());
+      collectors.askToDateAgain(source, report.instantUs(), uplink.roundTripUs());
     }
     if (expressions != null && source.position() >= 0) {
       expressions.onReport(source.position(), report, nowUs);

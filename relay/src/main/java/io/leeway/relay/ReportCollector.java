@@ -68,6 +68,9 @@ final class ReportCollector {
   /** By position, the sources that have not reported and are still waited for. */
   private final BitSet awaited = new BitSet();
 
+  /** By position, the sources whose reports came within their leases, and must be dated again. */
+  private final BitSet setAside = new BitSet();
+
   private State state = State.DETACHED;
   private @Nullable Session session;
   private InstantReports filed;
@@ -79,6 +82,7 @@ final class ReportCollector {
   private long askAtUs = NEVER;
   private long digestAtUs = NEVER;
   private long nextBatchAtUs;
+  private long giveUpDatingAtUs;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -180,6 +184,20 @@ final class ReportCollector {
     digestAtUs = Math.min(digestAtUs, digestDueAtUs(nowUs));
   }
 
+  /** The source has reported in time, and is awaited while a round trip checks its clock. */
+  void onReportSetAside(SourceState source, long giveUpAfterUs, long nowUs) {
+    int position = source.position();
+    giveUpDatingAtUs = atUs + giveUpAfterUs;
+    if (state != State.DETACHED
+        && position >= 0
+        && filed.expected().get(position)
+        && nowUs < Math.max(giveUpDatingAtUs, deadlines.giveUpAtUs())) {
+      setAside.set(position);
+      awaited.set(position);
+      askAtUs = Math.min(askAtUs, Math.max(nowUs, slotsEndAtUs) + ReportTimes.RETRY_US);
+    }
+  }
+
   /** The source has reported, but after its lease ended, so the report does not count. */
   void onLapsedReport(SourceState source) {
     if (state != State.DETACHED && source.position() >= 0) {
@@ -234,6 +252,7 @@ final class ReportCollector {
               instantUs, current.assignment().sources(), current.assignment().metrics());
       digests = new InstantDigests(filed, current);
       awaited.clear();
+      setAside.clear();
       retryLimiter = new RetryLimiter();
       nextBatchAtUs = nowUs;
     }
@@ -284,7 +303,9 @@ final class ReportCollector {
   /** Stops waiting for sources whose leases have ended, and for all once it is time to give up. */
   private void dropExpired(long nowUs) {
     for (int position : awaited.stream().toArray()) {
-      if (nowUs >= deadlines.giveUpAtUs() || !sourceAt(position).isAwaited(nowUs)) {
+      boolean isBeingDated = setAside.get(position) && nowUs < giveUpDatingAtUs;
+      if (!isBeingDated
+          && (nowUs >= deadlines.giveUpAtUs() || !sourceAt(position).isAwaited(nowUs))) {
         awaited.clear(position);
       }
     }

@@ -72,8 +72,12 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
   }
 
-  /** Returns false if the report's instant is not being collected: its agent's timing is wrong. */
-  boolean onReport(SourceState source, SourceReport sourceReport, TimeFix now) {
+  /**
+   * Returns false if the report's instant is not being collected: its agent's timing is wrong.
+   *
+   * @param stalledUs how long the report can have waited in the socket of a stalled relay
+   */
+  boolean onReport(SourceState source, SourceReport sourceReport, TimeFix now, long stalledUs) {
     Report report = sourceReport.report();
     long instantUs = report.instantUs();
     if (report.expressions() != null && report.expressions().hasNewNames()) {
@@ -89,7 +93,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     if (collector == null) {
       return false;
     }
-    if (!source.renew(report, now, timetable)) {
+    if (!source.renew(report, now, stalledUs, timetable)) {
       collector.onLapsedReport(source);
     } else if (!collector.hasReportFrom(source) && sourceReport.isCredible(now.time())) {
 
@@ -103,12 +107,21 @@ final class ReportCollectors implements ReportCollector.Requester {
     return byInstant.descendingMap().values().stream().map(one -> one.readingsOf(source));
   }
 
-  /** Asks again for a report that was set aside for its time, unless another has counted. */
-  void askToDateAgain(SourceState source, long instantUs) {
+  /**
+   * Asks again for a report that was set aside for its time, unless another has counted.
+   *
+   * @param roundTripUs to the zone's owner
+   */
+  void askToDateAgain(SourceState source, long instantUs, long roundTripUs) {
     ReportCollector collector = byInstant.get(instantUs);
-    if (collector != null
-        && !collector.hasReportFrom(source)
-        && source.limits().mayAskAgain(clock.monotonicUs())) {
+    if (collector == null || collector.hasReportFrom(source)) {
+      return;
+    }
+    long nowUs = clock.monotonicUs();
+    if (source.lease().holdsAt(instantUs, timetable)) {
+      collector.onReportSetAside(source, ReportTimes.giveUpDatingUs(roundTripUs), nowUs);
+    }
+    if (source.limits().mayAskAgain(nowUs)) {
       ask(source, instantUs);
     }
   }

@@ -274,10 +274,10 @@ final class SourceState {
   }
 
   /** Renews the lease, and returns whether the report may count. */
-  boolean renew(Report report, TimeFix now, Timetable timetable) {
+  boolean renew(Report report, TimeFix now, long stalledUs, Timetable timetable) {
     noteLeaving(report.leaving());
     await(now.monotonicUs(), timetable);
-    return lease.renew(report.instantUs(), now, timetable);
+    return lease.renew(report, now, stalledUs, timetable);
   }
 
   /** Counts a report, and returns whether so many in a row were late that its clock may lag. */

@@ -14,6 +14,7 @@ import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.CoordinatorLink.State;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,6 +92,11 @@ final class Uplink {
     if (assignedBy != null) {
       assignedBy.link().send(frame);
     }
+  }
+
+  /** To the coordinator that gave the last assignment, or the longest if that has been lost. */
+  long roundTripUs() {
+    return assignedBy == null ? Timetable.LONGEST_ROUND_TRIP_US : assignedBy.roundTripUs();
   }
 
   void onFrame(Link from, Frame frame, long nowUs) {

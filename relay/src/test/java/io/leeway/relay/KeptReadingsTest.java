@@ -99,7 +99,7 @@ class KeptReadingsTest {
     kept.add(readings);
     SourceReport said =
         new SourceReport(report, new Member("s", new TreeMap<>()), 0, List.of(), readings);
-    assertThat(collectors.onReport(sourceTable.roster().get(0), said, NOW)).isTrue();
+    assertThat(collectors.onReport(sourceTable.roster().get(0), said, NOW, 0)).isTrue();
   }
 
   private static final class Stopped implements Clock {

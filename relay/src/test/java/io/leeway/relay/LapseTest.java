@@ -41,7 +41,7 @@ class LapseTest {
     Report report = new Report("s", 1, 0, 3_600_000, 0, false, false, List.of());
     TimeFix late = new TimeFix(3_930_000, new TimeInterval(3_790_000, 3_970_000));
 
-    assertThat(state.renew(report, late, Timetable.DEFAULT)).isFalse();
+    assertThat(state.renew(report, late, 0, Timetable.DEFAULT)).isFalse();
   }
 
   @Test
@@ -59,6 +59,6 @@ class LapseTest {
     long nowUs = arrivesMs * 1_000;
     Report report = new Report("s", 1, 0, instantMs * 1_000, 0, false, false, List.of());
     return state.renew(
-        report, new TimeFix(nowUs, new TimeInterval(nowUs, nowUs)), Timetable.DEFAULT);
+        report, new TimeFix(nowUs, new TimeInterval(nowUs, nowUs)), 0, Timetable.DEFAULT);
   }
 }

@@ -52,6 +52,14 @@ public final class ReportTimes {
 
   private ReportTimes() {}
 
+  /**
+   * A source whose report is being dated again is not silent. A relay waits for it for as long as
+   * its digest still arrives no later than that of the farthest relay that has given up.
+   */
+  public static long giveUpDatingUs(long roundTripToOwnerUs) {
+    return GIVE_UP_US + Timetable.LONGEST_ROUND_TRIP_US - roundTripToOwnerUs;
+  }
+
   static void check() {
     require(SITE_ROUND_TRIP_US, RETRY_US, "a request is answered before it is repeated");
     require(

@@ -203,7 +203,6 @@ class UncountedServersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 612: time that a report waits inside its relay counts against the lease")
   void aServerIsNotCalledSilentBecauseItsRelayReadItsReportLate() {
     scene.runPastBeat(BEAT_US - 10_000);
     List<Runnable> resumes = scene.world.relaysOf("a").stream().map(Host::pause).toList();

@@ -1,0 +1,125 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A relay reads its reports late. That is not held against its servers, and excuses none. */
+class BusyRelayTest {
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private final SourceHost server = scene.source("a1");
+  private final List<Told> told = new ArrayList<>();
+
+  /** Of several pauses, some end with the relay's timers and some with its socket. */
+  @ParameterizedTest
+  @ValueSource(longs = {270_000, 400_000, 520_000})
+  void answersStayBoundedIfARelayIsPausedAtABeat(long pauseUs) {
+    for (int pause = 0; pause < 6; pause++) {
+      Runnable resume = pauseRelaysBeforeABeat();
+      run(pauseUs);
+      resume.run();
+      run(BEAT_US);
+    }
+
+    assertAllAreBounded();
+  }
+
+  /** The report comes within the lease, and the round trip that confirms its time comes later. */
+  @ParameterizedTest
+  @ValueSource(longs = {130_000, 180_000})
+  void answersStayBoundedWhileASiteIsSlow(long delayUs) {
+    scene.runPastBeat(BEAT_US / 2);
+    scene
+        .world
+        .network()
+        .impair((from, to) -> from == server || to == server, Conditions.delayed(delayUs, 0));
+    run(3 * BEAT_US);
+
+    assertAllAreBounded();
+  }
+
+  @Test
+  void aServerThatSentItsReportTooLateIsSilent() {
+    Runnable resumeRelays = pauseRelaysBeforeABeat();
+    Runnable resumeServer = server.pause();
+    run(350_000);
+    resumeServer.run();
+    run(50_000);
+    resumeRelays.run();
+
+    assertOnlyTheServerIsSilentForABeat();
+  }
+
+  /** By its own clocks it sent the report in time, and the report then waited in the relay. */
+  @Test
+  void aServerWhoseClocksStoodStillPastItsLeaseIsSilent() {
+    Runnable resumeRelays = pauseRelaysBeforeABeat();
+    Runnable resumeServer = server.pause();
+    Runnable thaw = server.clock().freeze();
+    run(330_000);
+    thaw.run();
+    resumeServer.run();
+    run(100_000);
+    resumeRelays.run();
+
+    assertOnlyTheServerIsSilentForABeat();
+  }
+
+  @Test
+  void aReportThatWasHeldUpPastTheLeaseIsNotExcusedByALaterPause() {
+    scene.runPastBeat(BEAT_US - 10_000);
+    Runnable lift =
+        scene.world.network().impair((from, to) -> from == server, Conditions.delayed(330_000, 0));
+    run(320_000);
+    lift.run();
+    Runnable resume = pauseRelays();
+    run(150_000);
+    resume.run();
+
+    assertOnlyTheServerIsSilentForABeat();
+  }
+
+  private Runnable pauseRelaysBeforeABeat() {
+    told.addAll(scene.runPastBeat(BEAT_US - 10_000));
+    return pauseRelays();
+  }
+
+  private Runnable pauseRelays() {
+    List<Runnable> resumes = scene.world.relaysOf("a").stream().map(Host::pause).toList();
+    return () -> resumes.forEach(Runnable::run);
+  }
+
+  private void run(long forUs) {
+    told.addAll(scene.run(forUs));
+  }
+
+  private void assertAllAreBounded() {
+    assertThat(answersTo("a", told)).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+
+  private void assertOnlyTheServerIsSilentForABeat() {
+    long beatUs = scene.nowUs() - scene.nowUs() % BEAT_US;
+    told.addAll(scene.runPastBeat(-1));
+
+    assertThat(answersTo("a", told))
+        .filteredOn(answer -> answer.timestampUs() == beatUs)
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() == Reason.SOURCE_SILENT && answer.missing() == 1);
+    told.clear();
+    run(2 * BEAT_US);
+    assertAllAreBounded();
+  }
+}
