@@ -141,6 +141,11 @@ final class CoordinatorLink {
     return roundTrip.leastUs();
   }
 
+  /** How long a frame may seem to have taken, without having been held up. */
+  long punctualUs() {
+    return new LivenessTimes(roundTrip.latelyUs()).punctualUs();
+  }
+
   /** Has the next poll send a heartbeat. */
   void wantHeartbeat() {
     heartbeatWanted = true;

@@ -6,6 +6,7 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
+import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
@@ -475,6 +476,11 @@ public final class Relay implements StateMachine, Link.Listener {
     @Override
     public boolean onStamp(TimeInterval sent, long roundTripUs) {
       return time.onStamp(sent, roundTripUs);
+    }
+
+    @Override
+    public void onHeartbeat(Heartbeat heartbeat, long punctualUs) {
+      collectors.onHeartbeat(heartbeat, punctualUs, time.read());
     }
 
     @Override

@@ -63,6 +63,7 @@ final class ReportCollector {
 
   private final long instantUs;
   private final long atUs;
+  private final LagCheck lagCheck;
   private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
 
   /** By position, the sources that have not reported and are still waited for. */
@@ -98,12 +99,17 @@ final class ReportCollector {
   ReportCollector(long instantUs, long atUs) {
     this.instantUs = instantUs;
     this.atUs = atUs;
+    this.lagCheck = new LagCheck(instantUs);
     this.filed = new InstantReports(instantUs, List.of(), List.of());
     this.slotsEndAtUs = atUs;
   }
 
   long atUs() {
     return atUs;
+  }
+
+  LagCheck lagCheck() {
+    return lagCheck;
   }
 
   /** How long after their slots most reports had arrived; zero if most never did. */
@@ -382,7 +388,8 @@ final class ReportCollector {
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    uplink.accept(digests().next(filed.presence(twins, complete), likely, nowUs));
+    Digest digest = digests().next(filed.presence(twins, complete), likely, nowUs);
+    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

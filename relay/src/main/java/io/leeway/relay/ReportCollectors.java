@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.Heartbeat;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -16,6 +17,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
+import io.leeway.relay.LagCheck.Punctual;
 import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.NavigableMap;
@@ -47,6 +49,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   private long beatUs = Long.MIN_VALUE;
 
   private long lagUs;
+  private @Nullable Punctual lastPunctual;
 
   ReportCollectors(Clock clock, DatagramPort port) {
     this.clock = clock;
@@ -96,7 +99,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     if (!source.renew(report, now, stalledUs, timetable)) {
       collector.onLapsedReport(source);
     } else if (!collector.hasReportFrom(source) && sourceReport.isCredible(now.time())) {
-
+      collector.lagCheck().onReport(now);
       collector.onReport(source, sourceReport, now.monotonicUs());
     }
     return true;
@@ -123,6 +126,15 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
     if (source.limits().mayAskAgain(nowUs)) {
       ask(source, instantUs);
+    }
+  }
+
+  /** Takes a coordinator's heartbeat, and how long it may seem to have taken. */
+  void onHeartbeat(Heartbeat received, long punctualUs, @Nullable TimeFix now) {
+    Punctual heartbeat = now == null ? null : Punctual.of(received, punctualUs, now);
+    if (heartbeat != null) {
+      lastPunctual = heartbeat;
+      byInstant.values().forEach(collector -> collector.lagCheck().onHeartbeat(heartbeat));
     }
   }
 
@@ -216,7 +228,9 @@ final class ReportCollectors implements ReportCollector.Requester {
   }
 
   private ReportCollector collectorFor(long instantUs, TimeFix now) {
-    return byInstant.computeIfAbsent(
-        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
+    ReportCollector collector =
+        byInstant.computeIfAbsent(instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
+    collector.lagCheck().onHeartbeat(lastPunctual);
+    return collector;
   }
 }

@@ -39,6 +39,9 @@ final class Uplink {
     /** Takes a heartbeat's time of sending, and returns whether to ask the time. */
     boolean onStamp(TimeInterval sent, long roundTripUs);
 
+    /** Follows either of those, with how long the heartbeat may seem to have taken. */
+    void onHeartbeat(Heartbeat heartbeat, long punctualUs);
+
     void onAssignment(Assignment assignment);
 
     /** Any other frame from the owner. */
@@ -223,6 +226,7 @@ final class Uplink {
       link.wantHeartbeat();
       reviewAtUs = Long.MIN_VALUE;
     }
+    listener.onHeartbeat(heartbeat, link.punctualUs());
   }
 
   private void onShortAssignment(CoordinatorLink link, ShortAssignment brief) {

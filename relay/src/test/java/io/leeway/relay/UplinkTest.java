@@ -60,6 +60,9 @@ class UplinkTest {
     }
 
     @Override
+    public void onHeartbeat(Heartbeat heartbeat, long punctualUs) {}
+
+    @Override
     public void onAssignment(Assignment assignment) {
       sessions.add(assignment.session());
     }

@@ -5,10 +5,12 @@ import static io.leeway.protocol.wire.WireReader.require;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.Bytes;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A relay's evidence about one instant. More digests for the instant may follow, as late reports
@@ -18,6 +20,8 @@ import java.util.List;
  * @param ranges one for each declared metric of which the relay knows anything
  * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
  *     gives, or else is inside its filters
+ * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
+ *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
  */
 public record Digest(
     long session,
@@ -27,8 +31,22 @@ public record Digest(
     Presence presence,
     List<RangeCheck> ranges,
     Changes changes,
-    BitSet covered)
+    BitSet covered,
+    @Nullable Long latestSentUs)
     implements Frame {
+  /** Of reports whose time is not in doubt. */
+  public Digest(
+      long session,
+      long sentAtUs,
+      long instantUs,
+      boolean first,
+      Presence presence,
+      List<RangeCheck> ranges,
+      Changes changes,
+      BitSet covered) {
+    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null);
+  }
+
   /**
    * The centres of every sum that has the same question as this subject are multiplied by a factor.
    */
@@ -66,6 +84,11 @@ public record Digest(
     }
   }
 
+  public Digest withLatestSentUs(@Nullable Long timeUs) {
+    return new Digest(
+        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs);
+  }
+
   @Override
   public int reports() {
     return changes.groups();
@@ -76,6 +99,9 @@ public record Digest(
     presence.write(out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first));
     changes.write(out.list(ranges, RangeCheck::write));
     Runs.write(covered, out);
+    if (out.version() >= Versions.V6) {
+      out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
+    }
   }
 
   public static Digest read(WireReader in) {
@@ -87,6 +113,7 @@ public record Digest(
         Presence.read(in),
         in.list(Roster.MAX_METRICS, RangeCheck::read),
         Changes.read(in),
-        Runs.read(in, Layout.MAX_SUBJECTS));
+        Runs.read(in, Layout.MAX_SUBJECTS),
+        in.version() >= Versions.V6 ? in.optional(WireReader::signed) : null);
   }
 }

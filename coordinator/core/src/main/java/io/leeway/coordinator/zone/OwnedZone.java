@@ -14,6 +14,7 @@ import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
+import io.leeway.link.Probe;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
@@ -64,6 +65,7 @@ public final class OwnedZone {
   private final KeyPool keys;
   private final long ownedSinceUs;
   private final RelayChoice choice;
+  private final DoubtedDigests doubted = new DoubtedDigests();
   private final Set<RelayConnection> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
 
@@ -175,6 +177,24 @@ public final class OwnedZone {
     return claims;
   }
 
+  /**
+   * Returns the digests that become evidence with this one. If it comes late from a relay that may
+   * lag, that is none, and the relay is told the time and asked for another.
+   */
+  List<Claims> admit(Claims claims, TimeFix now) {
+    long earliestUs = now.time().earliestUs();
+    doubted.forgetBefore(earliestUs - timetable.answerLifetimeUs());
+    Long sentUs = claims.digest().latestSentUs();
+    if (sentUs == null || sentUs >= earliestUs - new LivenessTimes(roundTripUs()).punctualUs()) {
+      return doubted.releaseWith(claims);
+    }
+    if (doubted.keep(claims)) {
+      tellTime(now);
+      send(new Probe(claims.digest().instantUs(), List.of()));
+    }
+    return List.of();
+  }
+
   /** A spike that is dropped still rides on its source's next report. */
   boolean mayPassOnSpike(long nowUs) {
     return spikeBudget.tryTake(nowUs);
@@ -252,7 +272,7 @@ public final class OwnedZone {
       timetable = newTimetable;
       recordsSalts = catalogVersion >= Versions.V6;
       sessionBeganAtUs = nowUs;
-
+      doubted.clear();
       assigned.clear();
     }
     for (RelayConnection relay : relays()) {

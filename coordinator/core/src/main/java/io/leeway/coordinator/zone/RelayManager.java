@@ -300,9 +300,10 @@ public final class RelayManager {
       connection.onStamp(digest.sentAtUs(), nowUs);
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
-        listener.onDigest(ownedZone.read(relaySession, digest, nowUs));
+        Claims claims = ownedZone.read(relaySession, digest, nowUs);
+        (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
+            .forEach(listener::onDigest);
       }
-
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
     } else if (frame instanceof RosterRequests applications && health.isHealthy()) {

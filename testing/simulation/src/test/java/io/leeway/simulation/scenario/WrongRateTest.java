@@ -91,7 +91,7 @@ class WrongRateTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 210: only its owner's heartbeats show a relay that it has been paused")
+  @ExpectedToFail("Bug 210: a pause looks like a link that has become slower by more than it")
   void aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer() {
     List<Host> hosts = startSharpSourceBesideItsRelays("");
     scene.runPastBeat(BEAT_US - 110_000);
@@ -105,6 +105,30 @@ class WrongRateTest {
     freeze(hosts, 100);
 
     scene.run(2 * BEAT_US);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 200", "100, 400", "250, 400"})
+  void aRelayThatIsPausedWhileAHeartbeatIsHeldUpGivesNoWrongAnswer(long pauseMs, long heldMs) {
+    List<Host> hosts = startSharpSourceBesideItsRelays("");
+    scene.runPastBeat(BEAT_US - 10_000 - pauseMs * 1_000);
+
+    freeze(hosts, pauseMs);
+    holdUpHeartbeats(hosts, heldMs);
+
+    scene.run(2 * BEAT_US);
+    assertIsBounded(scene.run(3 * BEAT_US));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {120, 300})
+  void aLinkThatBecomesSlowBothWaysCostsNoAnswer(long roundTripMs) {
+    scene.world.network().lengthenUplinks(roundTripMs * 1_000);
+
+    assertThat(answersTo("all", scene.run(5 * BEAT_US)))
+        .hasSize(5 * scene.world.coordinators().size())
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
   }
 
   @Test
@@ -172,6 +196,21 @@ class WrongRateTest {
     scene.put("sharp", "sum(load{id=\"new\"}) within 1 " + every);
     scene.run(4 * BEAT_US);
     return hosts;
+  }
+
+  /**
+   * Delays what coordinators send to the hosts in the next 20 ms, and all that queues behind it.
+   */
+  private void holdUpHeartbeats(List<Host> hosts, long heldMs) {
+    Runnable lift =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) -> from instanceof CoordinatorHost && hosts.contains(to),
+                Conditions.delayed(heldMs * 1_000, 0));
+    scene.run(20_000);
+    lift.run();
   }
 
   private void moveRelaysFarAway() {
