@@ -258,7 +258,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
 | [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.*. |
 | [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
-| [603](bug-603-bystanders-on-long-links.md) | Open: answers are widened with no fault on long, lossy links. |
+| [603](bug-603-bystanders-on-long-links.md) | A ranking with changing leaders was too wide over long links. *Open for a confirmation that lost packets make late.* |
 | [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
 | [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
@@ -268,6 +268,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
 | [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window, and its replay of series had too few processes. |
 | [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
+| [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.*. |
+| [612](bug-612-late-reading-is-called-silence.md) | A healthy server was called silent if its relay read its report late. |
 | [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |
 | [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
 | [703](bug-703-dropped-write-comes-back.md) | A catalog member served a write that the others had dropped. |
@@ -307,6 +309,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off can bring a retired server back. *Open.*. |
 | [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
+| [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |
 | [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |

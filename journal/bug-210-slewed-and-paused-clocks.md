@@ -31,11 +31,28 @@ A second review paused a relay and its server for 100 ms just before an instant,
 (`aRelayThatIsPausedJustBeforeAnInstantGivesNoWrongAnswer`). The owner now also sends a heartbeat at each beat and before each poll. It arrives before a lagging relay takes the instant to have passed,
 so nothing waits for it. A notice's span now ends when the zone's owner received the news. That costs one more small frame to each zone for each instant, and none to a coordinator.
 
-**Still open.** If that heartbeat is held up as well, as by a lost packet, the pause goes unseen for that instant (`aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer`, expected to fail).
-To hold the digest until the heartbeat comes would not help, since a late heartbeat at a lagging relay looks punctual. The owner could doubt each digest that comes late and confirm it by a round trip,
-as a relay does with reports. On a long link that would miss the deadline after every lost packet, and it has not been built.
-
 A sweep of 208 pauses of 40 to 600 ms around an instant then found no wrong answer behind a near relay. Behind a far one, a pause of over half its round trip and under all of it gave wrong answers
 (`aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer`). The next round trip overlapped what the relay knew, so it took their intersection, and stayed wrong until drift had widened that.
 Now a heartbeat that seems to have come over 15 ms faster than any before it raises both ends of the relay's time, and the sweep finds nothing. If the path has only become faster, the relay is less sure of the time
 until its next round trip, and each of its agents makes one too.
+
+A third review broke that in two ways, behind links of 100 and 300 ms.
+
+- *Small errors added up.* Under a slew of 0.5% or more, or many pauses of 12 ms, each round trip moved one end of the relay's time by under 15 ms, and the other end stayed until it was wrong
+  (`aSlewOfAFarRelayGivesNoWrongAnswer`). Now whatever moves one end inwards moves the other outwards by as much, as far as the new round trip allows.
+- *A round trip that spanned a pause* seemed short, and was believed if it contradicted the relay (`aRelayThatIsPausedDuringARoundTripGivesNoWrongAnswer`). It now only raises both ends.
+
+**A heartbeat that is held up.** The pause went unseen for that instant, as after a lost packet (`aRelayThatIsPausedWhileAHeartbeatIsHeldUpGivesNoWrongAnswer`). But it also makes the digest late.
+So a relay that has missed the heartbeat dates its digests (`LagCheck`), and the owner sets aside one that is late (`DoubtedDigests`) and asks for another. A punctual message in either direction is enough,
+so a busy owner or a lost packet alone costs nothing. Both together cost a round trip, and a link that has just become slow both ways costs two, for one beat. A zone whose relay did lag is silent for that instant.
+
+## Why the rest cannot be mended
+
+Take a relay and its servers that are paused for P, while frames from its owner begin to take D longer, with D at least P. Take another that is never paused, while frames from its owner begin to take D − P longer, and frames to it P longer.
+Every process sees the same messages at the same readings of its clocks, for as long as the delay lasts, and the reports are of different instants.
+
+If D is about P, the second is an owner that reads its digests late, as a busy one does at every beat. Otherwise it is a link that has become slower, over which answers must stay bounded.
+The only cautious answer covers all that the values did during P, and a healthy fleet with moving values is then too wide. So an error that is smaller than the round trips of the moment stays an assumption
+(`aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer`, expected to fail).
+
+A last sweep of 270 pauses, slews, failovers and delays gave wrong answers only in such cases, and for two slews whose errors were within the stated sizes: 0.5% behind a near relay, and 8.3% behind a link of 100 ms.

@@ -1,14 +1,22 @@
-# Bug 612: a healthy server is called silent if its relay reads its report late
+# Bug 612: a healthy server was called silent if its relay read its report late
 
-**This is open.**
+**How it showed.** A relay that was paused for 270 ms at a beat called all its servers silent for that beat. The answer was true, and its reason was not.
 
-**How it shows.** A relay that is paused for 270 ms at a beat calls all its servers silent for that beat. The answer is true, and its reason is not.
+**Cause.** `Lease` measured from one reading of the socket to the next. Reports are 1.8 s apart and the lease is 2 s, so 200 ms of waiting inside the relay used it up.
 
-**Cause.** `Lease` measures from one reading of the socket to the next. Reports are 1.8 s apart and the lease is 2 s, so 200 ms of waiting inside the relay uses it up.
+**Fix.** A relay knows that it is stalled while a poll is overdue (`StallWatch`), and reads its sockets before it ends any wait. A report that it reads meanwhile is taken to have arrived when the poll was due,
+but no sooner than its agent's stamps allow. Nothing else is forgiven:
 
-**What would mend it.** A lease should run out only if the relay has emptied its socket a lease after the last message and found no other, or if two messages were sent a lease apart.
-A late report would then count, and its answer would still be widened. That needs the relay to know when its socket was empty, and a widened answer that lacks no member.
+- The lease runs out if the relay was running when it ended, or if two successive reports were sent more than a lease apart.
+- Stamps count only within one run of an agent, and while its idea of the time has not changed by over 15 ms. A report that waited is dated again before it counts, and if that shows the agent's clock to have stood still, the lapse stands.
+- An agent of protocol version 5 gives no dating, so its lease is measured as before.
 
-**Why it is left.** It changes the promise that a lapsed lease always shows, and a mistake there would hide a silent server. The present fault only errs towards caution.
+A report that comes after a true lapse still does not count. Its server was silent, so the reason is true.
 
-**Test.** `UncountedServersTest.aServerIsNotCalledSilentBecauseItsRelayReadItsReportLate`, which is expected to fail.
+**Test.** `BusyRelayTest`, `LeaseTest`, and `UncountedServersTest.aServerIsNotCalledSilentBecauseItsRelayReadItsReportLate`.
+The simulation's invariant measured silences between readings too. It now also takes a report that waited in a paused relay as heard when it was sent, or when the pause began if that is later.
+
+**Cost.** One more poll after each stall. A relay that is paused until 550 ms after a beat still sends no digest of it, and the reason is then `zone_silent`.
+
+**Attacks.** A first version renewed the lease from the end of the stall, which would have hidden a lapse between two reports that waited together (`aLapseBetweenTwoReportsThatWaitedTogetherShows`).
+A server that sends late, one whose clocks stand still, and one whose report is held up until just before the pause are each still silent.

@@ -99,7 +99,8 @@ public final class Planner {
         term -> {
           if (isFull
               || term.question().combination() != Combination.SUM
-              || term.statistics().needsPlan()) {
+              || term.statistics().needsPlan()
+              || term.hasUnwatchedLeader()) {
             plan(term, roster, sums);
           }
         });

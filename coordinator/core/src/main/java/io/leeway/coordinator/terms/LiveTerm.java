@@ -120,6 +120,20 @@ public final class LiveTerm extends ResolvedTerm {
         pivotOf(result.overReported()));
   }
 
+  /**
+   * Returns whether it is a ranked sum with a leader that its plan does not watch. Such a key has
+   * only a coarse filter, which long links leave no time to probe.
+   */
+  public boolean hasUnwatchedLeader() {
+    TermResult latest = statistics.latest();
+    Set<Key> watched = listing().wanted();
+    return latest != null
+        && !watched.isEmpty()
+        && foremostFirst(latest.overReported()).stream()
+            .limit(leadersNeeded())
+            .anyMatch(leader -> !watched.contains(leader.key()));
+  }
+
   /** Returns whether the true values behind two lists of ranges are certain to differ. */
   private static boolean differ(List<Range> one, List<Range> other) {
     return IntStream.range(0, Math.min(one.size(), other.size()))

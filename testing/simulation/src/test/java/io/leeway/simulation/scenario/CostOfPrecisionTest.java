@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets whose queries need more polls or probes than usual. */
 class CostOfPrecisionTest {
@@ -44,7 +43,6 @@ class CostOfPrecisionTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 603: a ranking's probes do not fit in a beat over very long links")
   void aRankingOfMovingValuesIsBoundedOverVeryLongLinks() {
     fleet
         .world

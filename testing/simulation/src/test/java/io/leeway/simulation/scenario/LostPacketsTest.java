@@ -12,6 +12,7 @@ import io.leeway.simulation.world.Network;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every site is 300 ms from the coordinators. */
 class LostPacketsTest {
@@ -48,6 +49,20 @@ class LostPacketsTest {
 
     unblock.run();
     assertAllBounded(scene.run(25 * BEAT_US));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 603: a coordinator has only its own link by which to confirm the catalog")
+  void aConfirmationThatIsHeldUpAtOneCoordinatorWidensNothing() {
+    CoordinatorHost far = scene.world.coordinators().get(0);
+    scene.runPastBeat(BEAT_US - 10_000);
+    Runnable lift =
+        scene.world.log().impair((host, way) -> host == far, Conditions.delayed(600_000, 0));
+
+    List<Told> told = scene.run(BEAT_US);
+    lift.run();
+
+    assertAllBounded(told);
   }
 
   private static ScenarioCluster farCluster() {
