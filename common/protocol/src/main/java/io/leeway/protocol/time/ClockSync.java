@@ -102,8 +102,9 @@ public final class ClockSync {
       TimeInterval fresh = echo.arrivingAt(nowUs).time();
       boolean isShorterBothWays =
           known.latestUs() - fresh.latestUs() > ReportTimes.SITE_ROUND_TRIP_US;
-      if (!isShorterBothWays) {
-        allowForLag(echo.time(), nowUs);
+      if (!isShorterBothWays && allowForLag(echo.time(), nowUs)) {
+        // The lag is greater than it seems if the echo was slow.
+        measured = new TimeFix(nowUs, measured.at(nowUs).hull(fresh));
       }
     }
     if (measured == null || echo.askedAtUs() >= laggedAtUs) {

@@ -46,6 +46,20 @@ class ClockSyncTest {
     assertThat(misled.forInstant(clock.trueUs() - SECOND, now)).isEqualTo(now);
   }
 
+  @Example
+  void aSlowEchoThatShowsALagLeavesTheTrueTimeInside() {
+    ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
+    long toldUs = clock.trueUs() - 3_600 * SECOND;
+    misled.onEcho(new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs, toldUs)));
+    Echo slow = new Echo(clock.monotonicUs(), 0, new TimeInterval(clock.trueUs(), clock.trueUs()));
+    clock.pass(300_000);
+
+    misled.onEcho(slow);
+
+    TimeInterval time = requireNonNull(misled.read()).time();
+    assertThat(clock.trueUs()).isBetween(time.earliestUs(), time.latestUs());
+  }
+
   @Property
   void holdsTheTrueTimeWhateverHappensToClocksAndMessages(
       @ForAll long seed, @ForAll boolean declared) {
