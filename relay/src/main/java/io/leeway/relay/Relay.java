@@ -120,7 +120,7 @@ public final class Relay implements StateMachine, Link.Listener {
     TimeFix now = time.read();
     // A relay that has lost its owner may have been replaced, and cannot pass on an application.
     boolean cannotEnrol = !assignedOnThisLink && sender != null && sender.position() < 0;
-    if (assignment != null && (!assignment.active() || cannotEnrol) && isReport(datagram)) {
+    if (assignment != null && (!assignment.active() || cannotEnrol) && datagram.beginsReport()) {
       // The active relay contacts only enrolled sources, so any other must be told to look for it.
       port.send(from, new StandbyReply(datagram.source()));
     }
@@ -137,7 +137,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (datagram instanceof Hello hello) {
       onHello(from, hello, salt, assignment, now);
     } else if (sender != null && sender.saidHelloWithOtherKey(salt)) {
-      if (isReport(datagram)) {
+      if (datagram.beginsReport()) {
         long beatUs = assignment.timetable().beatAfter(now.time().earliestUs());
         port.send(from, new ReportRequest(datagram.source(), beatUs, true));
       }
@@ -317,11 +317,6 @@ public final class Relay implements StateMachine, Link.Listener {
     rosterBatcher.onAgentHeard(source, assigned, nowUs);
   }
 
-  private static boolean isReport(Datagram datagram) {
-    return datagram instanceof Report
-        || (datagram instanceof Fragment fragment && fragment.index() == 0);
-  }
-
   private void onFragment(
       InetSocketAddress from, Fragment fragment, Assignment assigned, TimeFix now) {
     SourceState source = sourceTable.admit(fragment.source(), now.monotonicUs());
@@ -437,7 +432,6 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (frame instanceof GaugeRequest request) {
       uplink.send(requireNonNull(moves).statistics(request));
     } else if (frame instanceof Poll poll && now != null) {
-
       collectors.onPoll(poll, now);
     }
   }

@@ -37,4 +37,9 @@ public sealed interface Datagram extends MessageCodec.Message
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();
+
+  /** Whether it is a report, or the first fragment of one. */
+  default boolean beginsReport() {
+    return this instanceof Report || (this instanceof Fragment fragment && fragment.index() == 0);
+  }
 }
