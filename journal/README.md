@@ -267,8 +267,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
 | [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
 | [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window, and its replay of series had too few processes. |
-| [612](bug-612-late-reading-is-called-silence.md) | Open: a healthy server is called silent if its relay reads its report late. |
-| [611](bug-611-false-offences.md) | The bench's judge counted instants between beats in every alert's window. *Open for the rest.*. |
 | [612](bug-612-late-reading-is-called-silence.md) | A healthy server was called silent if its relay read its report late. |
 | [701](bug-701-member-deletes-its-snapshots.md) | A catalog member with no transaction log deleted its snapshots at a start. |
 | [702](bug-702-epoch-outlives-the-log.md) | A catalog member that had lost its last log could lead, and the others lost writes. |
