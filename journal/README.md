@@ -288,7 +288,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. |
 | [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.*. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
-| [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. *A few are still refused.*. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
 | [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. |

@@ -28,14 +28,20 @@ takes to reconnect, which [audit.md](../docs/audit.md) describes.
 Two members that ask a far one at once are now answered together, at round trips of 80 and 300 ms. Three real members with TLS, one of them 300 ms away, were restarted together.
 A majority was up to date after 3.5 to 5.2 s in 16 restarts, where the last release took 5.3 to 29.8 s in 7.
 
+## Far coordinators
+
+In the audit over lossy links the near coordinators were then bounded again after 14 s, but the far ones took 27 s to be ready. A coordinator that starts read the log since the last snapshot, of up to 5,000 entries,
+64 at a time. That took 18 s for some 2,500. A member nearby did not help, since it was up to date only after 13 s.
+
+`LogReader` now asks for 240 at a time (`ZooKeeperLogTest.aDistantReaderCatchesUpInTime`). A snapshot is taken once the log would take about as long to read as the snapshot, and so every 500 entries
+in a small catalog (`LogGrowthTest.aSmallCatalogKeepsAShortLog`). In the audit's attacks (seed 69, `lossy`) the far coordinators had then read the catalog 5 s after they connected.
+
+That costs up to ten times as many snapshots, which had 23 to 42 KB there. A far coordinator that writes one may hold up its own confirmations for a beat.
+
 ## What is left
 
-**This part is open.** In the audit over lossy links the near coordinators are now bounded again after 14 s, where they took 29. But the far ones took 27 s to be ready, so `everything_recovers` still fails.
+**This part is open.** `everything_recovers` still failed in that run, and so did `library_withdraws_in_time`, `bystanders_stay_bounded` and `doubt_recovers`. It had three cores of a crowded machine, where the audit asks for four idle ones,
+and the members took 10 s to start, so it does not show whether the promise holds on a sound machine. But it showed a further delay. The near coordinators, which had loaded first, evicted the far ones as silent,
+and those were back only 24 and 26 s after the restart. Waiting longer for a peer that may be loading has not been tried.
 
-A coordinator that starts reads the log since the last snapshot, of up to 5,000 entries, and `LogReader` has 64 under way at a time. That took 18 s for some 2,500.
-A member nearby did not help. It was up to date only after 13 s, and answers a session's reads behind its confirmations, which go to the far leader.
-
-A wider window must be bounded in bytes, since an entry may have 512 KiB, and its size is not known before it is read. Nor would that be enough at 1% loss, where TCP carries about 60 KB a second over such a link.
-More frequent snapshots, and a session of its own for reading, would be needed too. None of that has been tried.
-
-`ZooKeeperLogTest.aDistantReaderCatchesUpInTime` shows it, and is expected to fail.
+A large catalog also cannot be read in time. At 1% loss TCP carries about 60 KB a second over such a link, and a coordinator keeps no copy of its own. `ZooKeeperLogTest.aReaderCatchesUpInTimeOverALossyLink` shows it, and is expected to fail.

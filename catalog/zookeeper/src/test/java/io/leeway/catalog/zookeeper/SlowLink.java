@@ -20,6 +20,7 @@ final class SlowLink implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final InetSocketAddress member;
   private final long oneWayMs;
+  private volatile long bytesPerMs = Long.MAX_VALUE;
 
   SlowLink(InetSocketAddress member, Duration roundTrip) throws IOException {
     this.member = new InetSocketAddress(member.getHostString(), member.getPort());
@@ -29,6 +30,11 @@ final class SlowLink implements AutoCloseable {
 
   String address() {
     return "127.0.0.1:" + port.getLocalPort();
+  }
+
+  /** From now on each connection carries no more than this, as TCP does when packets are lost. */
+  void limitTo(long bytesPerSecond) {
+    bytesPerMs = bytesPerSecond / 1_000;
   }
 
   @Override
@@ -61,10 +67,11 @@ final class SlowLink implements AutoCloseable {
       to.setTcpNoDelay(true);
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
         byte[] bytes = Arrays.copyOf(buffer, length);
+        MILLISECONDS.sleep(length / bytesPerMs);
         later(() -> to.getOutputStream().write(bytes));
       }
       later(to::shutdownOutput);
-    } catch (IOException e) {
+    } catch (IOException | InterruptedException e) {
       later(to::close);
     }
   }

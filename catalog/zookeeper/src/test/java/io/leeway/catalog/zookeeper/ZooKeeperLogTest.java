@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZooKeeperLogTest {
   @TempDir Path dir;
@@ -106,6 +107,25 @@ class ZooKeeperLogTest {
       distant.awaitSessions(1);
 
       assertThat(distant.tryConfirm(Duration.ofSeconds(3))).as("it has caught up").isTrue();
+    }
+  }
+
+  /** A large fleet's catalog has over six times as many bytes, and 18 s in which to be read. */
+  @Test
+  @ExpectedToFail("Bug 601: a coordinator reads the whole catalog through one TCP connection")
+  void aReaderCatchesUpInTimeOverALossyLink() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "data");
+    byte[] noise = new byte[300_000];
+    new Random(1).nextBytes(noise);
+    newClient().write(Base64.getEncoder().encodeToString(noise));
+    try (SlowLink link = new SlowLink(addresses.get(0), Duration.ofMillis(300))) {
+      link.limitTo(60_000);
+      try (Client distant = new Client(link.address())) {
+        distant.awaitSessions(1);
+
+        assertThat(distant.tryConfirm(Duration.ofSeconds(3))).as("it has caught up").isTrue();
+      }
     }
   }
 
