@@ -6,6 +6,7 @@ This bug is open. It is what [the fix of 810](bug-810-member-without-the-gauge.m
 
 One server has the gauge `gpu`. Another is cut off, and then its exporter shows its first series of that name. `sum(gpu)` is bounded without them, and counts that server in `excluded`, until it is heard again.
 `SeriesOfAGaugeTest.seriesThatAppearWhileTheirServerIsCutOffAreMissed` shows it. The same holds if the metric is declared while the server is cut off, and for the trip that the news takes from a healthy agent to the catalog.
+If thousands of servers have such series when the metric is declared, that lasts until all have enrolled again. An exporter that has never been read has had no series.
 
 An agent or a relay of version 5 passes on no such news, and a catalog of version 5 keeps none. Until they are upgraded, such series are left out as they were in that release.
 

@@ -70,6 +70,22 @@ class RandomBackupsTest {
   }
 
   @Test
+  void aRestoredSourceKeepsItsSeries() throws IOException {
+    Member member =
+        new Member(
+            "a",
+            new TreeMap<>(),
+            Limits.NONE,
+            MemberMetrics.of(List.of()).withSeries(List.of("gpu")));
+    LoneReplica original = newCluster();
+    commit(original, new Command.Enrol("z", List.of(member)), NOW_US);
+
+    Backup backup = Json.read(new ByteArrayInputStream(save(original)), Backup.class);
+
+    assertThat(backup.zones().get(0).members()).containsExactly(member);
+  }
+
+  @Test
   void aSourceThatWasHeardOutsideItsRangeIsNotAssumedInsideItAfterARestore() throws IOException {
     Command declare = new Command.DeclareMetric(new Metric("load", "", 0, 100, 1));
     LoneReplica original = newCluster();
