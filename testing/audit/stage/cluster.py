@@ -183,9 +183,9 @@ class Cluster:
     def is_up_to_date(self, member):
         return "up to date, and" in self._said(member)
 
-    def catalog_leader(self):
-        roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in MEMBERS}
-        return next((m for m in MEMBERS if roles[m].startswith("leading")), MEMBERS[0])
+    def catalog_leader(self, among=MEMBERS):
+        roles = {m: self._said(m).rpartition("up to date, and ")[2] for m in among}
+        return next((m for m in among if roles[m].startswith("leading")), among[0])
 
     def _enter(self, host):
         return self.network.on(host)
@@ -241,6 +241,8 @@ class Cluster:
         target, lib = repository / "cli" / "target", self.folder / "lib"
         shutil.copytree(target / "lib", lib)
         shutil.copy(target / "leeway-cli.jar", lib)
+        for bridge in (repository / "agent" / "micrometer" / "target").glob("leeway-*.jar"):
+            shutil.copy(bridge, lib)
         sources = (repository / "testing" / "audit" / "stage").glob("*.java")
         subprocess.run([*_JAVAC, "-cp", f"{lib}/*", "-d", lib, *sources], check=True)
         return f"{lib}:{lib}/*"

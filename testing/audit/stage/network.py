@@ -47,12 +47,14 @@ class Network:
         self._bring_up(CLIENTS, "lan")
         if far_hosts:
             self._add_far_region(links)
-        for host in hosts:
-            bridge = "far" if host in far_hosts else "lan"
-            _run("ip", "netns", "add", host)
-            _run(*f"ip link add v{host} type veth peer name eth0 netns {host}".split())
-            _run("ip", "link", "set", f"v{host}", "master", bridge, "up")
-            self._bring_up(host, "eth0")
+        self._bridges = {host: "far" if host in far_hosts else "lan" for host in hosts}
+        for host, bridge in self._bridges.items():
+            self._plug_in(host, bridge)
+
+    def add(self, host, beside):
+        """One more host, in the region of another."""
+        self.address[host] = f"10.91.0.{len(self.address) + 1}"
+        self._plug_in(host, self._bridges[beside])
 
     def on(self, host):
         """The words that make a command run on a host."""
@@ -86,6 +88,12 @@ class Network:
     def partition(self, side, other_side):
         with self.dropping(side, other_side), self.dropping(other_side, side):
             yield
+
+    def _plug_in(self, host, bridge):
+        _run("ip", "netns", "add", host)
+        _run(*f"ip link add v{host} type veth peer name eth0 netns {host}".split())
+        _run("ip", "link", "set", f"v{host}", "master", bridge, "up")
+        self._bring_up(host, "eth0")
 
     def _add_far_region(self, links):
         _run("ip", "link", "add", "far", "up", "type", "bridge")

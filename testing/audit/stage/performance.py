@@ -8,11 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from . import absences, coincidences, daemons, drills, membership, refusals, relapses, senders
-from . import series, storm, workload
+from . import applications, guests, series, storm, upheavals, workload
 from .clients import RANDOM_IDS, STEADY_IDS, TOLERANT_IDS, Actor, Load, cast_for
 from .cluster import MEMBERS, AttackedCluster, Cluster, DaemonCluster, RelapseCluster
 from .cluster import SeriesCluster, wait_until
 from .drills import RECOVERY_S
+from .guests import ClockCluster, GuestCluster
 from .hogs import Hogs
 from .incidents import Incidents
 from .intruders import Intruders
@@ -100,6 +101,17 @@ def _with_relapses(repository, folder, seed, links, coordinators):
     _finish(operator, load, steady=relapses.STEADY_IDS, early=relapses.EARLY_IDS)
 
 
+def _with_guests(make_cluster, part, repository, folder, seed, links, coordinators):
+    cluster = make_cluster(repository, folder, seed, links, coordinators or 4)
+    part.prepare(cluster)
+    cluster.start_alertmanager()
+    operator = _start(cluster, seed)
+    _put(operator, guests.steady_queries(operator.dice))
+    load = Load(cluster, seed, part.cast_for(cluster.coordinators))
+    part.run(cluster, seed)
+    _finish(operator, load, steady=guests.STEADY_IDS)
+
+
 PARTS = {
     "drills": partial(_with_gauges, Cluster, _drills),
     "storm": partial(_with_gauges, Cluster, _storm),
@@ -107,6 +119,8 @@ PARTS = {
     "attacks": partial(_with_gauges, AttackedCluster, _attacks),
     "daemons": _with_daemons,
     "relapses": _with_relapses,
+    "applications": partial(_with_guests, GuestCluster, applications),
+    "upheavals": partial(_with_guests, ClockCluster, upheavals),
 }
 
 

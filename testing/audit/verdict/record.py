@@ -158,6 +158,22 @@ class RelapseRecord(DaemonRecord):
                     self.outdated.add(query["id"])
 
 
+class GuestRecord(DaemonRecord):
+    def __init__(self, folder):
+        super().__init__(folder)
+        of = self.notes
+        self.truths, self.reloads, self.recoveries = of["truth"], of["reload"], of["recovery"]
+        self.java_answers, self.java_ends = of["java answer"], of["java end"]
+        self.odd_names, self.survivals = of["odd names"], of["survival"]
+        self.timepieces, self.sessions = of["timepiece"], of["session"]
+        _unlist(self.calls, "servers-of:")
+        # These follow the roster, which the guests change, and are no part of what was written.
+        for call in (call for call in self.calls if call["path"].startswith("/v1/queries")):
+            reply = call.get("reply", {})
+            for query in reply.get("queries", [reply]):
+                query.pop("outdated", None)
+
+
 def _is_loot(event):
     return event["data"]["query"].startswith("loot")
 

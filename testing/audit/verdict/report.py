@@ -8,7 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from . import absences, alerts, catalog, daemon_forgeries, endurance, forgeries, inputs, membership
 from . import reasons, restarts, security, security_forgeries, series, series_forgeries, speed
-from . import relapses, timing, values
+from . import applications, relapses, timing, upheavals, values
 from .forgeries import (
     beside,
     claim,
@@ -17,7 +17,7 @@ from .forgeries import (
     every_answer_says,
     with_status,
 )
-from .record import AttackedRecord, DaemonRecord, Record, RelapseRecord, SeriesRecord
+from .record import AttackedRecord, DaemonRecord, GuestRecord, Record, RelapseRecord, SeriesRecord
 
 WORKERS = 4
 
@@ -181,6 +181,20 @@ RELAPSE_CHECKS = {check: (ATTACK_CHECKS | DAEMON_CHECKS)[check] for check in _FO
     relapses.spikes_page_nobody: relapses.spike_paged,
     relapses.members_rejoin: relapses.member_kept_out,
 }
+_BESIDE_GUESTS = [
+    *(values.bounded_is_true, values.widened_is_true, values.bounded_is_narrow),
+    *(values.reported_is_true, values.members_count_once, values.groups_are_complete),
+    *(values.rankings_are_true, values.alerts_are_certain, timing.fresh_is_fresh),
+    *(timing.streams_keep_order, timing.nothing_expired_is_delivered),
+    *(timing.nothing_is_from_the_future, timing.bystanders_stay_bounded),
+    *(catalog.revisions_are_current, catalog.revisions_grow, catalog.writes_survive),
+    *(catalog.reads_are_linearizable, endurance.pages_come_and_go_in_time),
+]
+_GUEST_CHECKS = {check: (CHECKS | DAEMON_CHECKS)[check] for check in _BESIDE_GUESTS}
+APPLICATION_CHECKS = _GUEST_CHECKS | applications.CHECKS
+UPHEAVAL_CHECKS = _GUEST_CHECKS | upheavals.CHECKS
+_FORGERIES = FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS | RELAPSE_CHECKS
+_FORGERIES |= APPLICATION_CHECKS | UPHEAVAL_CHECKS
 
 
 def judge(parts):
@@ -212,6 +226,10 @@ def _judge_part(folder):
         record, checks = DaemonRecord(folder), DAEMON_CHECKS
     elif folder.name == "relapses":
         record, checks = RelapseRecord(folder), RELAPSE_CHECKS
+    elif folder.name == "applications":
+        record, checks = GuestRecord(folder), APPLICATION_CHECKS
+    elif folder.name == "upheavals":
+        record, checks = GuestRecord(folder), UPHEAVAL_CHECKS
     else:
         record = Record(folder)
         checks = CHECKS if record.begin["links"] == "near" else CHECKS | FAR_CHECKS
@@ -244,8 +262,7 @@ def _inherit(record):
 def _try(check):
     results = list(check(_record))
     breaches = [evidence for kept, evidence in results if not kept]
-    forge = (FAR_CHECKS | SERIES_CHECKS | ATTACK_CHECKS | DAEMON_CHECKS | RELAPSE_CHECKS)[check]
-    return len(results), breaches, _notices(check, forge, _record)
+    return len(results), breaches, _notices(check, _FORGERIES[check], _record)
 
 
 def _notices(check, forge, record):

@@ -18,6 +18,8 @@ BEAT_US = 1_800_000
 DATING_ERROR_US = 2_000
 LEASE_US = 2_000_000
 TWIN = "+twin"
+# docs/guarantees.md: a clock that lags by 15 ms more than a round trip looks like a delay.
+UNSEEN_LAG_US = {"near": 17_000, "far": 97_000, "lossy": 317_000}
 
 
 class Series:
@@ -68,6 +70,8 @@ class Truth:
         self.metrics, self._limits = begin["metrics"], begin["limits"]
         self.windows = [Window(note) for note in notes["maintenance"]]
         self.leases = Leases(notes["settings"])
+        self.unseen_lag_us = UNSEEN_LAG_US[begin["links"]]
+        self._slow_relays = notes["slow relays"]
         self.twins = {}
         self.series = defaultdict(Series)
         self.silences = defaultdict(list)
@@ -165,10 +169,18 @@ class Truth:
     def demand(self, id, metric, at_us):
         """(a, b) such that any true interval for this value has lo <= a and hi >= b."""
         least, greatest = self.own_range(id, metric)
-        held = self.held(id, metric, at_us, at_us)
+        held = self.held(id, metric, at_us, at_us + self._unseen_lag_us(id, at_us))
         lows = [least if math.isnan(value) else value for value in held]
         highs = [greatest if math.isnan(value) else value for value in held]
         return max(lows), min(highs)
+
+    def _unseen_lag_us(self, id, at_us):
+        """None, but while the clocks of its zone's relays are slow and for three beats more."""
+        for spell in self._slow_relays:
+            if spell["from_us"] < at_us < spell["at_us"] + 3 * BEAT_US:
+                if self.labels[id]["site"] == spell["zone"]:
+                    return self.unseen_lag_us
+        return 0
 
     def held(self, id, metric, from_us, until_us):
         """While it has a twin, an answer may be true to either."""
