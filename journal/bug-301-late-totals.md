@@ -31,6 +31,8 @@ The excuse is gone (`anIdleTotalThatIsSentOnceAfterEachRestartIsNoRise`). A send
 With the real SDK, one series of rare events then kept its whole metric unknown, since each event started the windows again. So such a delta now widens a rise by its own size instead (`Scrape.Builder.doubtLastRise`),
 and only other functions start again (`aRareEventWidensTheRateOfABusyCounterOnlyByItself` and `aDeltaThatMayBeAWholeTotalStartsOtherWindowsAgain`).
 
+The real SDK's busy counter with a rare series was then bounded at every beat again, and no answer about it was wrong.
+
 **That costs** a series whose deltas all follow gaps and never fall, as those of rare single events do. The lower end of its own rate is zero, until a delta is less than the last or follows no gap.
 
 The review also read the replacement of the exact reference. Its old seeds draw what they drew, and keep their limits. Their reliable sender now promises whole collections, and the new histories do not.

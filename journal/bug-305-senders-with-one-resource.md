@@ -28,6 +28,7 @@ Single senders of the real SDK for Java are bounded as before, and pairs never a
 **A fourth** took up workers that open a connection for every request. They send what one such process could, and had been trusted for its sake. Both are now unknown without `unique_resources`
 (`OtlpSendersTest.workersThatInheritTheirIdAndTheirStartTimeAreNotOneSender` and `aSenderThatKeepsNoConnectionIsKnownOnlyIfResourcesAreUnique`). Workers that each sent two collections in turn were bounded at every second one,
 since a change cost only one collection (`OtlpConnectionsTest.workersThatTakeTurnsAtSendingSeveralCollectionsAreNotOneSender`). The exact reference now has such senders, fails at its first seed without the fix, and found [bug 940](bug-940-dropped-senders.md).
+With both fixes it passed 180 new histories of senders that mislead. Single senders of the real SDK for Java were still bounded without the setting, and pairs never.
 
 ## Why the rest cannot be mended
 
