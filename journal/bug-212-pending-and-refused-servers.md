@@ -35,11 +35,14 @@ that its server could have claimed, and goes when the server stops. A hostile zo
 - *A relabelled server* was not missed under its new labels until they counted. `Applicants` now has each member whose description is about to change, and it is missing from the terms that select only the new one.
   A formula of which one term misses it while another counts it has nothing to act on. Its value counts once, but for a beat or two it is among the `members` of two groups. A server that enrols with other labels than the inventory's is treated alike.
 - *A lost application for new labels was never repeated*, so a server that was relabelled in an outage and then cut off was left out of its new queries for good. The active relay now repeats it, and passes on the first at once.
+- *The first one or two answers after an outage* of the catalog or of every coordinator were nearly always bounded without a server that had started during it, because they were confirmed before its application was committed.
+  The zone's owner now keeps the applications that come while it is unhealthy, or in its first beat with a relay (`OverdueApplications`), and passes on no digest of that zone for the instants until the catalog has them.
+  That costs the zone's other queries a beat or two more of the outage, and only if a server joined or was relabelled during it. A sweep of 64 such recoveries found no bounded answer without the server.
 - *A server whose zone was full* left no trace. It now gets a stand-in in the zone's annex, a zone without relays that holds 1,000. No relay watches that, so it stays until its server enrols or an operator retires it.
 
 **Still open.** Each has a test that is expected to fail.
 
-- *A server is unknown until the catalog has its application* (`aServerIsMissedWhileItsApplicationIsOnItsWay`). That takes a trip from its relay and a commit, or up to a lease after an outage.
+- *A server is unknown until the catalog has its application* (`aServerIsMissedWhileItsApplicationIsOnItsWay`). That takes a trip from its relay and a commit. After an outage it can take two beats, for the queries that have no other member in its zone.
   If the zone's owner listed its uncommitted applications in its partials, the queries that have other members in that zone would miss the server sooner. That has not been tried.
 - *It is forgotten if it is cut off and its relay restarts before then* (`aServerThatOnlyItsRelayHasHeardIsMissed`), and so are new labels if the other relay takes over.
 - *A full zone's annex can fill too* (`aServerIsMissedThoughItsZoneAndItsAnnexAreFull`), as can the whole roster. The status has warned of the first stand-ins by then.

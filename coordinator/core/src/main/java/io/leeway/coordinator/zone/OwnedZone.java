@@ -66,6 +66,7 @@ public final class OwnedZone {
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final DoubtedDigests doubted = new DoubtedDigests();
+  private final OverdueApplications overdue = new OverdueApplications();
   private final Set<RelayConnection> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
 
@@ -128,6 +129,10 @@ public final class OwnedZone {
     if (active != null) {
       active.sendHeartbeat(now, true);
     }
+  }
+
+  OverdueApplications overdue() {
+    return overdue;
   }
 
   long ownedSinceUs() {

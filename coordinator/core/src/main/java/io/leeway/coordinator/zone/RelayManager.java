@@ -207,6 +207,7 @@ public final class RelayManager {
 
   /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
+    ownedZones.forEach((name, owned) -> owned.overdue().poll(name, replica.catalog(), now));
     long nowUs = now.monotonicUs();
     if (nowUs >= heartbeatAtUs) {
       heartbeatAtUs = nowUs + OWNER_HEARTBEAT_US;
@@ -293,6 +294,21 @@ public final class RelayManager {
     }
   }
 
+  /** Those that a new owner is sent at first may have waited for as long as the zone had none. */
+  private void onApplications(
+      OwnedZone ownedZone, RelayConnection connection, RosterRequests applications, TimeFix now) {
+    String zone = connection.hello().zone();
+    Catalog catalog = replica.catalog();
+    long servedForUs =
+        now.monotonicUs() - Math.max(ownedZone.ownedSinceUs(), connection.arrivedAtUs());
+    if (!health.isHealthy() || servedForUs < catalog.settings().timetable().beatUs()) {
+      ownedZone.overdue().add(applications.joining(), zone, catalog, now.monotonicUs());
+    }
+    if (health.isHealthy()) {
+      rosterUpdater.onApplications(zone, applications, now);
+    }
+  }
+
   private void onOwnedZoneFrame(
       OwnedZone ownedZone, RelayConnection connection, Frame frame, TimeFix now) {
     long nowUs = now.monotonicUs();
@@ -301,13 +317,15 @@ public final class RelayManager {
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
         Claims claims = ownedZone.read(relaySession, digest, nowUs);
-        (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
-            .forEach(listener::onDigest);
+        if (!ownedZone.overdue().mayBeLackingAt(digest.instantUs(), now)) {
+          (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
+              .forEach(listener::onDigest);
+        }
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
-    } else if (frame instanceof RosterRequests applications && health.isHealthy()) {
-      rosterUpdater.onApplications(connection.hello().zone(), applications, now);
+    } else if (frame instanceof RosterRequests applications) {
+      onApplications(ownedZone, connection, applications, now);
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());
       if (relaySession != null) {

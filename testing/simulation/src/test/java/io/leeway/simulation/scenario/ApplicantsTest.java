@@ -57,6 +57,34 @@ class ApplicantsTest {
         .allMatch(answer -> isBounded(answer) && answer.members() == 9);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void theFirstAnswersAfterAnOutageLeaveOutNoServerThatStartedDuringIt(
+      boolean ofTheCatalog, boolean isCutOff) {
+    ScenarioCluster scene = new ScenarioCluster();
+    Runnable mend = () -> scene.world.coordinators().forEach(Host::start);
+    if (ofTheCatalog) {
+      mend = scene.world.log().impair((host, way) -> true, Conditions.CUT);
+    } else {
+      scene.world.coordinators().forEach(Host::kill);
+    }
+    scene.run(2 * BEAT_US);
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(4 * BEAT_US);
+    if (isCutOff) {
+      cutOff(scene, source);
+    }
+    scene.run(4 * BEAT_US);
+    mend.run();
+
+    assertThat(answersTo("all", scene.run(6 * BEAT_US)))
+        .noneMatch(answer -> isBounded(answer) && answer.members() < 9);
+    List<Told> told = scene.run(BEAT_US);
+    assertThat(answersTo("all", told))
+        .isNotEmpty()
+        .allMatch(answer -> answer.members() == 9 && answer.missing() == (isCutOff ? 1 : 0));
+  }
+
   @Test
   void anApplicationThatWasLostWithItsOwnerGoesToTheNextOwner() {
     ScenarioCluster scene = new ScenarioCluster();
