@@ -5,4 +5,4 @@ The server counted with its value in p0, which was bounded, and was a missing me
 
 **The likely cause.** The fix of 212 makes a relabelled server missing from what only its new labels select, while the roster still has it under the old ones. In a query with groups it is then in two.
 
-**Open.** No fix has been tried, and it has no test yet. A server should count once in `members`, and one that an answer names as missing should widen every group that it may be in.
+**Open.** No fix has been tried. `RelabelledServerTest.aServerThatMovesBetweenGroupsCountsOnce` is expected to fail. A server should count once in `members`, and one that an answer names as missing should widen every group that it may be in.
