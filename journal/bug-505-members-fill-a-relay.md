@@ -23,3 +23,7 @@ A further review, by reading only, looked at a relay that has not told its heap,
 of a heap of 256. Reports and keys now each have a quarter of what the members leave (`Columns.memberBytes`), which in that zone is 24 MB.
 `RelayMemoryTest.seriesHaveOnlyTheRoomThatTheMembersOfSubjectsLeave` failed before, for both. The cost is that many queries of gauges in a very large zone leave less room for series: a million members take 6% of it.
 No real relay was run with all the limits full at once.
+
+**At the brief's size.** A review counted the members in the `kestrel` workload, seed 3101. Its largest site has 830 servers, which are members 116,000 times over. That is a fiftieth of one token's room at a packaged relay,
+a fourteenth at one of version 5, and under 1% of the room for series. Even if each of 5,000 terms of one token selected the whole zone, a packaged relay would serve 1,150 servers, one inside an agent 570, and one of version 5 320
+(`ZoneLimitTest.oneTokenHasRoomForAFleetsQueries`). With a zone for each region, the largest would have 1.75 million members. That fits a packaged relay, but is just over one token's room at one of version 5, until it is upgraded.

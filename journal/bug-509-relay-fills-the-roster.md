@@ -18,3 +18,6 @@ of them and not 20,000, and the coordinator's log says so.
 **Many zones together.** That limit was for each zone, so 32 zones could still fill a coordinator's 2 GB. Now, once the roster without its largest zone takes a sixth of the smallest coordinator's heap, a zone enrols more only while it has
 less than an equal share of another twelfth. `RosterRequestFloodTest.manyZonesTogetherCannotFillTheHeapAndASmallOneStillGrows` failed before, and `oneZoneCannotCrowdTheRoster` failed while the largest zone was counted too. The cost is that honest zones above that share then enrol nobody either,
 until the made-up servers are retired or the heaps are raised. By this estimate 60,000 servers with ten labels each take about 45 MB, so they need heaps of 300 MB. A catalog member's heap is not known to coordinators, and was not tried with such a roster.
+
+**At the brief's size.** The packaged heap of 2 GB is crowded at over 300 MB. A review enrolled 60,000 servers, 20,000 of them in one zone, each with 16 labels whose values no other had.
+None was turned away (`RosterRequestFloodTest.thePackagedHeapTakesSixtyThousandServersThatShareNoValues`).

@@ -29,7 +29,13 @@ check the exchange, `SaltedKeysTest` the packets, and `SourceTableTest.aKeyThatL
 
 **Cost.** A packet of such a key has 8 more bytes. Agents and relays of version 5 can use neither the new tokens nor their keys. Keys get no salt until the catalog has version 6, and each zone starts one new session when it does.
 The thief can still make the server missing, as the threat model allows. A server that is given a key with no salt in place of its salted one is missing for a beat or two, as if it were relabelled.
-If a backup that is restored has an id under an earlier key, that server needs a token for its id.
+If a backup that is restored has an id under an earlier key, that server is missing until it is retired, when it enrols again by itself, or has a token for its id.
+A restore could keep the key that the new catalog has already enrolled, but that may be a thief's, for a server that is down. Nothing in the backup or the catalog tells the two apart.
 
 **With real processes,** an agent with a new token and one of version 5 with an old token both joined. Their answer stayed bounded through a failover to a relay that had met neither, and through two steps of a rotation.
-After `revoke-source` the first was missing for about 7 s, until it had used a token for its id. Nobody but its author has attacked this fix yet.
+After `revoke-source` the first was missing for about 7 s, until it had used a token for its id.
+
+**The attack.** A review read the fix for thieves who come before, during and after an enrolment, and for lost replies, rotations, retirements and upgrades. It found [965](bug-965-pieces-of-two-keys.md).
+With real agents it tried a lost key file and a restore of an earlier key (`JoinTest.aServerThatLostItsSaltedKeyReturnsWithATokenForItsIdWhichEndsThatKey`, `aServerThatARestoreGivesAnEarlierKeyIsMissingUntilItIsRetired`).
+Both recover, but the steps of a restore did not say how, and now do. The hash by which a relay says that it holds a roster covered salts only through a checksum, which a thief's labels could match.
+It now covers them (`UplinkTest.aRosterWithAnotherSaltHasAnotherHash`).

@@ -144,7 +144,7 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (datagram instanceof Report report) {
       onReport(from, report, assignment, now);
     } else if (datagram instanceof Fragment fragment) {
-      onFragment(from, fragment, assignment, now);
+      onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     } else if (datagram instanceof SeriesNotice notice && sender != null) {
@@ -318,14 +318,14 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private void onFragment(
-      InetSocketAddress from, Fragment fragment, Assignment assigned, TimeFix now) {
+      InetSocketAddress from, Fragment fragment, long salt, Assignment assigned, TimeFix now) {
     SourceState source = sourceTable.admit(fragment.source(), now.monotonicUs());
     if (source == null) {
       return;
     }
     source.detectDuplicate(fragment.incarnation(), from, now.monotonicUs(), assigned.timetable());
     memory.onFragment(fragment, now.monotonicUs());
-    Report report = source.reassembler().add(fragment);
+    Report report = source.reassembler().add(fragment, salt);
     if (report != null) {
       onReport(from, report, assigned, now);
     }

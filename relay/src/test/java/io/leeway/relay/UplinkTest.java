@@ -9,6 +9,7 @@ import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.Route;
 import io.leeway.link.ShortAssignment;
+import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ClockError;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeInterval;
@@ -211,6 +212,14 @@ class UplinkTest {
 
     assertThat(sessions).containsExactly(1L);
     assertThat(owner.closed).isTrue();
+  }
+
+  @Test
+  void aRosterWithAnotherSaltHasAnotherHash() {
+    assertThat(List.of(0L, 7L, 8L))
+        .map(salt -> new Assignment.Enrolled("s", 1, Limits.NONE, List.of(), List.of(), salt))
+        .map(source -> ShortAssignment.hashOf(List.of(source)))
+        .doesNotHaveDuplicates();
   }
 
   /** With a as the owner and b as the successor. */

@@ -28,7 +28,11 @@ public record ShortAssignment(String rosterHash, Assignment rest) implements Fra
     // A roster that an older version cannot spell must not have the hash of one that it can.
     boolean isNewer =
         roster.stream()
-            .anyMatch(source -> !source.lostGauges().isEmpty() || !source.series().isEmpty());
+            .anyMatch(
+                source ->
+                    !source.lostGauges().isEmpty()
+                        || !source.series().isEmpty()
+                        || source.salt() != 0);
     WireWriter out = new WireWriter(isNewer ? Versions.V6 : Versions.BASELINE);
     byte[] encoded = out.list(roster, Enrolled::write).toBytes();
     return HexFormat.of().formatHex(Sha256.of(encoded), 0, HASH_BYTES);

@@ -119,6 +119,46 @@ class JoinTest {
   }
 
   @Test
+  void aServerThatARestoreGivesAnEarlierKeyIsMissingUntilItIsRetired() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      writeToken(cluster, null);
+      startAndAwaitAnswer(cluster, 10).close();
+      String backup = cluster.admin.backup();
+      Files.delete(dir.resolve("own.key"));
+      cluster.admin.retireSource(ID);
+      Agent reinstalled = startAndAwaitAnswer(cluster, 20);
+      Files.delete(dir.resolve("join.token"));
+
+      cluster.admin.restore(backup);
+      await(
+          () -> cluster.admin.answer("all"),
+          answer -> lacksItsMember(answer) && "duplicate_source".equals(answer.reason()));
+
+      reinstalled.gauge(LOAD.name()).set(30);
+      cluster.admin.retireSource(ID);
+      awaitAnswer(cluster, 30);
+    }
+  }
+
+  @Test
+  void aServerThatLostItsSaltedKeyReturnsWithATokenForItsIdWhichEndsThatKey() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      writeToken(cluster, null);
+      startAndAwaitAnswer(cluster, 10).close();
+      Files.move(dir.resolve("own.key"), dir.resolve("lost.key"));
+      assertThat(check(config(cluster, "own.key"))).isEqualTo(Verdict.ID_IN_USE);
+
+      writeToken(cluster, ID);
+      startAndAwaitAnswer(cluster, 20);
+
+      Files.delete(dir.resolve("join.token"));
+      assertThat(check(config(cluster, "lost.key"))).isEqualTo(Verdict.WRONG_KEY);
+    }
+  }
+
+  @Test
   void answersStayRightAndKeepComingDuringAFloodWithAStolenToken() throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir);
         DatagramChannel thief = DatagramChannel.open().connect(cluster.relay.address())) {

@@ -18,13 +18,17 @@ public final class Reassembler {
   /** The pieces of a report and of its repeats may arrive mixed. */
   private static final int REPORTS_KEPT = 3;
 
-  private record Whole(long incarnation, long serial, int count) {}
+  private record Whole(long salt, long incarnation, long serial, int count) {}
 
   private final Map<Whole, SortedMap<Integer, Bytes>> unfinished = new LinkedHashMap<>();
 
-  /** The report that this piece completes, if it does. */
-  public @Nullable Report add(Fragment fragment) {
-    Whole whole = new Whole(fragment.incarnation(), fragment.serial(), fragment.count());
+  /**
+   * Returns the report that this piece completes, if it does.
+   *
+   * @param salt that of the key that sealed it. Pieces of two keys never make one report
+   */
+  public @Nullable Report add(Fragment fragment, long salt) {
+    Whole whole = new Whole(salt, fragment.incarnation(), fragment.serial(), fragment.count());
     SortedMap<Integer, Bytes> pieces = unfinished.computeIfAbsent(whole, first -> new TreeMap<>());
     pieces.put(fragment.index(), fragment.bytes());
     if (pieces.size() < whole.count()) {

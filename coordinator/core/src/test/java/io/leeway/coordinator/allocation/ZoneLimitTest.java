@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.LocalEvidence;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -23,6 +24,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.wire.Versions;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -30,6 +32,8 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Queries that are all admitted can ask more of one zone than its relay or its link can take. */
 class ZoneLimitTest {
@@ -82,6 +86,27 @@ class ZoneLimitTest {
     zone.add(bystander, all, null);
 
     assertThat(zone.subjectOf(bystander)).isNotNull();
+  }
+
+  /**
+   * A JVM can use nine tenths of its heap at least. A relay of version 5 is taken to have 64 MB.
+   */
+  @ParameterizedTest(name = "{0} terms over {1} servers in {2} MB")
+  @CsvSource({"5000, 1150, 256", "5000, 570, 128", "5000, 320, 64", "230, 5000, 64"})
+  void oneTokenHasRoomForAFleetsQueries(int terms, int servers, long heapMegabytes) {
+    long usableBytes = heapMegabytes == 64 ? 64 << 20 : (heapMegabytes << 20) * 9 / 10;
+    ZonePlan plan =
+        new ZonePlan(
+            new RelaySession(
+                1, roster.zones().get(0), roster.metrics(), new KeyPool(), () -> usableBytes));
+    BitSet selected = new BitSet();
+    selected.set(0, servers);
+    Positions members = Positions.of(selected);
+    List<LiveTerm> all = IntStream.range(0, terms).mapToObj(n -> countOf("ops", n)).toList();
+
+    all.forEach(term -> plan.add(term, members, null));
+
+    assertThat(all).allMatch(term -> plan.subjectOf(term) != null);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -128,6 +129,30 @@ class RosterRequestFloodTest {
     }
 
     assertThat(replica.catalog().rosters().latest().zones().get(1).size()).isEqualTo(400);
+  }
+
+  @Test
+  void thePackagedHeapTakesSixtyThousandServersThatShareNoValues() {
+    replica.submit("", new Command.Announce("c", "c:1", "c:2"), outcome -> {});
+    replica.submit("", new Command.DeclareHeap("c", (2L << 30) * 9 / 10), outcome -> {});
+    for (int from = 0; from < 60_000; from += 1_000) {
+      List<Member> joining = new ArrayList<>();
+      for (int n = from; n < from + 1_000; n++) {
+        SortedMap<String, String> labels = new TreeMap<>();
+        for (int label = 0; label < 16; label++) {
+          labels.put("l" + label, label + "-of-the-server-" + n);
+        }
+        joining.add(new Member("s" + n, labels));
+      }
+      String zone = from < 20_000 ? "largest" : "z" + from;
+      rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
+      applyAllEntries();
+    }
+
+    assertThat(replica.catalog().rosters().latest().zones())
+        .noneMatch(Zone::isOfUnenrolled)
+        .flatMap(Zone::members)
+        .hasSize(60_000);
   }
 
   @Test

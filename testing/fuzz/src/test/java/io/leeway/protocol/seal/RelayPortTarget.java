@@ -139,7 +139,7 @@ public final class RelayPortTarget implements Target {
     private final KeyPool pool = new KeyPool();
 
     void read(Datagram datagram) {
-      Datagram whole = datagram instanceof Fragment piece ? pieces.add(piece) : datagram;
+      Datagram whole = datagram instanceof Fragment piece ? pieces.add(piece, 0) : datagram;
       Readings readings = whole instanceof Report report ? expressions.accept(report, pool) : null;
       if (readings != null) {
         readings.decode();
