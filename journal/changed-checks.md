@@ -11,6 +11,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | Six planted bugs are caught by scripts, and not by seeds (40281391). | Right, since rare seeds caught them by luck, and the same invariants must still catch them. Nothing now shows that random trials reach those six. **A seventh** was taken off the seeds without cause, and is back: seed 21 catches it. |
 | The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |
 | The inputs of five tests that asserted bugs 307 to 309 (5296e102). | It also **switched off** the fixes of bugs 312 and 315. 11872627 restored them. |
+| A token for any id no longer fetches its id's one key (9cc8f860). | Right, since the old checks asserted bug 512, and the key without a salt is still demanded of an old token. But the test of `revoke-zone` **no longer showed that it ends a key,** since the thief's was refused already. It now has a key without a salt too, which is believed before and refused after. |
 
 ## Those that are as strict, or stricter
 
@@ -28,6 +29,5 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | A ratio of 0 / 0 behind missing members (b8d8c505); an abandoned plain write (38426469). | They failed by chance. |
 | A corrected term's text (a28e4a19); a planted bug's patch (ebfb107e); a bond's member (2f616141). | The code that they quote or imitate had changed. |
 | A ranking's leaders (26c68f92); a missing member's least value (9e025ad4); corrected schemas and earlier ranges (2253fb97); the fuzzer's refusal in version 5 (631ba5a5). | They took a right outcome for a wrong one. |
-| A token for any id no longer fetches its id's one key (9cc8f860). | They asserted bug 512. The key without a salt is still demanded of an old token and an old catalog. The test of `revoke-zone` now sees the thief's key refused before the revocation too, so it tells the two apart only by the token's verdict; `JoinServerTest` covers the key. |
 | A relay's room for series (80abebdf). | It passed without its fix. The new one has the same assertions, on a fleet that reaches the limit. |
 | The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4, 9a2bf546); pages, notices and witnesses (5ac2fb07, 1a27d79a); the agent's inputs (cb6ad03a, 3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |

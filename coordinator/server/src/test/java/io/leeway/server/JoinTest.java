@@ -107,11 +107,16 @@ class JoinTest {
 
       try (Agent running = startAndAwaitAnswer(cluster, 10)) {
         assertThat(check(thief)).isEqualTo(Verdict.ID_IN_USE);
+        // A token of version 5 fetched the key that has no salt.
+        Path unsalted = Files.copy(cluster.authority.issueSource(ZONE, ID), dir.resolve("old.key"));
+        SourceConfig.Builder earlierThief = config(cluster, "old.key").keyFile(unsalted);
+        assertThat(check(earlierThief)).isEqualTo(Verdict.ENROLLED);
 
         cluster.authority.revokeZone(ZONE);
         writeToken(cluster, ID);
 
         await(() -> check(thief), Verdict.WRONG_KEY::equals);
+        assertThat(check(earlierThief)).isEqualTo(Verdict.WRONG_KEY);
         running.gauge(LOAD.name()).set(20);
         awaitAnswer(cluster, 20);
       }
