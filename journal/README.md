@@ -309,6 +309,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counts in two groups for a beat. *Open.* |
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator can stop following the catalog after it has compacted the log. *Open.* |
+| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |
 | [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |

@@ -89,6 +89,7 @@ final class Ensemble {
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final Set<Session> asked = new HashSet<>();
     private Future<?> hedge = CompletableFuture.completedFuture(null);
+    private Future<?> deadline = CompletableFuture.completedFuture(null);
 
     Call(long neededIndex, Request<T> request) {
       this.neededIndex = neededIndex;
@@ -97,13 +98,7 @@ final class Ensemble {
 
     void start() {
       calls.add(this);
-      Future<?> deadline = loop.schedule(this::giveUp, GIVE_UP_US, MICROSECONDS);
-      result.whenComplete(
-          (value, failure) -> {
-            calls.remove(this);
-            hedge.cancel(false);
-            deadline.cancel(false);
-          });
+      deadline = loop.schedule(this::giveUp, GIVE_UP_US, MICROSECONDS);
       askNext();
     }
 
@@ -149,14 +144,26 @@ final class Ensemble {
       if (failure != null && isConnectionTrouble(failure)) {
         askNext();
       } else if (failure == null) {
+        end();
         result.complete(value);
       } else {
+        end();
         result.completeExceptionally(failure);
       }
     }
 
     private void giveUp() {
+      end();
       result.completeExceptionally(new KeeperException.OperationTimeoutException());
+    }
+
+    /**
+     * Must not depend on the result, since a thread that awaits a future may run its dependents.
+     */
+    private void end() {
+      calls.remove(this);
+      hedge.cancel(false);
+      deadline.cancel(false);
     }
   }
 }
