@@ -39,7 +39,7 @@ until its next round trip, and each of its agents makes one too.
 A third review broke that in two ways, behind links of 100 and 300 ms.
 
 - *Small errors added up.* Under a slew of 0.5% or more, or many pauses of 12 ms, each round trip moved one end of the relay's time by under 15 ms, and the other end stayed until it was wrong
-  (`aSlewOfAFarRelayGivesNoWrongAnswer`). Now whatever moves one end inwards moves the other outwards by as much, as far as the new round trip allows.
+  (`aSlewOfAFarRelayGivesNoWrongAnswer`). Now whatever moves one end inwards moves the other outwards by as much, as far as the new round trip allows. At first that made the time swing between two coordinators with large clock errors, so that agents were doubted at every beat (`theTimeDoesNotSwingBetweenANearAndAFarCoordinator`).
 - *A round trip that spanned a pause* seemed short, and was believed if it contradicted the relay (`aRelayThatIsPausedDuringARoundTripGivesNoWrongAnswer`). It now raises both ends, the latest at least to its own. A first version left that last out, and a trial with `WRONG_CLOCKS` gave a wrong answer after a slow echo.
 
 **A heartbeat that is held up.** The pause went unseen for that instant, as after a lost packet (`aRelayThatIsPausedWhileAHeartbeatIsHeldUpGivesNoWrongAnswer`). But it also makes the digest late.

@@ -50,6 +50,9 @@ public final class ClockSync {
   /** Round trips begun before this may have spanned a short halt, and so seem too short. */
   private long laggedAtUs = Long.MIN_VALUE;
 
+  /** How far the latest time has been raised as a precaution since the last round trip. */
+  private long raisedUs;
+
   private long latestAskedAtUs;
   private boolean doubted;
   private boolean wallRefuted;
@@ -148,6 +151,7 @@ public final class ClockSync {
     TimeInterval known = requireNonNull(measured).at(nowUs);
     long lagUs = sent.earliestUs() - known.earliestUs();
     if (lagUs > 0) {
+      raisedUs += lagUs;
       measured = new TimeFix(nowUs, new TimeInterval(sent.earliestUs(), known.latestUs() + lagUs));
     }
     if (lagUs <= ReportTimes.SITE_ROUND_TRIP_US) {
@@ -159,10 +163,11 @@ public final class ClockSync {
 
   /**
    * A request that seems to have gone faster than any before it may instead show that the clocks
-   * have gained as much, so the earliest time is lowered with the latest.
+   * have gained as much, so the earliest time is lowered with the latest. To take back a precaution
+   * is no gain, or the time would swing between that of two coordinators.
    */
-  private static TimeInterval allowForGain(TimeInterval known, TimeInterval fresh) {
-    long gainUs = Math.max(0, known.latestUs() - fresh.latestUs());
+  private TimeInterval allowForGain(TimeInterval known, TimeInterval fresh) {
+    long gainUs = Math.max(0, known.latestUs() - raisedUs - fresh.latestUs());
     return new TimeInterval(known.earliestUs() - gainUs, known.latestUs());
   }
 
@@ -199,6 +204,7 @@ public final class ClockSync {
         corrections.remove();
       }
     }
+    raisedUs = 0;
   }
 
   /** Whether a round trip has contradicted the clock, and none has since found it steady. */

@@ -60,6 +60,19 @@ class ClockSyncTest {
     assertThat(clock.trueUs()).isBetween(time.earliestUs(), time.latestUs());
   }
 
+  @Example
+  void theTimeDoesNotSwingBetweenANearAndAFarCoordinator() {
+    ClockSync sync = new ClockSync(clock, ClockError.UNKNOWN);
+    for (long delayUs : new long[] {80_000, 0, 80_000}) {
+      TimeInterval told = new TimeInterval(clock.trueUs() - 50_000, clock.trueUs() + 50_000);
+      Echo echo = new Echo(clock.monotonicUs(), 0, told);
+      clock.pass(delayUs);
+      sync.onEcho(echo);
+    }
+
+    assertThat(widthUs(sync)).isLessThan(101_000);
+  }
+
   @Property
   void holdsTheTrueTimeWhateverHappensToClocksAndMessages(
       @ForAll long seed, @ForAll boolean declared) {
