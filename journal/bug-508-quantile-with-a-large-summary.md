@@ -26,3 +26,6 @@ Three tests in `ManyKeysTest` show it: `fourHundredHistogramsAreBoundedAlthoughT
 
 The cost is time. A window moves by one to five buckets a beat, so such a query is widened at first, and after a quantile jumps further than the buckets that are kept. In those tests that lasted from 2 to 12 beats.
 A first attempt dropped every window as soon as the answer was bounded, because cells that a merge had made again were not seen to leave buckets out.
+
+**The attack on the windows.** A review put three queries, two of them with one quantile, over 45 exponential histograms with long labels in three zones, whose buckets and weights jumped at random. After each jump it paused a server or killed a relay or a coordinator.
+Over 12 seeds, each of 122,000 closed intervals held the truth, and every answer was bounded 24 beats after each jump. By reading, a relay of version 5 does ignore the windows.
