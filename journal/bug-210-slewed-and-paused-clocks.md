@@ -17,6 +17,7 @@ each report is confirmed, until a later round trip agrees. The relay extends the
 and a second report, and its source is missing if those come too late. A notice's span is longer, and ends when the relay received the news.
 
 **What stays an assumption.** An error that is smaller than the round trips cannot be told from a delay. [guarantees.md](../docs/guarantees.md#what-is-assumed) gives the sizes.
+That needs no second fault, and is open: the audit's seed 9103 had 10 bounded answers with values from up to 9 ms after their instant, and `SmallLagTest.aShortPauseGivesNoLaterValue` is expected to fail.
 
 **Attacks.** A review broke the first fix in two ways, with wrong bounded answers or notices in 11 of the 12 cases that it added to `WrongRateTest`.
 
