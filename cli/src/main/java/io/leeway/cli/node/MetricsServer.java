@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.leeway.daemon.input.HttpServers;
 import io.leeway.network.Addresses;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,10 +24,8 @@ final class MetricsServer implements AutoCloseable {
 
   /** At each request, the writer fills a new page. */
   MetricsServer(InetSocketAddress listen, Consumer<MetricsPage> writer) throws IOException {
-    // The JDK's server has no other way to be told that a request may take only so many seconds.
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
     try {
-      server = HttpServer.create(listen, 0);
+      server = HttpServers.create(listen);
     } catch (IOException e) {
       throw Addresses.cannotListen("metrics", listen, e);
     }

@@ -1,5 +1,8 @@
 package io.leeway.daemon.otlp;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.leeway.daemon.input.HttpServers;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -13,7 +16,7 @@ final class Connections {
   /**
    * The server has closed a connection that is idle for this long, so its port may be in use again.
    */
-  private static final long IDLE_US = 60_000_000;
+  private static final long IDLE_US = MICROSECONDS.convert(HttpServers.MAX_IDLE.plusMinutes(1));
 
   private static final int MAX_REMEMBERED = 1_000;
 

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.leeway.daemon.input.HttpServers;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.Clock;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
@@ -42,10 +43,8 @@ final class OtlpServer implements AutoCloseable {
 
   OtlpServer(InetSocketAddress listen, OtlpStreams streams) throws IOException {
     this.streams = streams;
-    // The JDK's server has no other way to be told that a request may take only so many seconds.
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
     try {
-      server = HttpServer.create(listen, 0);
+      server = HttpServers.create(listen);
     } catch (BindException e) {
       throw new BindException("cannot listen for OTLP on " + listen + ": " + e.getMessage());
     }

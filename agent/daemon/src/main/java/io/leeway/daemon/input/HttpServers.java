@@ -1,0 +1,31 @@
+package io.leeway.daemon.input;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Properties;
+
+/**
+ * Makes the JDK's HTTP servers. They take their settings only from system properties, which the
+ * first of them reads for the whole process.
+ */
+public final class HttpServers {
+  /**
+   * OTLP senders are told apart by their connections, so one must stay open from a push to the
+   * next. The JDK would close it after half of the minute that SDKs wait by default.
+   */
+  public static final Duration MAX_IDLE = Duration.ofMinutes(10);
+
+  private static final Duration MAX_REQUEST = Duration.ofSeconds(10);
+
+  private HttpServers() {}
+
+  /** Returns a server that is bound, and is yet to be started. */
+  public static HttpServer create(InetSocketAddress listen) throws IOException {
+    Properties system = System.getProperties();
+    system.putIfAbsent("sun.net.httpserver.maxReqTime", Long.toString(MAX_REQUEST.toSeconds()));
+    system.putIfAbsent("sun.net.httpserver.idleInterval", Long.toString(MAX_IDLE.toSeconds()));
+    return HttpServer.create(listen, 0);
+  }
+}
