@@ -57,6 +57,9 @@ public final class OwnedZone {
   /** After so many beats an agent that the relay has found is enrolled, and in its digests. */
   private static final int BEATS_TO_ENROL = 5;
 
+  /** After so many beats a standby's heartbeat no longer tells of an agent that it once heard. */
+  private static final int BEATS_TO_FORGET = 8;
+
   private final int number;
   private final TokenBucket spikeBudget;
   private final TokenBucket digestBudget;
@@ -232,7 +235,9 @@ public final class OwnedZone {
 
   /** Only the active relay enrols agents, so a deaf one would keep a new zone empty for ever. */
   private boolean doesOnlyAStandbyHearAgents(long nowUs) {
-    return doesAStandbyHearAgents() && !isWithinEnrolment(enrollingSinceUs, nowUs);
+    long activeHeardAtUs = Math.max(enrollingSinceUs, choice.sourcesHeardAtUs());
+    return doesAStandbyHearAgents()
+        && nowUs - activeHeardAtUs >= BEATS_TO_FORGET * timetable.beatUs();
   }
 
   private boolean doesAStandbyHearAgents() {

@@ -82,6 +82,18 @@ class StandbyTest {
   }
 
   @Test
+  void aZoneThatAllItsServersLeaveKeepsItsActiveRelay() {
+    startStandby();
+
+    servers.forEach(server -> server.source().leave());
+
+    assertThat(dutiesOf(fleet.world.relaysOf("a").get(0), 15)).containsOnly(Duty.ACTIVE);
+    assertThat(dutiesDuring(5)).containsOnly(Duty.STANDBY);
+    Catalog catalog = fleet.world.coordinators().get(0).coordinatorApi().catalog();
+    assertThat(catalog.rosters().latest().sources()).isZero();
+  }
+
+  @Test
   void aZoneWhoseServersAreAllDownHoldsUpNoRestartForLong() {
     startStandby();
 
@@ -148,6 +160,10 @@ class StandbyTest {
   }
 
   private List<Duty> dutiesDuring(int beats) {
+    return dutiesOf(standby, beats);
+  }
+
+  private List<Duty> dutiesOf(RelayHost host, int beats) {
     List<Duty> duties = new ArrayList<>();
     for (int look = 0; look < beats * LOOKS_PER_BEAT; look++) {
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + LOOK_US);
@@ -159,7 +175,7 @@ class StandbyTest {
           .survey(
               survey ->
                   requireNonNull(survey.zones().get(0).connected()).stream()
-                      .filter(relay -> relay.id().equals(standby.toString()))
+                      .filter(relay -> relay.id().equals(host.toString()))
                       .forEach(relay -> duties.add(relay.duty())));
     }
     return duties;
