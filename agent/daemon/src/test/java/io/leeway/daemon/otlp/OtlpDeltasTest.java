@@ -78,8 +78,11 @@ class OtlpDeltasTest extends OtlpFixture {
     for (int timeS = 100; timeS <= 170; timeS += 5) {
       connection = timeS < 150 ? 1 : 2;
       pushAfter(5, "a", counter(DELTA, timeS, timeS == 150 ? 1_000_000 : 500));
-      if (timeS == 160) {
+      if (timeS >= 155 && timeS <= 165) {
         assertThat(probe.read(rate)).isEqualTo("75.0..50075.0");
+      } else {
+        assertThat(probe.read(rate))
+            .isIn("NOT_EVALUATED", "INPUT_FAILED", "WINDOW_FILLING", "100.0");
       }
     }
     assertThat(probe.read(rate)).isEqualTo("100.0");
