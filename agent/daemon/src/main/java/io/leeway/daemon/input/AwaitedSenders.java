@@ -1,11 +1,14 @@
 package io.leeway.daemon.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leeway.agent.instrument.Histogram;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.protocol.expression.Unknown;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 
 /**
  * The senders whose series were dropped when their metric was given up, and that have not been
@@ -15,10 +18,14 @@ public final class AwaitedSenders {
   /** Beyond so many, only the metric is remembered, and beyond twice as many, only the time. */
   private static final int MAX_SENDERS = 2_000;
 
-  private static final long ANY_SENDER = Long.MAX_VALUE;
+  private static final UUID ANY_SENDER = new UUID(0, 0);
 
-  /** A sender is known by a hash, because what names it may be large. */
-  private record Key(String metric, long sender) {}
+  /** A sender is known by a digest of its text, which may be large. */
+  private record Key(String metric, UUID sender) {
+    static Key of(String metric, Object sender) {
+      return new Key(metric, UUID.nameUUIDFromBytes(sender.toString().getBytes(UTF_8)));
+    }
+  }
 
   private final Staleness staleness;
   private final Map<Key, Long> heardAtUs = new HashMap<>();
@@ -33,7 +40,7 @@ public final class AwaitedSenders {
     if (SeriesLimits.isBeyondQueries(metric)) {
       return;
     }
-    Key own = new Key(metric, sender.hashCode());
+    Key own = Key.of(metric, sender);
     boolean hasRoom = heardAtUs.size() < MAX_SENDERS || heardAtUs.containsKey(own);
     Key key = hasRoom ? own : new Key(metric, ANY_SENDER);
     if (heardAtUs.size() < 2 * MAX_SENDERS || heardAtUs.containsKey(key)) {
@@ -45,7 +52,7 @@ public final class AwaitedSenders {
 
   public void onKept(String metric, Object sender) {
     if (!heardAtUs.isEmpty()) {
-      heardAtUs.remove(new Key(metric, sender.hashCode()));
+      heardAtUs.remove(Key.of(metric, sender));
     }
   }
 

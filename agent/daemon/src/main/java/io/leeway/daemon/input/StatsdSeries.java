@@ -62,13 +62,18 @@ final class StatsdSeries {
       table.refuse(metric, Unknown.TOO_MANY_SERIES);
       return;
     }
-    List<?> spelling = line.type() == Type.GAUGE ? List.of(line.name(), line.tagSet()) : List.of();
+    List<?> spelling =
+        line.type() == Type.GAUGE
+            ? List.of(line.name(), line.tagSet().stream().sorted().toList())
+            : List.of();
     Id id = new Id(line.type(), labels, spelling);
     Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id, line));
     if (entry == null) {
       onDropped(metric, id, arrival);
     } else {
-      awaited.onKept(metric, id);
+      if (id.type() == Type.GAUGE) {
+        awaited.onKept(metric, id);
+      }
       entry.take(line, arrival);
       table.reweigh(metric, id);
     }

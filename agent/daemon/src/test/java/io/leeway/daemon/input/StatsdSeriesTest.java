@@ -214,6 +214,18 @@ class StatsdSeriesTest {
     assertThat(readAfter(5, "depth")).isEqualTo("[queue, b]=10.0");
   }
 
+  @Test
+  void aSilentGaugeIsAwaitedThoughItsTagsHaveTheHashCodeOfAnothers() {
+    readAfter(0, "depth");
+    send("depth:500|g|#queue:Aa", "depth:10|g|#queue:BB", "depth:1|s");
+    for (int seconds = 5; seconds <= 300; seconds += 5) {
+      send("depth:10|g|#queue:BB");
+      assertThat(readAfter(5, "depth")).isIn("MALFORMED", "INPUT_FAILED");
+    }
+    send("depth:10|g|#queue:BB");
+    assertThat(readAfter(5, "depth")).isEqualTo("[queue, BB]=10.0");
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
       Optional.ofNullable(StatsdLine.parse(line))
