@@ -20,3 +20,6 @@ The test's bond member that was given a link to its master is as strict as befor
 
 **What did not work.** At first a virtual interface beside a card was excused, since it looks in `/proc` and `/sys` just like that of a container. Then the agent connected UDP sockets to unused addresses, to see
 which interfaces the kernel would send from. A route that fixes its source address defeats that, and so does a host that refuses those addresses. Both exceptions are gone.
+
+**A later review,** by reading, found no wrong answer. A bond, and a bridge or VLANs on the counted interface, stay known by default. A host with a bridge of containers or a tunnel loses only `egress_mbps` and `ingress_mbps`,
+which neither the packaged queries nor the tutorial use.

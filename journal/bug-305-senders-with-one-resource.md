@@ -35,3 +35,5 @@ With both fixes it passed 180 new histories of senders that mislead. Single send
 Two workers with one resource and one start time, whose requests a Collector or a proxy passes on by one connection, send byte for byte what one ordinary SDK with half the period sends, on the same socket.
 Any answer that is cautious about them is just as cautious about every healthy sender, so no gauge of OTLP could be bounded by default. OTLP itself requires each series to have a single writer.
 Their counters still show by a total that falls, or by deltas that overlap. `OtlpConnectionsTest.workersThatShareAConnectionAreNotOneSender` is expected to fail.
+
+**A review agreed.** Uneven gaps between pushes would betray some such pairs, but not one that is evenly spaced, and an honest SDK that is told to flush makes them too. That review found [bug 945](bug-945-idle-connection-closed.md).

@@ -35,3 +35,5 @@ So until that part arrives, the agent has heard byte for byte what a healthy sen
 - To be unknown unless `whole_collections` is set makes all of OTLP unknown by default, and for good behind any Collector that makes batches.
 
 `OtlpSendersTest.aNewSeriesThatIsStillOnItsWayIsNotLeftOut` is expected to fail.
+
+**A further review agreed.** No field of a request says that another belongs with it, so the two histories are the same until the late part has come.

@@ -10,3 +10,6 @@ A silent sender should leave its metric unknown until `forget_after`. StatsD's g
 **Test.** `aSenderThatFallsSilentWhileItsMetricIsGivenUpIsUnknownUntilItIsForgotten` in `OtlpConnectionsTest`, and its twin in `StatsdSeriesTest`. The exact reference's twin senders may now stop too.
 
 **Cost.** After a flood of senders or of gauges' series has ended, its metric is unknown for `forget_after`, and no longer for only twice `max_silence`.
+
+**Attack.** Senders were remembered by their hash codes, so a live gauge with the tag `queue:BB` ended the wait for a silent one with `queue:Aa`. They are now remembered by a digest
+(`StatsdSeriesTest.aSilentGaugeIsAwaitedThoughItsTagsHaveTheHashCodeOfAnothers`).

@@ -10,3 +10,7 @@ What a standby has heard counts for five beats, even if it has nobody to ask, so
 **Test.** `StandbyTest.aNewZoneWhoseFirstActiveRelayIsDeafIsTakenOver`.
 
 **Cost.** None was measured. No message changed.
+
+**Attack.** A review restarted both relays twice, each as soon as its partner was ready, in 20 runs of each of 15 kinds of zone. They had healthy, distant, lossy, late, dead, retired, leaving and refused servers, or none, agents of version 5, a catalog that took no writes, and restarted owners.
+No restart waited for over 9 s. It found needless takeovers in zones without members, which are [bug 946](bug-946-takeover-of-an-emptied-zone.md). The relays of a zone whose members are all dead still take turns, ever more slowly, since either might be the deaf one.
+A relay whose datagrams reach no agent was replaced, and was called deaf about three beats later, which rightly held up its partner's restart.

@@ -13,11 +13,14 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |
 | The inputs of five tests that asserted bugs 307 to 309 (5296e102). | It also **switched off** the fixes of bugs 312 and 315. 11872627 restored them. |
 | A token for any id no longer fetches its id's one key (9cc8f860). | Right, since the old checks asserted bug 512, and the key without a salt is still demanded of an old token. But the test of `revoke-zone` **no longer showed that it ends a key,** since the thief's was refused already. It now has a key without a salt too, which is believed before and refused after. |
+| The expected answers for a delta that may be a whole total (a877640f). | They are exact intervals, and so stricter. But one test **dropped** its check at all collections but two, which is back. |
 
 ## Those that are as strict, or stricter
 
 | change | why the old check was wrong |
 | --- | --- |
+| `[host]` beside a virtual interface (4fed8863); OTLP senders that keep no connection, and equal deltas after gaps (c4626651); the audit's `unique_resources` (20eb9065). | They demanded a value for a history that another cause makes wrong. They now demand the cautious answer by default, and the old one with the setting. So they are stricter about wrong answers, and ask for less availability, which bugs 301, 304 and 305 record as their cost. |
+| The exact reference's twins may stop (da86df20). | It steered round bug 940. |
 | The audit allows `warming_up` for three beats after a put, and measures a round trip by a read that waits for the catalog (463d4196). | It forbade a true reason, and timed a read that makes no trip. The cap on the allowance is the same. |
 | The audit allows `source_silent` in a twin's first half second (32d3718c). | Nothing yet tells a twin from a restart. |
 | The audit's attacker waits for the reply to its last put (b6419ae7). | A write that has had no reply may be made after a delete. The delete's limit is the same. |
