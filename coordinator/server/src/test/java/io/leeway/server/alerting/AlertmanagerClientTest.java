@@ -22,6 +22,7 @@ class AlertmanagerClientTest {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final Set<String> received = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger requests = new AtomicInteger();
 
   AlertmanagerClientTest() throws IOException {
     server.createContext(
@@ -30,6 +31,7 @@ class AlertmanagerClientTest {
           new ObjectMapper()
               .readTree(exchange.getRequestBody())
               .forEach(alert -> received.add(alert.at("/labels/site").asText()));
+          requests.incrementAndGet();
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
         });
@@ -55,8 +57,9 @@ class AlertmanagerClientTest {
     for (int round = 0; round < 2; round++) {
       received.clear();
       for (int answer = 0; answer < 3; answer++) {
-        AtomicInteger requests = new AtomicInteger();
-        client.postInTurns(pages, () -> requests.getAndIncrement() == 0);
+        requests.set(0);
+        client.postInTurns(pages, () -> requests.get() == 0);
+        assertThat(requests).hasValue(1);
       }
       assertThat(received).hasSize(pages.size());
     }
