@@ -49,6 +49,9 @@ final class AlertStates {
    */
   private Map<Map<String, String>, String> delivered = LabelOrder.newMap();
 
+  /** When Alertmanager was first found to lack each of those. */
+  private Map<Map<String, String>, Instant> lackedSince = LabelOrder.newMap();
+
   /** The open episodes that only pages show, by the labels of those. */
   private Map<Map<String, String>, RecordEpisodes.Change> shown = LabelOrder.newMap();
 
@@ -115,9 +118,7 @@ final class AlertStates {
       if (sizes.getOrDefault(owner, 0L) < MAX_SIZE_PER_OWNER) {
         Instant until = latest.now().plus(Reconciler.PAGE_VALIDITY);
         Stream<AlertmanagerAlert> withoutRoom =
-            alerts
-                .undecidedWithoutRoom(until)
-                .filter(page -> !alertmanagerStart.equals(delivered.get(page.labels())));
+            alerts.undecidedWithoutRoom(until).filter(page -> !mayHaveJustEnded(page));
         for (AlertmanagerAlert page :
             Stream.concat(alerts.undecided(until), withoutRoom).toList()) {
           undecidedPages.add(page);
@@ -125,6 +126,16 @@ final class AlertStates {
         }
       }
     }
+  }
+
+  /**
+   * An end that the catalog does not follow may have overlooked a server that only this coordinator
+   * heard, so the page is then sent again.
+   */
+  private boolean mayHaveJustEnded(AlertmanagerAlert page) {
+    Instant since = lackedSince.getOrDefault(page.labels(), latest.now());
+    return alertmanagerStart.equals(delivered.get(page.labels()))
+        && since.plus(OverflowedGroups.WRITE_WAIT).isAfter(latest.now());
   }
 
   boolean hasOverflowed() {
@@ -139,9 +150,22 @@ final class AlertStates {
     }
   }
 
-  /** Takes alerts that Alertmanager has had since then. */
+  /** Takes all the alerts that are active in Alertmanager. */
+  void onRead(List<AlertmanagerAlert> active) {
+    Map<Map<String, String>, Instant> since = LabelOrder.newMap();
+    for (Map<String, String> labels : delivered.keySet()) {
+      since.put(labels, lackedSince.getOrDefault(labels, latest.now()));
+    }
+    lackedSince = since;
+    onDelivered(active);
+  }
+
+  /** Takes alerts that Alertmanager has had since it started. */
   void onDelivered(List<AlertmanagerAlert> alerts) {
-    alerts.forEach(alert -> delivered.put(alert.labels(), alertmanagerStart));
+    for (AlertmanagerAlert alert : alerts) {
+      delivered.put(alert.labels(), alertmanagerStart);
+      lackedSince.remove(alert.labels());
+    }
     Map<Map<String, String>, String> stillOpen = LabelOrder.newMap();
     byQuery.values().stream()
         .flatMap(QueryAlerts::labelsOfOpenPages)

@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -27,9 +28,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Flow;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -133,15 +136,32 @@ final class AlertmanagerClient {
               .map(alert -> AlertJson.of(alert.annotated(SENDER, sender)))
               .toList();
       byte[] body = JSON.writeValueAsBytes(batch);
-      if (!areCurrent.getAsBoolean()) {
+      if (!areCurrent.getAsBoolean() || !postUnlessExpired(body, areCurrent)) {
         return false;
       }
-      send(
-          request("alerts")
-              .header("Content-Type", "application/json")
-              .POST(BodyPublishers.ofByteArray(body)));
     }
     return true;
+  }
+
+  /**
+   * A connection can take seconds to make, so the body is chosen only then. Its length has been
+   * sent, so an empty list that is padded with spaces stands in for alerts that have expired.
+   */
+  private boolean postUnlessExpired(byte[] alerts, BooleanSupplier areCurrent)
+      throws IOException, InterruptedException {
+    AtomicBoolean wereCurrent = new AtomicBoolean();
+    Flow.Publisher<ByteBuffer> body =
+        connection -> {
+          wereCurrent.set(areCurrent.getAsBoolean());
+          byte[] chosen =
+              wereCurrent.get() ? alerts : ("[]" + " ".repeat(alerts.length - 2)).getBytes(UTF_8);
+          BodyPublishers.ofByteArray(chosen).subscribe(connection);
+        };
+    send(
+        request("alerts")
+            .header("Content-Type", "application/json")
+            .POST(BodyPublishers.fromPublisher(body, alerts.length)));
+    return wereCurrent.get();
   }
 
   /**

@@ -196,7 +196,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     List<RecordEpisodes.Change> shownBefore = states.episodesShown();
     states.changesShownBy(active).forEach(coordinator::record);
     coordinator.recall(shownBefore, states.episodesShown());
-    states.onDelivered(active);
+    states.onRead(active);
     boolean sentAll = alertmanager.post(changes, areCurrent);
     if (sentAll) {
       states.onDelivered(changes);

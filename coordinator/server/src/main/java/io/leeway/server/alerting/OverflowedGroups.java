@@ -6,6 +6,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Query;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
  * An overflow does not have their labels, so nothing else could send their pages again.
  */
 final class OverflowedGroups {
+  /** How long the catalog is given to show what some coordinator has decided. */
+  static final Duration WRITE_WAIT = Duration.ofSeconds(10);
+
   /** No more than this many pages of a query may be undecided in any case. */
   private static final int MAX_GROUPS = 10_000;
 
@@ -66,6 +70,7 @@ final class OverflowedGroups {
         .map(firing -> Episode.after(null, firing.group(), firing.fromUs(), overflow.excused()));
   }
 
+  /** A coordinator that knows better may yet undo the overflow's end, so that counts only later. */
   private static boolean isRecordedOrOver(AlertSnapshot.Entry alert, Firing firing) {
     Episodes.OfQuery recorded = alert.episodes();
     Episode own = recorded.get(Labels.of(firing.group()));
@@ -73,6 +78,7 @@ final class OverflowedGroups {
     return (own != null && own.endedUs() > firing.untilUs())
         || (overflow != null
             && overflow.lastEndUs() > firing.untilUs()
+            && overflow.lastEndUs() < alert.answer().timestampUs() - WRITE_WAIT.toNanos() / 1_000
             && recorded.overflowOf(alert.query().query(), firing.group()) == null);
   }
 }

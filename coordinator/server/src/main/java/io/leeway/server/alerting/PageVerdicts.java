@@ -200,8 +200,11 @@ final class PageVerdicts {
       // A group that fires has a page under its present labels, which takes over from this one.
       return group.result().alert() != AlertState.UNKNOWN;
     }
+    // An overflow that the answer did not know of may be of a server that only another has heard.
     boolean sawAllOfIt =
         failure.hasSeenFiring()
+            && (failure.overflowVersion() != 0
+                || recorded.overflowOf(query.query(), group.labels()) == null)
             && !AlertSnapshot.instantOf(failure.firedFromUs()).isAfter(page.startsAt())
             && isDuring(page, failure.heldUntilUs());
     return isDuring(page, failure.atUs())

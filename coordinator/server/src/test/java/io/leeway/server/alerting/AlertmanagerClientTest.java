@@ -44,6 +44,21 @@ class AlertmanagerClientTest {
   }
 
   @Test
+  void nothingIsPostedFromAnAnswerThatExpiredWhileTheConnectionWasMade() throws Exception {
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    AlertmanagerClient client = new AlertmanagerClient(url, Map.of());
+    List<AlertmanagerAlert> pages =
+        List.of(new AlertmanagerAlert(Map.of("site", "a"), Map.of(), Instant.EPOCH, Instant.EPOCH));
+    AtomicInteger looks = new AtomicInteger();
+
+    assertThat(client.post(pages, () -> looks.getAndIncrement() == 0)).isFalse();
+    assertThat(received).isEmpty();
+
+    assertThat(client.post(pages, () -> true)).isTrue();
+    assertThat(received).containsExactly("a");
+  }
+
+  @Test
   void everyPageGetsItsTurnAlthoughEachAnswerExpiresAfterOneRequest() throws Exception {
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     AlertmanagerClient client = new AlertmanagerClient(url, Map.of());

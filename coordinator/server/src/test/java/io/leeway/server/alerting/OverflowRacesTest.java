@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** The catalog has no room for an alert's episodes. Each server's id begins with its site. */
 class OverflowRacesTest {
   private static final List<String> SITES = List.of("a", "b", "c");
+  private static final List<String> SERVERS = List.of("a1", "a2", "b1", "b2", "c1", "c2");
   private static final Set<String> NOBODY = Set.of();
 
   @Test
@@ -93,6 +94,37 @@ class OverflowRacesTest {
         .containsExactly(CLEAR, CLEAR, UNKNOWN);
   }
 
+  /** The first coordinator alone has heard a1, and its write comes after the other's end. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageThatWasEndedInIgnoranceOfASilentServerStartsAgain(boolean closesTheSlot) {
+    ScriptedCluster cluster = withoutRoom("sum");
+    cluster.nextBeat();
+    cluster.node(1).answer(heard(Set.of("a1"), Set.of("a2")));
+    cluster.node(1).commit();
+    cluster.node(0).answer(heard(NOBODY, Set.of("a1", "a2")));
+    cluster.node(0).send();
+    cluster.nextBeat();
+    cluster.node(0).answer(heard(Set.of("a1"), NOBODY));
+    cluster.node(1).answer(heard(Set.of("a1"), NOBODY));
+    cluster.node(1).send();
+    assertThat(pageOf(cluster, "a")).isNull();
+    if (closesTheSlot) {
+      cluster.node(1).commit();
+      assertThat(cluster.hasOverflowed()).isFalse();
+      cluster.node(0).send();
+    }
+
+    for (int beat = 0; beat < 15; beat++) {
+      assertThat(beat(cluster, Set.of("a1"), NOBODY)).containsExactly(UNKNOWN, CLEAR, CLEAR);
+    }
+    assertThat(pageOf(cluster, "a")).isNotNull();
+
+    beat(cluster, NOBODY, NOBODY);
+    assertThat(pageOf(cluster, "a")).isNull();
+    assertThat(cluster.ends()).isEqualTo(2);
+  }
+
   /** Coordinators hear different servers, and their writes are slow and overtake each other. */
   @ParameterizedTest
   @ValueSource(strings = {"max", "sum"})
@@ -104,25 +136,65 @@ class OverflowRacesTest {
     assertThat(owed).as("beats at which only a silent server held a site").isGreaterThan(200);
   }
 
+  /**
+   * The same with sends at any moment. Then the servers at fault fall silent, and later recover.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"max", "sum"})
+  void aPageThatHasStartedIsActiveSoonAfterItsServerFellSilent(String aggregate) {
+    int owed = 0;
+    for (int seed = 0; seed < 50; seed++) {
+      Random random = new Random(seed);
+      ScriptedCluster cluster = withoutRoom(aggregate);
+      Set<String> hot = new TreeSet<>();
+      Set<String> culprits = new TreeSet<>();
+      for (int beat = 0; beat < 12; beat++) {
+        cluster.nextBeat();
+        SERVERS.forEach(server -> toggle(hot, server, random));
+        int first = random.nextInt(2);
+        for (int index : List.of(first, 1 - first)) {
+          Set<String> missing = new TreeSet<>();
+          SERVERS.stream().filter(server -> random.nextInt(3) == 0).forEach(missing::add);
+          cluster.node(index).answer(heard(missing, hot));
+          culprits.removeIf(server -> !missing.contains(server));
+          hot.stream().filter(server -> !missing.contains(server)).forEach(culprits::add);
+          if (random.nextBoolean()) {
+            cluster.node(random.nextInt(2)).commit();
+          }
+          cluster.node(index).send();
+        }
+      }
+      for (int beat = 0; beat < 15; beat++) {
+        beat(cluster, culprits, NOBODY);
+      }
+      for (String server : culprits) {
+        assertThat(pageOf(cluster, server.substring(0, 1))).as("seed %d", seed).isNotNull();
+      }
+      owed += culprits.size();
+      beat(cluster, NOBODY, NOBODY);
+      assertThat(SITES).allMatch(site -> pageOf(cluster, site) == null);
+    }
+    assertThat(owed).as("servers at fault that fell silent").isGreaterThan(20);
+  }
+
   private static int playHistory(String aggregate, int seed) {
     Random random = new Random(seed);
     ScriptedCluster cluster = withoutRoom(aggregate);
     Set<String> dead = Set.of("a9", "b9", "c9");
-    List<String> servers = List.of("a1", "a2", "b1", "b2", "c1", "c2");
     Set<String> hot = new TreeSet<>();
     Set<String> silent = new TreeSet<>(dead);
     Set<String> culprits = new TreeSet<>();
     int owed = 0;
     for (int beat = 0; beat < 60; beat++) {
       cluster.nextBeat();
-      for (String server : servers) {
+      for (String server : SERVERS) {
         toggle(hot, server, random);
         toggle(silent, server, random);
       }
       int first = random.nextInt(2);
       for (int index : List.of(first, 1 - first)) {
         Set<String> missing = new TreeSet<>(silent);
-        servers.stream().filter(server -> random.nextInt(8) == 0).forEach(missing::add);
+        SERVERS.stream().filter(server -> random.nextInt(8) == 0).forEach(missing::add);
         cluster.node(index).answer(heard(missing, hot));
         culprits.removeIf(server -> !missing.contains(server));
         hot.stream().filter(server -> !missing.contains(server)).forEach(culprits::add);

@@ -221,7 +221,7 @@ final class ScriptedCluster {
       List<AlertmanagerAlert> active = List.copyOf(pages.values());
       List<Change> shown = states.changesShownBy(active);
       List<AlertmanagerAlert> changes = Reconciler.changes(states, active, true, now);
-      states.onDelivered(active);
+      states.onRead(active);
       states.onDelivered(changes);
       for (AlertmanagerAlert change : changes) {
         AlertmanagerAlert page = pages.remove(change.labels());
