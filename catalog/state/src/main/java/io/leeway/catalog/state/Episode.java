@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param version one more than that of the episode that it replaced, or else 1
  * @param afterUs when the group's previous episode ended, or {@link #NEVER} if none is known
  * @param firedUs an instant at which it fired, at or near its beginning
+ * @param firedAgainUs a later such instant, or {@link #NEVER}. A member that was missing then is
+ *     not innocent, since another coordinator may have heard it at fault
  * @param excused by the name of a metric or expression, the members that have lacked it ever since
  *     the alert first fired. Once it has ended, those of them that the end overlooked
  * @param omitsExcused whether there was no room to list them. Only a coordinator that saw the
@@ -30,6 +32,7 @@ public record Episode(
     long version,
     long afterUs,
     long firedUs,
+    long firedAgainUs,
     Map<String, Set<String>> excused,
     boolean omitsExcused,
     long endedUs) {
@@ -48,8 +51,9 @@ public record Episode(
       long firedUs,
       Map<String, Set<String>> excused) {
     return ended == null
-        ? new Episode(group, 1, NEVER, firedUs, excused, false, OPEN)
-        : new Episode(group, ended.version + 1, ended.endedUs, firedUs, excused, false, OPEN);
+        ? new Episode(group, 1, NEVER, firedUs, NEVER, excused, false, OPEN)
+        : new Episode(
+            group, ended.version + 1, ended.endedUs, firedUs, NEVER, excused, false, OPEN);
   }
 
   /** The latest instant at which an episode of its group has ended, or {@link #NEVER}. */
@@ -71,21 +75,30 @@ public record Episode(
   }
 
   public Episode excusing(Map<String, Set<String>> fewer) {
-    return new Episode(group, version + 1, afterUs, firedUs, fewer, omitsExcused, OPEN);
+    return new Episode(
+        group, version + 1, afterUs, firedUs, firedAgainUs, fewer, omitsExcused, OPEN);
+  }
+
+  /** Returns the next version of an open episode, whose group has fired at a later instant. */
+  public Episode firedAgainAt(long instantUs, Map<String, Set<String>> stillExcused) {
+    return new Episode(
+        group, version + 1, afterUs, firedUs, instantUs, stillExcused, omitsExcused, OPEN);
   }
 
   /** Returns the end of an episode that overlooks nobody. */
   public Episode endedAt(long instantUs) {
-    return new Episode(group, version + 1, afterUs, firedUs, Map.of(), false, instantUs);
+    return new Episode(
+        group, version + 1, afterUs, firedUs, firedAgainUs, Map.of(), false, instantUs);
   }
 
   public Episode endedAt(long instantUs, Map<String, Set<String>> overlooked) {
-    return new Episode(group, version + 1, afterUs, firedUs, overlooked, omitsExcused, instantUs);
+    return new Episode(
+        group, version + 1, afterUs, firedUs, firedAgainUs, overlooked, omitsExcused, instantUs);
   }
 
   /** Returns the same version, without the list that takes most of its room. */
   public Episode omittingExcused() {
-    return new Episode(group, version, afterUs, firedUs, Map.of(), true, endedUs);
+    return new Episode(group, version, afterUs, firedUs, firedAgainUs, Map.of(), true, endedUs);
   }
 
   /** Returns the same version, without the members that another does not excuse. */
@@ -99,7 +112,7 @@ public record Episode(
             both.put(value, common);
           }
         });
-    return new Episode(group, version, afterUs, firedUs, both, true, endedUs);
+    return new Episode(group, version, afterUs, firedUs, firedAgainUs, both, true, endedUs);
   }
 
   /** What it counts for against the limits of {@link Episodes}, in bytes. */
@@ -113,7 +126,8 @@ public record Episode(
 
   void write(WireWriter out) {
     out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
-    out.unsigned(version).fixed64(afterUs).signed(firedUs).fixed64(endedUs).flag(omitsExcused);
+    out.unsigned(version).fixed64(afterUs).signed(firedUs).fixed64(firedAgainUs);
+    out.fixed64(endedUs).flag(omitsExcused);
     out.list(
         new TreeMap<>(excused).entrySet(),
         (lacking, o) -> o.text(lacking.getKey()).texts(new TreeSet<>(lacking.getValue())));
@@ -124,11 +138,13 @@ public record Episode(
     long version = in.unsigned();
     long afterUs = in.fixed64();
     long firedUs = in.signed();
+    long firedAgainUs = in.fixed64();
     long endedUs = in.fixed64();
     boolean omitsExcused = in.flag();
     Map<String, Set<String>> excused =
         mapOf(in.list(i -> Map.entry(i.text(), new TreeSet<>(i.texts()))));
-    return new Episode(group, version, afterUs, firedUs, excused, omitsExcused, endedUs);
+    return new Episode(
+        group, version, afterUs, firedUs, firedAgainUs, excused, omitsExcused, endedUs);
   }
 
   private static <T> SortedMap<String, T> mapOf(List<Map.Entry<String, T>> entries) {

@@ -67,7 +67,10 @@ final class EpisodeHolders {
     missingFromUs = fromUs;
     long earliestUs =
         suspects.mapToLong(id -> fromUs.getOrDefault(id, UNHEARD)).reduce(instantUs, Math::min);
-    return earliestUs == UNHEARD ? OptionalLong.empty() : OptionalLong.of(earliestUs);
+    boolean mayBeAtFault = earliestUs < instantUs && earliestUs <= episode.firedAgainUs();
+    return earliestUs == UNHEARD || mayBeAtFault
+        ? OptionalLong.empty()
+        : OptionalLong.of(earliestUs);
   }
 
   private void advanceTo(long instantUs, Timetable timetable) {

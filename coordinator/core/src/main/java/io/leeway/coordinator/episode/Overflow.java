@@ -140,6 +140,7 @@ final class Overflow {
             recorded == null ? 1 : recorded.version() + 1,
             closed.isEmpty() ? lastEndUs : endUs,
             firedUs,
+            Episode.NEVER,
             excused,
             false,
             open.isEmpty() ? endUs : Episode.OPEN);

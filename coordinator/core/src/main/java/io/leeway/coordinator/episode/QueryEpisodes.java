@@ -126,7 +126,7 @@ final class QueryEpisodes {
         if (group != null) {
           see(query, group, episode, recorded.overflowOf(query, group.labels()), instantUs);
         }
-        next = keepOpen(episode, sightings.get(labels), group, instantUs);
+        next = keepOpen(query, episode, sightings.get(labels), group, instantUs);
       }
       if (next != null) {
         changes.add(next);
@@ -200,6 +200,7 @@ final class QueryEpisodes {
   }
 
   private static @Nullable Episode keepOpen(
+      Query query,
       @Nullable Episode episode,
       @Nullable Sighting seen,
       Answer.@Nullable Group group,
@@ -216,6 +217,14 @@ final class QueryEpisodes {
     }
     if (seen != null) {
       excused = inBoth(excused, seen.excused());
+      // Another coordinator may have found a member innocent, and not heard it at fault since.
+      // The latest instant of a firing is written once that has stopped, and not at every beat.
+      if (query.isMetByOneMember()
+          && !query.tolerance().isNone()
+          && seen.firedUs() < instantUs
+          && seen.firedUs() > Math.max(episode.firedUs(), episode.firedAgainUs())) {
+        return episode.firedAgainAt(seen.firedUs(), excused);
+      }
     }
     return excused.equals(episode.excused()) ? null : episode.excusing(excused);
   }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -189,6 +190,27 @@ class EpisodeRacesTest {
     assertThat(beat(cluster, Set.of(), false)).isEqualTo(CLEAR);
     assertThat(cluster.page()).isNull();
     assertThat(beat(cluster, Set.of("b"), false)).isEqualTo(CLEAR);
+  }
+
+  /** The episode is held by c, while the second coordinator finds b innocent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatOneCoordinatorHeardAtFaultAgainIsAwaitedAfterItsRestart(boolean relapses) {
+    ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
+    beat(cluster, Set.of(), true);
+    beat(cluster, Set.of("c"), false);
+    cluster.nextBeat();
+    cluster.node(0).answer(Set.of("c"), relapses);
+    cluster.node(1).answer(Set.of("b", "c"), false);
+    beat(cluster, Set.of("b", "c"), false);
+    cluster.restart(0);
+
+    beat(cluster, Set.of("b"), false);
+    assertThat(cluster.node(1).state()).isEqualTo(relapses ? UNKNOWN : CLEAR);
+    assertThat(cluster.page() != null).isEqualTo(relapses);
+
+    assertThat(beat(cluster, Set.of(), false)).isEqualTo(CLEAR);
+    assertThat(cluster.page()).isNull();
   }
 
   /** The other coordinator has seen the episode from its beginning, but never heard the server. */
