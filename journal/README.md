@@ -230,7 +230,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.* |
 | [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.* |
 | [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
-| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.*. |
+| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.* |
 | [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
 | [407](bug-407-wide-incident-never-fires.md) | An alert on each series with a `for` never fired in a wide incident. |
 | [408](bug-408-all-clear-without-a-catalog.md) | A coordinator without a catalog said that nothing was firing. |
@@ -305,6 +305,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
 | [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
+| [955](bug-955-page-without-room-ended-in-ignorance.md) | A page without room stayed resolved while a server at fault was silent. |
+| [956](bug-956-post-after-a-slow-connection.md) | A post left after its answer had expired. |
+| [957](bug-957-innocent-server-at-fault-again.md) | A server stayed innocent although a coordinator had heard it at fault again. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
 | [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
 | [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |

@@ -69,12 +69,32 @@ But an overflow could outlast its incident for good, which was [bug 835](bug-835
 
 ## Why the rest cannot be mended
 
-What only one coordinator has heard is lost if it crashes before its write is committed. The others then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
+What only one coordinator has heard is lost if it crashes before its write is committed. If a max fires again during its episode, that write is made a beat later. The others then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
 They learn better from its page within 15 s, if it sent one. They cannot if the group has an episode by then, which has excused that server or found it innocent, since every coordinator overwrites a page's annotations.
 
 Take two histories. In the first, a server's last report is at fault and reaches only coordinator A, which crashes. In the second, that report is lost on its way, and A crashes at the same moment.
 The catalog and every process that is left have had the same messages in both. In the second a tolerance promises `clear`, so they answer `clear` in the first.
 
 - The cautious answer is to take every member that is missing when a coordinator goes for a witness of every alert, since A may have heard any of them. A large fleet always lacks some servers, so one crash would leave every tolerant alert unknown until they were all retired.
-- A could withhold `firing` until its write is committed. That turns the first history into the second: the same server is at fault and silent, the others give the same `clear`, and nobody has been paged.
+- A could withhold `firing` until its write is committed. That was tried, and loses pages: see below.
 - The others could read Alertmanager before each answer. That would shorten the 15 s, but A may have crashed before its post too, and no answer could be given while Alertmanager is away.
+
+**A review** found that this argument had covered too much. A firing that was never written at all was [bug 957](bug-957-innocent-server-at-fault-again.md), and is mended. It agreed that the others cannot tell the two histories apart.
+But that is no proof that nothing can be done. If A tells nobody before its write is committed, a client cannot tell them apart either, and no promise is broken. So the rest stays open because that attempt failed, and not because it is impossible.
+
+The attempt held back each firing answer of a tolerant alert, and with it its page, until the catalog had its episode. It must be the whole answer, since `reported` shows the firing too.
+These are the results in the simulation, with three coordinators 80 to 220 ms apart, and no crash.
+
+| alerts that fire at once | servers missing | the last firing is later by | alerts whose answers lapsed |
+| --- | --- | --- | --- |
+| 1 | 0 | 0.2 s | 0 |
+| 1,000 | 0 | 0.8 s | 0 |
+| 100 | 300 | 4.1 s | 76 |
+| 300 | 300 | 5.7 s | 276 |
+
+When the fault of the third row lasted one beat, 52 of its 100 alerts never fired, since their answers expired while they waited. Without the change all fired, and no answer lapsed.
+One token's episodes would hold up another's alerts in the same way. That is worse than the bug, so the change was dropped.
+
+- To hold back only the page helps nobody. A client still sees `firing` and then `clear`, and the others lose the page from which they now learn.
+- To hold back only the answer keeps the lapses, and the page still shows the firing.
+- One small write for all the alerts of a beat, with the lists of the excused to follow, would shorten the wait to one commit. That has not been tried. It needs a new command, and a write at every beat while a max fires.

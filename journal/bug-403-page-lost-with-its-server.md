@@ -24,7 +24,8 @@ They now take turns, which `AlertmanagerClientTest` shows. A page was also lost 
 | The catalog had no room for its episode. | Each coordinator remembers the groups that it has seen fire, in `OverflowedGroups`, and sends them again while the [overflow](bug-835-overflow-outlasts-its-incident.md) stands for them. An alert without labels needs no such memory. | `OverflowRacesTest`, `EpisodeRacesTest` |
 | It had an episode, but its query had 1,000 undecided pages. | That limit is against a flood that was never sent, so a page that Alertmanager has had is exempt. | `ReconcilerTest` |
 
-No episode says whether another coordinator has ended a page without room. So such a page is sent only once each time that Alertmanager has started, which costs a request for its status in each send while an alert has overflowed.
+No episode says whether another coordinator has ended a page without room. So such a page is sent at once only when Alertmanager has started again, which costs a request for its status in each send while an alert has overflowed.
+Otherwise it waits for 10 s. That it was not sent at all then was [bug 955](bug-955-page-without-room-ended-in-ignorance.md), which a fourth attack found.
 In a run with a real Alertmanager, 2,200 pages of 22 silent servers all came back after each of two restarts, and all ended when the servers were heard.
 
 ## Why the rest cannot be mended
@@ -32,3 +33,5 @@ In a run with a real Alertmanager, 2,200 pages of 22 silent servers all came bac
 A page without room is lost if Alertmanager restarts and so has every coordinator that saw it fire. `OverflowRacesTest` shows that as an expected failure. Its server is silent, so its labels could then come only from the catalog.
 Servers choose the labels, and can make any number of groups fire and fall silent. So for any room that the catalog has, two histories with different pages leave the same catalog, and more room only moves the limit.
 To send every page that may have fired would page falsely, and to withhold a page that has no room would lose it at once. The cautious answer is given: the overflow keeps the alert unknown, and `LeewayAlertUnknown` names the missing servers.
+
+**A review** agreed. Coordinators could keep the labels on their own disks, but that room ends too, and servers choose how much is needed. No answer is wrong meanwhile, and a page with the alert's own labels still names the silent servers.

@@ -23,3 +23,10 @@ Each of the 31 that can start a page also started one that had ended.
 - To send no end, and let pages lapse, would resolve them whenever the coordinators are silent. To start no page until every earlier end is known to have arrived would lose it if one never does.
 - A label that differs for each episode would keep an old end from a new page, but not an old start from its own. It would also make each incident another alert to Alertmanager, so that a silence made from one page would miss the next,
   and coordinators that did not agree on an episode, or had no room for it, would page twice. That would harm every user, where this bug needs a request to be held for a whole recovery and relapse.
+
+**A review** found that an answer was not always current when its request left, which was [bug 956](bug-956-post-after-a-slow-connection.md). Of the rest it agreed with one half as a proof, and with the other as a judgement.
+
+- A late start cannot be prevented. A page must outlast the coordinators' silence, so some post must keep it for hours, and that post can be the one that is held. No label changes that.
+- A late end could be prevented by a label for each episode. But all coordinators must agree on the label before the first post, or each pages by itself. So a page would wait for the catalog, which
+  [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#why-the-rest-cannot-be-mended) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
+  A late start would then also open a second page. The label itself was not tried. The bug resolves a page until the next post, and loses none.

@@ -16,3 +16,6 @@ It demands an open slot while a server at fault is silent, and the overflow's en
 When the lists of all overflows have filled their megabyte, a slot also waits for the servers that were dead before it opened, as an episode without its list does.
 
 **The attack** was by its author alone. Before, a coordinator kept a firing without room that another had shown to be over, and could begin its episode once there was room. It now forgets it.
+
+**A second attack** read the slots for races between a closing and an opening, and ran 3,000 histories of three sites with sends at any moment. It found no slot that stayed open or was lost,
+but it found bugs [955](bug-955-page-without-room-ended-in-ignorance.md) and [957](bug-957-innocent-server-at-fault-again.md).

@@ -35,3 +35,5 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | A ranking's leaders (26c68f92); a missing member's least value (9e025ad4); corrected schemas and earlier ranges (2253fb97); the fuzzer's refusal in version 5 (631ba5a5). | They took a right outcome for a wrong one. |
 | A relay's room for series (80abebdf). | It passed without its fix. The new one has the same assertions, on a fleet that reaches the limit. |
 | The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4, 9a2bf546); pages, notices and witnesses (5ac2fb07, 1a27d79a); the agent's inputs (cb6ad03a, 3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |
+| Two checks of pages (8f4f975f). | They let a page overlook a silent server, or not name it. One history's page now waits for a dead bystander, which is a recorded cost of bug 402. The other history still ends without it. |
+| The scripted cluster has groups and Alertmanager's restarts, and two helpers follow new signatures (2765219f, cceb13ad). | It had one page. No assertion changed. It does not imitate `CoordinatorApi.recall`, which only `AlertmanagerTest` covers. |
