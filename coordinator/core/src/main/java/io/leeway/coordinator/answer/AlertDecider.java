@@ -158,12 +158,13 @@ final class AlertDecider {
 
   /**
    * Whether the episode omits its excused, and this coordinator has seen it from its beginning, or
-   * is one that could have opened it again.
+   * is one that could have opened it again, and has not missed its latest firing.
    */
   private boolean witnessesStandInFor(Episode open) {
     return open.omitsExcused()
         && firedFromUs != Witnesses.NEVER
         && firedFromUs <= open.firedUs()
+        && open.firedAgainUs() <= witnesses.latest().heldAtUs()
         && open.firedUs() <= (open.isReopened() ? awaitedUntilUs : witnesses.latest().heldAtUs());
   }
 

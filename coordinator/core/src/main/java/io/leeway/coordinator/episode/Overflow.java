@@ -101,10 +101,16 @@ final class Overflow {
     Map<String, Set<String>> excused = Map.of();
     BitSet closed = new BitSet();
     long endUs = instantUs;
+    long firedAgainUs = recorded == null ? Episode.NEVER : recorded.firedAgainUs();
     if (recorded != null && recorded.isOpen()) {
       excused = without(holders, recorded.excused());
       if (isBefore(recorded.firedUs(), instantUs + 1, instantUs)) {
         excused = QueryEpisodes.stillMissing(excused, answer.result());
+      }
+      for (Episode episode : refused) {
+        if (QueryEpisodes.isNewsOfFiring(query.query(), recorded, episode.firedUs(), instantUs)) {
+          firedAgainUs = Math.max(firedAgainUs, episode.firedUs());
+        }
       }
       for (int slot : minus(scope.open(), firing).stream().toArray()) {
         OptionalLong ofSlotUs = endOf(slot, recorded);
@@ -117,14 +123,20 @@ final class Overflow {
       excused = without(holders, withMissingOf(opened, refused, excused));
     } else if (recorded == null
         || !recorded.isOpen()
-        || (closed.isEmpty() && excused.equals(recorded.excused()))) {
+        || (closed.isEmpty()
+            && excused.equals(recorded.excused())
+            && firedAgainUs == recorded.firedAgainUs())) {
       return null;
     }
-    return changeTo(opened, closed, endUs, excused);
+    return changeTo(opened, closed, endUs, firedAgainUs, excused);
   }
 
   private Change changeTo(
-      BitSet opened, BitSet closed, long endUs, Map<String, Set<String>> excused) {
+      BitSet opened,
+      BitSet closed,
+      long endUs,
+      long firedAgainUs,
+      Map<String, Set<String>> excused) {
     long instantUs = answer.timestampUs();
     BitSet open = minus(scope.open(), closed);
     open.or(opened);
@@ -140,7 +152,7 @@ final class Overflow {
             recorded == null ? 1 : recorded.version() + 1,
             closed.isEmpty() ? lastEndUs : endUs,
             firedUs,
-            Episode.NEVER,
+            firedAgainUs,
             excused,
             false,
             open.isEmpty() ? endUs : Episode.OPEN);

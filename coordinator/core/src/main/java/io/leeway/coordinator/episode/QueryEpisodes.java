@@ -217,16 +217,23 @@ final class QueryEpisodes {
     }
     if (seen != null) {
       excused = inBoth(excused, seen.excused());
-      // Another coordinator may have found a member innocent, and not heard it at fault since.
-      // The latest instant of a firing is written once that has stopped, and not at every beat.
-      if (query.isMetByOneMember()
-          && !query.tolerance().isNone()
-          && seen.firedUs() < instantUs
-          && seen.firedUs() > Math.max(episode.firedUs(), episode.firedAgainUs())) {
+      if (isNewsOfFiring(query, episode, seen.firedUs(), instantUs)) {
         return episode.firedAgainAt(seen.firedUs(), excused);
       }
     }
     return excused.equals(episode.excused()) ? null : episode.excusing(excused);
+  }
+
+  /**
+   * Whether an open episode must record a firing. Another coordinator may have found a member
+   * innocent, and not heard it at fault since. That is written once the firing has stopped, and not
+   * at every beat.
+   */
+  static boolean isNewsOfFiring(Query query, Episode open, long firedUs, long instantUs) {
+    return query.isMetByOneMember()
+        && !query.tolerance().isNone()
+        && firedUs < instantUs
+        && firedUs > Math.max(open.firedUs(), open.firedAgainUs());
   }
 
   /** Takes no result for a group that has no members left. */

@@ -19,7 +19,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -194,18 +193,21 @@ class EpisodeRacesTest {
 
   /** The episode is held by c, while the second coordinator finds b innocent. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aServerThatOneCoordinatorHeardAtFaultAgainIsAwaitedAfterItsRestart(boolean relapses) {
-    ScriptedCluster cluster = new ScriptedCluster(MAX, 6);
-    beat(cluster, Set.of(), true);
-    beat(cluster, Set.of("c"), false);
+  @CsvSource({"false, 6", "true, 6", "false, 1", "true, 1", "false, 0", "true, 0"})
+  void aServerThatOneCoordinatorHeardAtFaultAgainIsAwaitedAfterItsRestart(
+      boolean relapses, int sixthsOfRoom) {
+    ScriptedCluster cluster = new ScriptedCluster("max(load) > 500 tolerate 3 missing", 6);
+    cluster.fillCatalog();
+    cluster.deleteFloods(sixthsOfRoom);
+    beat(cluster, Set.of("z"), true);
+    beat(cluster, Set.of("c", "z"), false);
     cluster.nextBeat();
-    cluster.node(0).answer(Set.of("c"), relapses);
-    cluster.node(1).answer(Set.of("b", "c"), false);
-    beat(cluster, Set.of("b", "c"), false);
+    cluster.node(0).answer(Set.of("c", "z"), relapses);
+    cluster.node(1).answer(Set.of("b", "c", "z"), false);
+    beat(cluster, Set.of("b", "c", "z"), false);
     cluster.restart(0);
 
-    beat(cluster, Set.of("b"), false);
+    beat(cluster, Set.of("b", "z"), false);
     assertThat(cluster.node(1).state()).isEqualTo(relapses ? UNKNOWN : CLEAR);
     assertThat(cluster.page() != null).isEqualTo(relapses);
 
