@@ -309,10 +309,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [956](bug-956-post-after-a-slow-connection.md) | A post left after its answer had expired. |
 | [957](bug-957-innocent-server-at-fault-again.md) | A server stayed innocent although a coordinator had heard it at fault again. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
+| [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
+| [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. *Open during one write.* |
 | [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
 | [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counts in two groups for a beat. *Open.* |
-| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator can stop following the catalog after it has compacted the log. *Open.* |
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |

@@ -50,3 +50,7 @@ Eight seconds after the upgrade every query was bounded at its true value.
 In a cluster of one coordinator, a clock that steps back by an hour has either been put right or gone wrong. The log, the clock and every message are the same in both cases. In the first, the windows must move back an hour,
 or their servers stay out of every query for an hour too long. In the second, moving them ends them an hour early, and a window with more than an hour left can end before the clock is put right.
 No rule is right in both, so the catalog takes the cautious one: the servers count, or are missing, and the answers stay true. `FleetTest.aWindowOutlastsAnOnlyClockThatWasBehind` shows it, and is expected to fail.
+
+**A review agreed,** with one limit. The two cases are alike only as long as no other clock has a say. A relay's could tell them apart unless it shares the coordinator's source of time, but then a zone could keep the roster frozen,
+and no answer bounded. The way to have a second clock is a second coordinator. The review also read `ExpiredWindows`, and found no way in which replicas could differ or a window that a token had ended could return.
+A window that a clock both started and ended while it was ahead by less than the time since can be put back, and is then listed like any other.

@@ -43,6 +43,8 @@ Take a client that puts 5%, gives that up while a proxy holds it, and puts 1%. T
 The only cautious answer is to refuse every plain write that changes something, which no healthy client could get past without the header. A key that was tried once could be recognised for ever, but only by a catalog that grows without a limit,
 and every coordinator and member holds the catalog in memory. With a limit, it must in the end either forget a key or refuse every new one.
 
+A review agreed. The two clients differ only in what they meant, which a plain request does not carry. It also read the hashes that replaced the filters: a key enters them only together with its outcome, so no first try is refused.
+
 ### Cost and tests
 
 **Cost.** Version 6 of the log and the snapshot, with up to 480 KB more in a snapshot. A write takes a second round trip and two more log entries if its subject was written since the client's last reply, as for

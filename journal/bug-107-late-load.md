@@ -24,3 +24,9 @@ An overtaken load was also told `conflict`, which promises that nothing has chan
 A coordinator of version 5 takes any write, may be paused before it appends it, and applies every entry that it finds. An upgraded one that refused such an entry would differ from it for good.
 So while one remains, no change to this release keeps a write that was given up from undoing a later one, not even refusing all writes. Single writes therefore go on, as an upgrade promises, and only their keys protect them.
 `UnfinishedUpgradeTest.aWriteThatItsClientGaveUpCannotUndoALaterOne` shows it, and is expected to fail.
+
+**A review agreed** that no fix is possible for a write that an old coordinator holds. The test sends its write to an upgraded one, which could refuse it only by refusing every write of the libraries.
+They would then stop, against the promise of a rolling upgrade, or go to an old coordinator, with the same risk.
+
+**An attack on the refusals** found [bug 925](bug-925-refusal-of-a-write-that-was-made.md). With real processes, a new cluster of three coordinators took a restore of a backup of bbc28c73 as its first request, and refused no try.
+In a rolling upgrade from bbc28c73 queries could be put throughout, and a load was taken as soon as the last coordinator was ready. `leeway inventory load --every` prints the refusal and goes on, by reading.

@@ -48,3 +48,7 @@ The tests are `RollCallTest.thatHoldsEvenIfTheFirstLossWasDatedByAClockThatWasAh
 
 **Cost.** A member's folder has the file `losses` once there has been one, and its status has the list. In such a catalog each election takes one more request to the leader. A lost member that ran on with a higher epoch keeps winning elections
 that nobody follows, until it is stopped. A member of version 5 keeps no list, so only the date protects a loss that it leads. Two losses on one day can still have the same `HistoryId`, so restart the coordinators, as the member's log says.
+
+**A review** read the list through crashes between taking it and taking the history, restarts before an epoch's first write, and emptied members, and found no lost write. With real processes, members were upgraded from bbc28c73 one by one,
+a loss was accepted, the lost member returned with the old release, and all restarted. Every acknowledged write stayed. By reading, a member that had the old release through one loss, and then leads a second before it has followed anyone,
+lists only the second. A follower that knows of the first then takes the cautious course, and refuses it until one of the two folders is emptied.

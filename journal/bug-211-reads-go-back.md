@@ -21,3 +21,7 @@ Reads of beats added no entry, and the others at most 86 a second, since a coord
 
 **During an upgrade** no read is recorded, since version 5 has no entry for one. An upgraded coordinator then gives a plain read nothing from before it was sent: the next beat's answer, or under a long lease a fresh one
 (`UnfinishedUpgradeTest.aPlainReadIsGivenNothingFromBeforeItWasSent`). That costs such a read up to a beat more. A read at a coordinator of version 5 can go back until it is upgraded.
+
+**A third attack** found that the order had a gap at the end of an upgrade, which is [bug 926](bug-926-read-goes-back-as-an-upgrade-ends.md).
+
+With real processes, an upgraded coordinator beside one of bbc28c73 gave 135 plain reads, most of them with a server dead. None failed or was of an instant before it was sent, and the slowest took 2.0 s.

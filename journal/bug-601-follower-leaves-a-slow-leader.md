@@ -43,5 +43,6 @@ That costs up to ten times as many snapshots, which had 23 to 42 KB there. A far
 **This part is open.** `everything_recovers` still failed in that run, and so did `library_withdraws_in_time`, `bystanders_stay_bounded` and `doubt_recovers`. It had three cores of a crowded machine, where the audit asks for four idle ones,
 and the members took 10 s to start, so it does not show whether the promise holds on a sound machine. But it showed a further delay. The near coordinators, which had loaded first, evicted the far ones as silent,
 and those were back only 24 and 26 s after the restart. Waiting longer for a peer that may be loading has not been tried.
+A review of that run's logs found that a far coordinator was first ready 5 s sooner than after its eviction, which is still over the limit. A coordinator that is loading sends no heartbeat that shows it, so a longer wait would delay the failover from one that is dead by as much.
 
 A large catalog also cannot be read in time. At 1% loss TCP carries about 60 KB a second over such a link, and a coordinator keeps no copy of its own. `ZooKeeperLogTest.aReaderCatchesUpInTimeOverALossyLink` shows it, and is expected to fail.

@@ -14,4 +14,6 @@ The race is shown by a test, and would give all that was seen. That it was the c
 **Tests.** `EnsembleTest.aCallIsClearedAwayOnTheLogsThreadThoughItsWaiterWakesFirst` holds the log's thread just after it has given a result, and the old code then cleared the call away on the waiting thread.
 `noWorkOfTheLogsThreadDependsOnAReplyThatAnotherThreadAwaits` shows the race's precondition.
 
+**A run** of three real coordinators then made 9,638 writes in 40 s, with the compactions that they bring. None failed, and no coordinator logged an error. The race is too rare for that to prove much.
+
 **Siblings.** A review read the other dependents of futures in the catalog's client. Each is either of a future that no thread awaits, or safe on any thread.

@@ -14,6 +14,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The inputs of five tests that asserted bugs 307 to 309 (5296e102). | It also **switched off** the fixes of bugs 312 and 315. 11872627 restored them. |
 | A token for any id no longer fetches its id's one key (9cc8f860). | Right, since the old checks asserted bug 512, and the key without a salt is still demanded of an old token. But the test of `revoke-zone` **no longer showed that it ends a key,** since the thief's was refused already. It now has a key without a salt too, which is believed before and refused after. |
 | The expected answers for a delta that may be a whole total (a877640f). | They are exact intervals, and so stricter. But one test **dropped** its check at all collections but two, which is back. |
+| The expected failure of a second loss (0c31bcaf). | As strict on lost writes, and it adds that the lost member serves nothing. It **no longer asks** that this member rejoin by itself: its folder is emptied first. That is the cost of the fix of bug 118, and its entry records it. |
 
 ## Those that are as strict, or stricter
 
@@ -37,3 +38,4 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4, 9a2bf546); pages, notices and witnesses (5ac2fb07, 1a27d79a); the agent's inputs (cb6ad03a, 3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |
 | Two checks of pages (8f4f975f). | They let a page overlook a silent server, or not name it. One history's page now waits for a dead bystander, which is a recorded cost of bug 402. The other history still ends without it. |
 | The scripted cluster has groups and Alertmanager's restarts, and two helpers follow new signatures (2765219f, cceb13ad). | It had one page. No assertion changed. It does not imitate `CoordinatorApi.recall`, which only `AlertmanagerTest` covers. |
+| The expected failures of an unfinished upgrade (7a505587). | They allowed no refusal. The new ones demand the refusal, that it changes nothing, and success afterwards. That of a read now asks for the order itself, and not for an entry in the log. None looked at the refusal's code, which was wrong (bug 925). |

@@ -73,6 +73,18 @@ class UnfinishedUpgradeTest {
     assertThat(client.getSettings()).isEqualTo(changed);
   }
 
+  /**
+   * It may be the retry of a write that an old coordinator has made, or will make when it wakes.
+   */
+  @Test
+  void aRefusalDoesNotSayThatTheWriteWasNotMade() throws Exception {
+    Reply refusal = load("first", "\"a0\"");
+
+    assertThat(refusal.status()).isEqualTo(409);
+    assertThat(Http.JSON.readTree(refusal.text()).at("/error/code").asText())
+        .isEqualTo("uncertain");
+  }
+
   /** Another coordinator may have given an answer for any instant before the read was sent. */
   @ParameterizedTest
   @ValueSource(longs = {2_000, 60_000})

@@ -246,6 +246,9 @@ public final class Catalog {
             .mapToInt(CoordinatorEntry::newestVersion)
             .min()
             .orElse(version);
+    if (version == Versions.BASELINE && readByAll >= Versions.V6) {
+      readInstants.onAnyRead(stampUs);
+    }
     version = Math.max(version, readByAll);
     if (!request.key().isEmpty()) {
       outcomes.put(request.key().id(), outcome.withoutProblem());
@@ -359,7 +362,7 @@ public final class Catalog {
       LeaseChange change = new LeaseChange(revision, settings.timetable());
       leaseChange = leaseChange == null ? change : change.after(leaseChange);
       if (version >= Versions.V6) {
-        readInstants.onLeaseChanged(stampUs);
+        readInstants.onAnyRead(stampUs);
       }
     }
     settings = next;

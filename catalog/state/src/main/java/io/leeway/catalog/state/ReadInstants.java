@@ -14,19 +14,18 @@ import java.util.TreeMap;
 public final class ReadInstants {
   private final SortedMap<String, Long> byQuery = new TreeMap<>();
 
-  /** Any query may have been read for a beat of the former lease up to this time. */
-  private long leaseChangedUs;
+  /** Any query may have been read up to this time: under a former lease, or in version 5. */
+  private long anyReadUs;
 
   /** Returns zero if there is none, or only one that a wrong clock has dated ahead. */
   public long latestUs(String query, long nowUs) {
     long instantUs = byQuery.getOrDefault(query, 0L);
     return Math.max(
-        isAhead(instantUs, nowUs) ? 0 : instantUs,
-        isAhead(leaseChangedUs, nowUs) ? 0 : leaseChangedUs);
+        isAhead(instantUs, nowUs) ? 0 : instantUs, isAhead(anyReadUs, nowUs) ? 0 : anyReadUs);
   }
 
-  void onLeaseChanged(long stampUs) {
-    leaseChangedUs = stampUs;
+  void onAnyRead(long stampUs) {
+    anyReadUs = stampUs;
   }
 
   /** It also forgets the instants that a beat has followed. */
@@ -41,12 +40,12 @@ public final class ReadInstants {
   }
 
   void write(WireWriter out) {
-    out.signed(leaseChangedUs);
+    out.signed(anyReadUs);
     out.list(byQuery.entrySet(), (last, o) -> o.text(last.getKey()).signed(last.getValue()));
   }
 
   void read(WireReader in) {
-    leaseChangedUs = in.signed();
+    anyReadUs = in.signed();
     for (int left = in.length(); left > 0; left--) {
       byQuery.put(in.text(), in.signed());
     }

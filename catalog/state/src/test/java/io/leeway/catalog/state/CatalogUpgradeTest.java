@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogUpgradeTest {
   private static final int OLD = Versions.SUPPORTED.newest();
@@ -61,6 +62,45 @@ class CatalogUpgradeTest {
     assertThatThrownBy(() -> old.replica.onEntry(1, entry))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("protocol version " + NEW);
+  }
+
+  /** Version 5 has recorded no read, so any instant until then may have been read. */
+  @Test
+  void theEndOfAnUpgradeFromVersion5CountsAsAReadOfEveryQuery() {
+    commit(new Announce("a", "a:1", "a:2", Versions.V6 - 1));
+    long readUs = Clock.SYSTEM.wallUs();
+
+    upgraded.replica.propose(new Announce("a", "a:1", "a:2", Versions.V6));
+    upgraded.replica.poll(readUs);
+    upgraded.replica.onEntry(++index, upgraded.appended.get(1));
+
+    assertThat(upgraded.replica.catalog().readInstants().latestUs("q", readUs)).isEqualTo(readUs);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 926: the end of an upgrade is dated when its entry was proposed")
+  void aReadDuringTheWriteThatEndsAnUpgradeIsCovered() {
+    commit(new Announce("a", "a:1", "a:2", Versions.V6 - 1));
+    long readUs = Clock.SYSTEM.wallUs();
+
+    upgraded.replica.propose(new Announce("a", "a:1", "a:2", Versions.V6));
+    upgraded.replica.poll(readUs - 5_000);
+    upgraded.replica.onEntry(++index, upgraded.appended.get(1));
+
+    assertThat(upgraded.replica.catalog().readInstants().latestUs("q", readUs))
+        .isGreaterThanOrEqualTo(readUs);
+  }
+
+  @Test
+  void theStartOfANewClusterHoldsUpNoRead() {
+    long nowUs = Clock.SYSTEM.wallUs();
+
+    upgraded.replica.propose(new Announce("a", "a:1", "a:2", Versions.V6));
+    upgraded.replica.poll(nowUs);
+    upgraded.replica.onEntry(++index, upgraded.appended.get(0));
+
+    assertThat(upgraded.replica.catalog().version()).isEqualTo(Versions.V6);
+    assertThat(upgraded.replica.catalog().readInstants().latestUs("q", nowUs)).isZero();
   }
 
   /** The entry holds one command of each kind. Never regenerate these files. */

@@ -230,8 +230,8 @@ public final class CoordinatorGateway {
     return old.isEmpty()
         ? ApiException.unavailable("it is waiting to join the other coordinators")
         : new ApiException(
-            Code.CONFLICT,
-            "this write could undo another until the upgrade is finished; upgrade or forget the coordinators "
+            Code.UNORDERED,
+            "this try changed nothing, since it could undo another write until the upgrade is finished, but any try at an old coordinator may count; upgrade or forget the coordinators "
                 + String.join(", ", old));
   }
 
