@@ -45,6 +45,11 @@ final class ExpiredWindows {
     }
   }
 
+  /** How long after a beat the window of this name starts, or zero if it is not known to. */
+  long startsAfterUs(String name, long beatUs) {
+    return Math.max(0, startsUs.getOrDefault(name, beatUs) - beatUs);
+  }
+
   /** Those that a wrong clock has both started and ended have had their time, and are left out. */
   List<MaintenanceWindow> inForceAt(long beatUs) {
     return byName.values().stream()

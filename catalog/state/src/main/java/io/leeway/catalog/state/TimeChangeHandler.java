@@ -5,9 +5,9 @@ import io.leeway.catalog.state.TimeChange.RescheduleQueries;
 import io.leeway.catalog.state.TimeChange.RescheduleRoster;
 import io.leeway.catalog.state.TimeChange.SettleRoster;
 import io.leeway.protocol.time.Timetable;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /** Carries out each {@link TimeChange}. */
@@ -30,15 +30,20 @@ record TimeChangeHandler(RosterHistory rosters, Fleet fleet, Queries queries) {
     if (rosters.latestStartUs() != command.startUs() || command.startUs() <= effect.beatUs()) {
       return;
     }
-    long errorUs = command.startUs() - effect.beatUs();
-    List<MaintenanceWindow> moved =
-        command.windows().stream()
-            .map(fleet.maintenance().windows()::get)
-            .filter(Objects::nonNull)
-            .map(window -> window.endingAt(timetable.beatAfter(window.untilUs() - errorUs - 1)))
-            .toList();
-    rosters.reschedule(effect);
     Maintenance maintenance = fleet.maintenance();
+    Set<String> named = new HashSet<>(command.windows());
+    List<MaintenanceWindow> moved = new ArrayList<>();
+    for (MaintenanceWindow window : maintenance.windows().values()) {
+      // One that is not named may still have been counted from an earlier start of the wrong clock.
+      long errorUs =
+          named.contains(window.name())
+              ? command.startUs() - effect.beatUs()
+              : maintenance.expired().startsAfterUs(window.name(), effect.beatUs());
+      if (errorUs > 0) {
+        moved.add(window.endingAt(timetable.beatAfter(window.untilUs() - errorUs - 1)));
+      }
+    }
+    rosters.reschedule(effect);
     moved.forEach(window -> maintenance.expired().onStarted(window.name(), effect.beatUs()));
     Set<String> changed = new HashSet<>(maintenance.replace(window -> false, moved));
     changed.addAll(maintenance.putBackExpired(effect.beatUs(), rosters));

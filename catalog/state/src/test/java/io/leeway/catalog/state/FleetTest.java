@@ -77,6 +77,26 @@ class FleetTest {
     assertThat(members("sum(load)", untilUs - 1)).isEqualTo(999);
   }
 
+  /** A coordinator names only the windows that end after the latest start. */
+  @Test
+  void aWindowThatAWrongClockStartedIsMovedEvenIfItEndsBeforeThatClocksLastChange() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    long trueUs = nowUs + 2 * BEAT_US;
+    nowUs += 60 * MINUTE_US;
+    apply(start("short", ADMIN, "z0-0"));
+    nowUs += 2 * MINUTE_US;
+    apply(start("later", ADMIN, "z0-1"));
+
+    nowUs = trueUs;
+    apply(new TimeChange.RescheduleRoster(catalog.rosters().latestStartUs(), List.of("later")));
+    long fromUs = catalog.rosters().latestStartUs();
+
+    assertThat(catalog.fleet().maintenance().windows().values())
+        .extracting(window -> window.untilUs() - fromUs)
+        .hasSize(2)
+        .allMatch(lengthUs -> lengthUs >= MINUTE_US && lengthUs <= MINUTE_US + BEAT_US);
+  }
+
   /** The commands are those of a cluster's only coordinator, whose clock falls back for a while. */
   @Test
   @ExpectedToFail("Bug 105: an only clock that falls behind looks like one that was ahead")
