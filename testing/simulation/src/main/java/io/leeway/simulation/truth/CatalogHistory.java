@@ -256,6 +256,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       timetables.put(timeline.nowUs(), catalog().settings().timetable());
     } else if (command instanceof TimeChange.SettleRoster) {
       enrolments.replaceAll(enrolment -> enrolment.settledBy(catalog().rosters()));
+      postponeUnsettled();
     } else if (command instanceof TimeChange.RescheduleQueries) {
       catalog().queries().values().forEach(this::noteDate);
     }
@@ -277,6 +278,20 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   @Override
   public void onReplaced() {
     throw new IllegalStateException("this replica is given every entry");
+  }
+
+  /** A change that is settled for a later beat takes those that are proposed after it along. */
+  private void postponeUnsettled() {
+    RosterHistory rosters = catalog().rosters();
+    for (int index = 1; index < enrolments.size(); index++) {
+      Enrolment one = enrolments.get(index);
+      if (!rosters.isSettledUpTo(one.roster().version())) {
+        long notBeforeUs = Math.min(enrolments.get(index - 1).startUs(), rosters.latestStartUs());
+        long startUs = Math.max(one.startUs(), notBeforeUs);
+        enrolments.set(
+            index, new Enrolment(one.roster(), one.committedUs(), one.proposedUs(), startUs));
+      }
+    }
   }
 
   /** A query that is dated anew keeps its revision, and its schema as it was put. */
