@@ -92,6 +92,23 @@ class BusyRelayTest {
     assertOnlyTheServerIsSilentForABeat();
   }
 
+  /** The relays' pause ends before the server is back, or after it. */
+  @ParameterizedTest
+  @ValueSource(longs = {270_000, 400_000, 520_000})
+  void aServerThatIsCutOffPastItsLeaseIsSilentThoughItsRelayStalls(long pauseUs) {
+    Runnable resume = pauseRelaysBeforeABeat();
+    scene.world.timeline().after(pauseUs, resume);
+    Runnable mend =
+        scene.world.network().impair((from, to) -> from == server || to == server, Conditions.CUT);
+    run(330_000);
+    mend.run();
+
+    assertOnlyTheServerIsSilent();
+    // A relay that has not heard it since does not wait for it before the next beat's first digest.
+    run(BEAT_US);
+    assertRecovers();
+  }
+
   private Runnable pauseRelaysBeforeABeat() {
     told.addAll(scene.runPastBeat(BEAT_US - 10_000));
     return pauseRelays();
@@ -111,6 +128,11 @@ class BusyRelayTest {
   }
 
   private void assertOnlyTheServerIsSilentForABeat() {
+    assertOnlyTheServerIsSilent();
+    assertRecovers();
+  }
+
+  private void assertOnlyTheServerIsSilent() {
     long beatUs = scene.nowUs() - scene.nowUs() % BEAT_US;
     told.addAll(scene.runPastBeat(-1));
 
@@ -118,6 +140,9 @@ class BusyRelayTest {
         .filteredOn(answer -> answer.timestampUs() == beatUs)
         .isNotEmpty()
         .allMatch(answer -> answer.reason() == Reason.SOURCE_SILENT && answer.missing() == 1);
+  }
+
+  private void assertRecovers() {
     told.clear();
     run(2 * BEAT_US);
     assertAllAreBounded();
