@@ -312,6 +312,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
 | [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. *Open during one write.* |
 | [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
+| [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
 | [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counts in two groups for a beat. *Open.* |
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |

@@ -20,3 +20,9 @@ The simulation's invariant measured silences between readings too. It now also t
 
 **Attacks.** A first version renewed the lease from the end of the stall, which would have hidden a lapse between two reports that waited together (`aLapseBetweenTwoReportsThatWaitedTogetherShows`).
 A server that sends late, one whose clocks stand still, and one whose report is held up until just before the pause are each still silent.
+
+A review swept 1,500 timings of a fault of one server against a pause of its relays. A server that was cut off, either way or both, paused or frozen until 120 ms or more past its lease was never in that beat's bounded answer, and every case recovered
+(`aServerThatIsCutOffPastItsLeaseIsSilentThoughItsRelayStalls`).
+
+**What is forgiven besides.** In 63 of the 300 cases in which the network held a report up past the lease, the answer was bounded, and true. The report had been sent in time, and the relay was paused both when the lease ended and when the report came.
+A relay cannot tell that from a report that waited in its socket. Such a server has answered a round trip since, so it is neither dead nor cut off.
