@@ -16,6 +16,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | A token for any id no longer fetches its id's one key (9cc8f860). | Right, since the old checks asserted bug 512, and the key without a salt is still demanded of an old token. But the test of `revoke-zone` **no longer showed that it ends a key,** since the thief's was refused already. It now has a key without a salt too, which is believed before and refused after. |
 | The expected answers for a delta that may be a whole total (a877640f). | They are exact intervals, and so stricter. But one test **dropped** its check at all collections but two, which is back. |
 | The expected failure of a second loss (0c31bcaf). | As strict on lost writes, and it adds that the lost member serves nothing. It **no longer asks** that this member rejoin by itself: its folder is emptied first. That is the cost of the fix of bug 118, and its entry records it. |
+| The judges' allowances for applicants (468590f8). | **Stricter** on a server that applied after the instant, though the simulation takes that time from the catalog and not from its own record. **Looser** on width: the audit allows an applicant any, and `OwnRanges` demanded [bug 915](bug-915-joins-open-every-sum.md). It now allows an applicant its own range or none, which is still looser than before 468590f8, and `JoiningRangesTest` holds the promise. The truth also demanded [bug 972](bug-972-relabelled-server-counts-twice.md), and no longer does. |
 
 ## Those that are as strict, or stricter
 
@@ -35,6 +36,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | A ratio of 0 / 0 behind missing members (b8d8c505); an abandoned plain write (38426469). | They failed by chance. |
 | A corrected term's text (a28e4a19); a planted bug's patch (ebfb107e); a bond's member (2f616141). | The code that they quote or imitate had changed. |
 | A ranking's leaders (26c68f92); a missing member's least value (9e025ad4); corrected schemas and earlier ranges (2253fb97); the fuzzer's refusal in version 5 (631ba5a5). | They took a right outcome for a wrong one. |
+| The test of a full zone (in e89d4168). | Its query could be put before its server had enrolled. It now demands the stand-in by name at four beats, where it asked for a reason at one, and the recovery too. |
 | A relay's room for series (80abebdf). | It passed without its fix. The new one has the same assertions, on a fleet that reaches the limit. |
 | The log's end (9f3919f8); another catalog's folder (e233f201); forgotten keys (378b71d4, 9a2bf546); pages, notices and witnesses (5ac2fb07, 1a27d79a); the agent's inputs (cb6ad03a, 3342a7c8); the exact reference (c5662cc0). | They asserted a bug, or did not reach it. |
 | Two checks of pages (8f4f975f). | They let a page overlook a silent server, or not name it. One history's page now waits for a dead bystander, which is a recorded cost of bug 402. The other history still ends without it. |

@@ -72,7 +72,7 @@ final class AlertsEndOnEvidence implements Invariant {
         && fired.answer().members() == cleared.answer().members()
         && !failedAtARefresh(fired, cleared, neverHeard)
         && claims.stream()
-            .flatMap(claim -> truth.moments(claim.query(), claim.answer().timestampUs()).stream())
+            .flatMap(claim -> claim.momentsAt(truth, claim.answer().timestampUs()).stream())
             .allMatch(
                 moment ->
                     moment.hasMembers(fired.answer().members())
@@ -86,7 +86,7 @@ final class AlertsEndOnEvidence implements Invariant {
     return truth.hearing().refreshesUs(coordinator, fired.answer().query()).stream()
         .filter(
             atUs -> fired.answer().timestampUs() < atUs && atUs < cleared.answer().timestampUs())
-        .flatMap(atUs -> truth.moments(fired.query(), atUs).stream())
+        .flatMap(atUs -> fired.momentsAt(truth, atUs).stream())
         .filter(moment -> moment.hasMembers(fired.answer().members()))
         .anyMatch(moment -> isCertain(moment.without(neverHeard), false));
   }

@@ -21,7 +21,7 @@ final class MaintenanceEnds implements Invariant {
       return;
     }
     List<Roster> punctual =
-        truth.catalogHistory().rostersAt(answer.timestampUs()).stream()
+        claim.rostersAt(truth, answer.timestampUs()).stream()
             .filter(roster -> allStillOut(roster, answer.timestampUs()))
             .toList();
     require(

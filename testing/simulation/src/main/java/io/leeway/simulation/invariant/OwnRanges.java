@@ -63,12 +63,13 @@ final class OwnRanges implements Invariant {
   }
 
   /**
-   * Nothing may be assumed of a stand-in or an applicant, whose values nobody compares with a
-   * range.
+   * Nothing may be assumed of a stand-in, whose values nobody compares with a range. An applicant
+   * has its own range like any member, or none if its zone's evidence has not named it (bug 915).
    */
   private boolean isUnchecked(Part part, int member, long instantUs) {
     return StandIns.isStandIn(part.id(member))
         || (part.zone().isOfUnenrolled()
+            && part.assumed().rangeOf(member).equals(Range.ALL)
             && truth
                 .catalogHistory()
                 .isApplicantAt(part.id(member), part.zone().number(), instantUs));

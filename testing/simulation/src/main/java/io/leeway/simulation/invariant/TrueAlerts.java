@@ -169,7 +169,7 @@ final class TrueAlerts implements Invariant {
     Predicate<BigDecimal> agrees =
         value -> TrueValue.passes(value, requireNonNull(alert.threshold())) == holds;
     boolean aloneDecides = alert.forUs() == 0;
-    return truth.moments(claim.query(), instantUs).stream()
+    return claim.momentsAt(truth, instantUs).stream()
         .flatMap(
             moment ->
                 aloneDecides ? claim.assuming(moment) : moment.assumingRangeOf(source -> true))
@@ -185,7 +185,7 @@ final class TrueAlerts implements Invariant {
       return answer.missing() <= claim.mostTolerated(answer.members())
           && claim.matching().map(claim::overReported).anyMatch(rest -> rest.isCertainly(agrees));
     }
-    return truth.moments(claim.query(), instantUs).stream()
+    return claim.momentsAt(truth, instantUs).stream()
         .flatMap(moment -> moment.leavingOutUpTo(claim.mostTolerated(moment.members().size())))
         .anyMatch(moment -> moment.isCertainly(agrees));
   }

@@ -81,12 +81,7 @@ final class TrueFormulas implements Invariant {
             claim.answer().timestampUs(),
             requireNonNull(state),
             instantUs ->
-                spans(
-                        formula,
-                        claim,
-                        truth.catalogHistory().rostersAt(instantUs),
-                        instantUs,
-                        any -> true)
+                spans(formula, claim, claim.rostersAt(truth, instantUs), instantUs, any -> true)
                     .anyMatch(span -> agrees.test(span.lo()) && agrees.test(span.hi()))),
         "it is wrongly " + state,
         claim);

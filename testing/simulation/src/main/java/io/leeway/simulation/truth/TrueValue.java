@@ -14,9 +14,11 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -87,6 +89,36 @@ public final class TrueValue {
                 zone.members().stream()
                     .filter(member -> !zone.maintenance().containsKey(member.id())))
         .filter(member -> passes(member, term));
+  }
+
+  /**
+   * A relabelled source that one of a query's groups has is in no other, until the roster changes.
+   */
+  public static List<Roster> inOneGroupEach(Query query, List<Roster> rosters) {
+    return query.expression().isGrouped()
+        ? rosters.stream().map(roster -> inOneGroupEach(query, roster)).toList()
+        : rosters;
+  }
+
+  private static Roster inOneGroupEach(Query query, Roster roster) {
+    Zone last = roster.zones().isEmpty() ? null : roster.zone(roster.zones().size() - 1);
+    if (last == null || !last.isOfUnenrolled()) {
+      return roster;
+    }
+    List<Member> kept = new ArrayList<>(last.members());
+    query.expression().terms().stream()
+        .flatMap(term -> members(term, roster))
+        .filter(counted -> !last.members().contains(counted))
+        .forEach(counted -> kept.removeIf(later -> isMoved(counted, later, query)));
+    return kept.size() == last.size()
+        ? roster
+        : roster.withZone(roster.version(), last.number(), last.name(), kept);
+  }
+
+  private static boolean isMoved(Member counted, Member later, Query query) {
+    return later.id().equals(counted.id())
+        && query.expression().by().stream()
+            .anyMatch(label -> !later.label(label).equals(counted.label(label)));
   }
 
   /** The labels of each group that has a member. */

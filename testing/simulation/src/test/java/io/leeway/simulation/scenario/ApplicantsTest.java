@@ -241,6 +241,7 @@ class ApplicantsTest {
     scene.startRun("a4", "a", 2);
     scene.run(3 * BEAT_US);
     scene.put("runs", "sum by (run) (load{run=~\"r.\"}) within 1%");
+    scene.put("second", "sum by (run) (load{run=\"r2\"}) within 1%");
     scene.put("share", "sum(load{run=\"r2\"}) / sum(load) within 1% tolerate 1 missing");
     scene.run(4 * BEAT_US);
     scene.runPastBeat(BEAT_US - SECOND_US / 2);
@@ -253,7 +254,11 @@ class ApplicantsTest {
     assertThat(answersTo("share", told))
         .isNotEmpty()
         .allMatch(answer -> answer.members() == 10 && answer.result().actOn() == null);
-    Result second = answersTo("runs", told).get(0).groups().get(1).result();
+    assertThat(answersTo("runs", told))
+        .isNotEmpty()
+        .allMatch(answer -> isBounded(answer) && answer.members() == 2)
+        .allMatch(answer -> answer.groups().size() == 2);
+    Result second = answersTo("second", told).get(0).groups().get(0).result();
     assertThat(second.reason()).isEqualTo(Reason.NOT_ENROLLED);
     assertThat(second.members()).isEqualTo(2);
 
