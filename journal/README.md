@@ -314,7 +314,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
 | [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
 | [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
-| [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counts in two groups for a beat. *Open.* |
+| [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
+| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
+| [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
+| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator can stop following the catalog after it has compacted the log. *Open.* |
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |

@@ -31,9 +31,9 @@ that its server could have claimed, and goes when the server stops. A hostile zo
 
 - *An applicant or a stand-in was assumed to be in its range* even while its relay heard it outside. A digest names outliers by their positions, which an applicant lacks, and a query with no other member in its zone does not wait for that digest.
   So no range is assumed of either now. A sum that lacks one is open at both ends, where it was wider by one server's range: for a beat or two at each join, and for as long as a stand-in lasts. `reported` and a tolerance work as before.
-  The promise that a missing member costs no more than its range now has this exception, and the simulation and the audit allow for it.
+  That broke the promise that a missing member costs no more than its range. It is [bug 915](bug-915-joins-open-every-sum.md), which is mended for an ordinary join.
 - *A relabelled server* was not missed under its new labels until they counted. `Applicants` now has each member whose description is about to change, and it is missing from the terms that select only the new one.
-  A formula of which one term misses it while another counts it has nothing to act on. Its value counts once, but for a beat or two it is among the `members` of two groups. A server that enrols with other labels than the inventory's is treated alike.
+  A formula of which one term misses it while another counts it has nothing to act on. At first it was among the `members` of two groups, which was [bug 972](bug-972-relabelled-server-counts-twice.md). A server that enrols with other labels than the inventory's is treated alike.
 - *A lost application for new labels was never repeated*, so a server that was relabelled in an outage and then cut off was left out of its new queries for good. The active relay now repeats it, and passes on the first at once.
 - *The first one or two answers after an outage* of the catalog or of every coordinator were nearly always bounded without a server that had started during it, because they were confirmed before its application was committed.
   The zone's owner now keeps the applications that come while it is unhealthy, or in its first beat with a relay (`OverdueApplications`), and passes on no digest of that zone for the instants until the catalog has them.
@@ -53,6 +53,10 @@ that its server could have claimed, and goes when the server stops. A hostile zo
 - Take two histories in which every coordinator is down and a zone's relays are replaced. In one, a server ran and was then cut off. No process that is left differs between them, and the only cautious answer is never to be bounded again.
   A disk at the relay would cover a restart on the same host, but relays have none, and it would not cover a server that is cut off from the start. Only an inventory does.
 - Any room for stand-ins ends. Beyond it a server's labels are not kept, so only the widening of every query of the zone or fleet would be safe, and [one server's key may not cost that](../SECURITY.md#the-threat-model).
+
+A review agreed with all three, as far as they go. The first needs news to travel faster than a message, the second has two histories that no process can tell apart, and the third only moves with more room.
+But the first covers only the queries without a member in the server's zone. For the others a fix is left to try: since [915](bug-915-joins-open-every-sum.md) a zone's partial names its joining servers, and could hold those queries back while the catalog lacks one.
+That review also found 915 and [916](bug-916-old-application-silences-a-zone.md).
 
 **A further attack.** Scripts against the repeated applications found [880](bug-880-new-server-at-a-replaced-relay.md) and [881](bug-881-repeated-application-of-a-retired-server.md). A server that is retired a second after it joined stays retired. One that changes its zone during an outage may be a duplicate afterwards, as it would be without the outage.
 

@@ -16,3 +16,6 @@ In the one other breach, a far zone was unheard at one coordinator at the deadli
 
 No answer may be bounded without the confirmation, and clients must be told by the deadline. A peer could lend its own confirmation, with the revision that it saw. That has not been built: it changes the rule on which every answer's roster rests,
 and it would not help while writes are held up behind the same lost packet, as they are in the audit. `LostPacketsTest.aConfirmationThatIsHeldUpAtOneCoordinatorWidensNothing` is expected to fail.
+
+**A ranking that needs two probes.** Seed 9110020 of `simulate --series --hardship MOVED_SERVERS,ALERTS_AND_RATIOS` failed to recover at 11d6c345. It took eight of the ten beats that are allowed for a stand-in to go.
+Two beats later an unwatched key's filter overlapped the second leader. The first answers came 0.6 s after the beat, so there was time for one probe, which did not settle that key. The answer was true and `too_wide`, and a second probe bounded it 0.26 s later.

@@ -387,8 +387,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     session =
         next.active()
-            ? new Session(
-                next, sourceTable.roster(), slots(next), new DigestChecker(next, keys, budget))
+            ? Session.of(next, sourceTable, slots(next), new DigestChecker(next, keys, budget))
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
@@ -243,10 +244,23 @@ final class ReportCollector {
     } else if (nowUs >= askAtUs) {
       retry(nowUs, requester);
     }
-    if (nowUs >= digestAtUs) {
+    if (nowUs >= digestAtUs && awaitsNewcomer(nowUs)) {
+      return Math.min(askAtUs, newcomersDueAtUs());
+    } else if (nowUs >= digestAtUs) {
       sendDigest(nowUs, uplink);
     }
     return Math.min(askAtUs, digestAtUs);
+  }
+
+  /** A server that is joining has a slot too, and its first report may be outside its range. */
+  private boolean awaitsNewcomer(long nowUs) {
+    return nowUs < newcomersDueAtUs()
+        && session().assignment().timetable().isBeat(instantUs)
+        && session().newcomers().isAnyAwaited(this::hasReportFrom, nowUs);
+  }
+
+  private long newcomersDueAtUs() {
+    return slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US;
   }
 
   private void expect(Session current, BitSet sources, long lateByUs, long nowUs) {
@@ -389,7 +403,8 @@ final class ReportCollector {
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
     Digest digest = digests().next(filed.presence(twins, complete), likely, nowUs);
-    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)));
+    List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
+    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

@@ -41,6 +41,7 @@ final class RosterBatcher {
   /** Another relay may have heard newer labels than any that this one heard earlier. */
   void onTakeover(long nowUs) {
     activeSinceUs = nowUs;
+    sourceTable.newcomers().onTakeover(nowUs);
   }
 
   /** A new owner is sent every address, but after the first digest, which it needs sooner. */
@@ -55,6 +56,9 @@ final class RosterBatcher {
   void onAgentHeard(SourceState source, Assignment assignment, long nowUs) {
     if (!sourceTable.isSettled() || !source.agreesWith(assignment.sources())) {
       beginIfNone(nowUs);
+    }
+    if (source.isJoining()) {
+      sourceTable.newcomers().onJoining(source, assignment.timetable(), nowUs);
     }
     // Answers leave a new or relabelled server out until the catalog has its application.
     if (source.isJoining() || source.wantsRelabelling(assignment.sources())) {

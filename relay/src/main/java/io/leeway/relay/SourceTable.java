@@ -29,6 +29,7 @@ final class SourceTable {
 
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
   private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
+  private final Newcomers newcomers = new Newcomers();
   private List<SourceState> roster = List.of();
   private List<String> lastGauges = List.of();
 
@@ -54,6 +55,10 @@ final class SourceTable {
 
   Collection<SourceState> all() {
     return byId.values();
+  }
+
+  Newcomers newcomers() {
+    return newcomers;
   }
 
   /** By position. */

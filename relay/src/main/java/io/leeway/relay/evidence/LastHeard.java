@@ -1,8 +1,12 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.link.evidence.Newcomer;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +47,21 @@ public final class LastHeard {
   /** Another relay has been hearing the source, and may know better. */
   public void forget() {
     byGauge.clear();
+  }
+
+  /** Compares it with the ranges that are assumed of the source as it has applied. */
+  public Newcomer compare(Member applicant, List<Metric> metrics) {
+    BitSet above = new BitSet();
+    BitSet below = new BitSet();
+    for (int metric = 0; metric < metrics.size(); metric++) {
+      Held held = byGauge.get(metrics.get(metric).name());
+      if (held != null) {
+        Range assumed = applicant.assumedRange(metrics.get(metric));
+        above.set(metric, held.range().hi() > assumed.hi());
+        below.set(metric, held.range().lo() < assumed.lo());
+      }
+    }
+    return new Newcomer(applicant.id(), applicant.fingerprint(), above, below);
   }
 
   Map<String, Held> byGauge() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     gives, or else is inside its filters
  * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
  *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
+ * @param newcomers the servers that have lately asked to join
  */
 public record Digest(
     long session,
@@ -32,7 +33,8 @@ public record Digest(
     List<RangeCheck> ranges,
     Changes changes,
     BitSet covered,
-    @Nullable Long latestSentUs)
+    @Nullable Long latestSentUs,
+    List<Newcomer> newcomers)
     implements Frame {
   /** Of reports whose time is not in doubt. */
   public Digest(
@@ -44,7 +46,7 @@ public record Digest(
       List<RangeCheck> ranges,
       Changes changes,
       BitSet covered) {
-    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null);
+    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null, List.of());
   }
 
   /**
@@ -86,7 +88,21 @@ public record Digest(
 
   public Digest withLatestSentUs(@Nullable Long timeUs) {
     return new Digest(
-        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs);
+        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs, newcomers);
+  }
+
+  public Digest withNewcomers(List<Newcomer> heard) {
+    return new Digest(
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        latestSentUs,
+        heard);
   }
 
   @Override
@@ -102,6 +118,7 @@ public record Digest(
     if (out.version() >= Versions.V6) {
       out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
     }
+    Newcomer.writeAll(newcomers, out);
   }
 
   public static Digest read(WireReader in) {
@@ -114,6 +131,7 @@ public record Digest(
         in.list(Roster.MAX_METRICS, RangeCheck::read),
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
-        in.version() >= Versions.V6 ? in.optional(WireReader::signed) : null);
+        in.version() >= Versions.V6 ? in.optional(WireReader::signed) : null,
+        Newcomer.readAll(in));
   }
 }

@@ -34,6 +34,17 @@ public final class Applicants {
   /** The positions of those that the roster which counts does not have. */
   private final BitSet newcomers = new BitSet();
 
+  /** The positions of those that are taken as the roster which counts describes them. */
+  private final BitSet overlooked = new BitSet();
+
+  private Applicants(Applicants all, BitSet overlooked) {
+    this.roster = all.roster;
+    this.zone = all.zone;
+    this.former = all.former;
+    this.newcomers.or(all.newcomers);
+    this.overlooked.or(overlooked);
+  }
+
   private Applicants(
       Roster counting,
       Roster latest,
@@ -82,6 +93,25 @@ public final class Applicants {
     return members.isEmpty() ? NONE : new Applicants(counting, latest, members, known, maintenance);
   }
 
+  /**
+   * Returns the positions of those that one of an expression's groups counts already, and that are
+   * moving to another.
+   */
+  public BitSet movingBetweenGroupsOf(Expression expression) {
+    BitSet moving = new BitSet();
+    if (expression.isGrouped() && newcomers.cardinality() < zone.size()) {
+      countedBy(expression.terms()).stream()
+          .filter(position -> expression.by().stream().anyMatch(label -> changes(position, label)))
+          .forEach(moving::set);
+    }
+    return moving;
+  }
+
+  /** Returns the same applicants in the same positions, of which no term misses these. */
+  public Applicants besides(BitSet positions) {
+    return new Applicants(this, positions);
+  }
+
   /** Returns the roster that they were found in, which describes them. */
   public Roster roster() {
     return roster;
@@ -92,6 +122,13 @@ public final class Applicants {
     return zone;
   }
 
+  /** Returns a negative position unless the server is new to the roster, and joins this zone. */
+  public int positionOfNewcomer(String id, int zoneNumber) {
+    Zone home = roster.zone(zoneNumber);
+    int position = home == null || home.positionOf(id) < 0 ? -1 : zone.positionOf(id);
+    return position >= 0 && newcomers.get(position) ? position : -1;
+  }
+
   /** Returns the positions of those that a term misses. */
   public Positions of(Term term) {
     return this == NONE ? NOBODY : Positions.of(missedBy(List.of(term)));
@@ -99,7 +136,7 @@ public final class Applicants {
 
   /** Returns how many members they add to these terms together. */
   public int countInAny(List<Term> terms) {
-    BitSet added = selected(zone, terms);
+    BitSet added = asApplied(terms);
     added.andNot(countedBy(terms));
     return added.cardinality();
   }
@@ -112,7 +149,7 @@ public final class Applicants {
   /** Returns those that are new to one of the groups that an expression's {@code by} makes. */
   public Slice joiningGroupsOf(Expression expression) {
     BitSet joining = missedBy(expression.terms());
-    selected(zone, expression.terms()).stream()
+    asApplied(expression.terms()).stream()
         .filter(position -> expression.by().stream().anyMatch(label -> changes(position, label)))
         .forEach(joining::set);
     return new Slice(zone, Positions.of(joining));
@@ -133,11 +170,17 @@ public final class Applicants {
   private BitSet missedBy(List<Term> terms) {
     BitSet missed = new BitSet();
     for (Term term : terms) {
-      BitSet own = selected(zone, List.of(term));
+      BitSet own = asApplied(List.of(term));
       own.andNot(countedBy(List.of(term)));
       missed.or(own);
     }
     return missed;
+  }
+
+  private BitSet asApplied(List<Term> terms) {
+    BitSet applying = selected(zone, terms);
+    applying.andNot(overlooked);
+    return applying;
   }
 
   private BitSet countedBy(List<Term> terms) {

@@ -27,7 +27,9 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +129,7 @@ public final class Certifier {
    * @param lastKnown the roster to go by until the catalog has been confirmed
    */
   public Batch batch(Roster lastKnown, AbsentZones absentZones) {
-    return new Batch(roster == null ? lastKnown : roster, absentZones);
+    return new Batch(roster == null ? lastKnown : roster, applicants, absentZones);
   }
 
   private void onReply(boolean current, Consumer<Roster> done) {
@@ -156,12 +158,20 @@ public final class Certifier {
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
     private final boolean confirmed = Certifier.this.isConfirmed();
-    private final Applicants pending = applicants;
+    private final Applicants pending;
+    private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
 
-    private Batch(Roster answeredBy, AbsentZones absentZones) {
+    private final Map<Expression, BitSet> moversByExpression = new IdentityHashMap<>();
+
+    /** By the applicants that they leave out. */
+    private final Map<BitSet, Batch> withoutMovers = new HashMap<>();
+
+    private Batch(Roster answeredBy, Applicants pending, AbsentZones absentZones) {
+      this.pending = pending;
+      this.absentZones = absentZones;
       this.answeredBy = answeredBy;
       this.results =
           new TermResults(
@@ -188,6 +198,20 @@ public final class Certifier {
 
     /** An overrun of the meter comes before any alert's history has been changed. */
     public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
+      return batchFor(standing.query()).assemble(standing, groups, meter);
+    }
+
+    /** A server that one group counts is not missing from another, to which it is moving. */
+    private Batch batchFor(Query query) {
+      BitSet movers =
+          moversByExpression.computeIfAbsent(query.expression(), pending::movingBetweenGroupsOf);
+      return movers.isEmpty()
+          ? this
+          : withoutMovers.computeIfAbsent(
+              movers, first -> new Batch(answeredBy, pending.besides(movers), absentZones));
+    }
+
+    private Answer assemble(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
       if (!standing.equals(view.catalog().queries().get(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
@@ -219,7 +243,7 @@ public final class Certifier {
       List<AnswerAssembler.Part> withoutGuests = new ArrayList<>(all.size());
       boolean hasGuests = false;
       for (Group group : all) {
-        AnswerAssembler.Part own = partOf(group, evaluationOf(standing.query(), group, meter));
+        AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
         parts.add(
@@ -239,6 +263,10 @@ public final class Certifier {
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
+      return batchFor(query).ownEvaluationOf(query, group, meter);
+    }
+
+    private Evaluation ownEvaluationOf(Query query, Group group, WorkMeter meter) {
       return evaluations.computeIfAbsent(
           group, absent -> evaluate(query, group, MissingMembers.NONE, meter));
     }

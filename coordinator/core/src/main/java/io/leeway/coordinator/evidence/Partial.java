@@ -2,6 +2,7 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
+import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -20,14 +21,23 @@ public record Partial(
     long instantUs, long rosterVersion, boolean first, List<Covered> zones, List<Entry> entries)
     implements Frame {
 
-  /** A zone, the positions of its silent sources, and its outliers for each metric that has any. */
-  public record Covered(int zone, BitSet silent, List<Outliers> outliers) {
+  /**
+   * A zone, the positions of its silent sources, its outliers for each metric that has any, and the
+   * servers that are joining it.
+   */
+  public record Covered(
+      int zone, BitSet silent, List<Outliers> outliers, List<Newcomer> newcomers) {
+    public Covered(int zone, BitSet silent, List<Outliers> outliers) {
+      this(zone, silent, outliers, List.of());
+    }
+
     void write(WireWriter out) {
       out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
+      Newcomer.writeAll(newcomers, out);
     }
 
     static Covered read(WireReader in) {
-      return new Covered(in.index(), in.bits(), in.list(Outliers::read));
+      return new Covered(in.index(), in.bits(), in.list(Outliers::read), Newcomer.readAll(in));
     }
   }
 

@@ -214,6 +214,11 @@ public final class PartialMerger {
     return demand;
   }
 
+  /** Returns what has been said of each zone that somebody has spoken for. */
+  List<Covered> covered() {
+    return Arrays.stream(countedPartials).flatMap(one -> one.covered.stream()).toList();
+  }
+
   /** For each zone that somebody has spoken for. */
   public Map<Integer, BitSet> silentByZone() {
     Map<Integer, BitSet> silent = new HashMap<>();

@@ -20,8 +20,8 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -40,6 +40,7 @@ final class TermResults {
   private final Roster roster;
   private final Roster next;
   private final Applicants applicants;
+  private final ApplicantRanges applicantRanges;
   private final PartialMerger merger;
   private final OutlierRegistry outliers;
   private final AbsentZones absentZones;
@@ -61,6 +62,7 @@ final class TermResults {
     this.roster = roster;
     this.next = next;
     this.applicants = applicants;
+    this.applicantRanges = new ApplicantRanges(roster, applicants, merger);
     this.merger = merger;
     this.outliers = outliers;
     this.absentZones = absentZones;
@@ -161,13 +163,13 @@ final class TermResults {
 
   /** Adds the term's applicants to the missing values, and returns them. */
   private Part addApplicants(ResolvedTerm term, Positions pending, MissingValues values) {
-    List<Metric> metrics = term.declaredIn(roster);
-    Zone zone = applicants.zone();
-    // They run, and nobody compares their values with a range, so none is assumed of them.
-    Range range = term.assumedRange(metrics, Collections.nCopies(metrics.size(), Range.ALL));
-    values.addApplicants(range, pending.size());
+    IntFunction<Range> ranges = applicantRanges.of(term, pending);
+    Map<Range, Integer> counts = new LinkedHashMap<>();
+    IntStream.range(0, pending.size())
+        .forEach(one -> counts.merge(ranges.apply(one), 1, Integer::sum));
+    counts.forEach(values::addApplicants);
     return new Part(
-        zone, pending, Reason.NOT_ENROLLED, new Assumption(term.name(), member -> range));
+        applicants.zone(), pending, Reason.NOT_ENROLLED, new Assumption(term.name(), ranges));
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */

@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
@@ -113,6 +114,10 @@ public final class ZoneEvidence {
 
   long instantUs() {
     return latest.instantUs();
+  }
+
+  List<Newcomer> newcomers() {
+    return latest.newcomers();
   }
 
   /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */

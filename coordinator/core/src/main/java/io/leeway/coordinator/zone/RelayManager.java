@@ -25,6 +25,7 @@ import io.leeway.link.RelayKeys;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -302,7 +303,11 @@ public final class RelayManager {
     long servedForUs =
         now.monotonicUs() - Math.max(ownedZone.ownedSinceUs(), connection.arrivedAtUs());
     if (!health.isHealthy() || servedForUs < catalog.settings().timetable().beatUs()) {
-      ownedZone.overdue().add(applications.joining(), zone, catalog, now.monotonicUs());
+      List<Member> standing =
+          applications.joining().stream()
+              .filter(member -> !rosterUpdater.isOutdated(member.id(), zone, applications, now))
+              .toList();
+      ownedZone.overdue().add(standing, zone, catalog, now.monotonicUs());
     }
     if (health.isHealthy()) {
       rosterUpdater.onApplications(zone, applications, now);

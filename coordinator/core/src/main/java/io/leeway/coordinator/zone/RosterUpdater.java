@@ -152,7 +152,7 @@ public final class RosterUpdater {
   }
 
   /** Whether a server or its stand-in has been retired since its relay last heard it. */
-  private boolean isOutdated(String id, String zone, RosterRequests applications, TimeFix now) {
+  boolean isOutdated(String id, String zone, RosterRequests applications, TimeFix now) {
     long heardByUs = applications.heardByUs().getOrDefault(id, Long.MAX_VALUE);
     SourceTimes retirements = replica.catalog().fleet().retirementTimes();
     return Stream.concat(Stream.of(id), StandIns.idsOf(id, zone).stream())

@@ -8,12 +8,10 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.SourceHost;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelabelledServerTest {
   /** The long lease keeps the roster from changing while the query is answered. */
   @Test
-  @ExpectedToFail("bug 972")
   void aServerThatMovesBetweenGroupsCountsOnce() {
     ExporterFleet fleet = new ExporterFleet(1);
     SourceHost before = fleet.addServer("s", "a", config -> config.label("pool", "old"));

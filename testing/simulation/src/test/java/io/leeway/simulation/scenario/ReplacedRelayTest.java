@@ -51,6 +51,22 @@ class ReplacedRelayTest {
     assertBoundedOver(8);
   }
 
+  @Test
+  void aRelayThatReturnsWithARetiredServersApplicationWidensNothing() {
+    Runnable mend = cutOff(ACTIVE_RELAY);
+    SourceHost source = scene.startRun("a3", "a", 1);
+    scene.run(10 * BEAT_US);
+    source.kill();
+    scene.submit(new Command.Retire(List.of("a3")));
+    scene.run(8 * BEAT_US);
+
+    mend.run();
+
+    for (int round = 0; round < 5; round++) {
+      assertBoundedOver(8);
+    }
+  }
+
   private Runnable cutOff(int index) {
     Host relay = scene.world.relaysOf("a").get(index);
     return scene
