@@ -57,3 +57,13 @@ The only cautious answer covers all that the values did during P, and a healthy 
 (`aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer`, expected to fail).
 
 A last sweep of 270 pauses, slews, failovers and delays gave wrong answers only in such cases, and for two slews whose errors were within the stated sizes: 0.5% behind a near relay, and 8.3% behind a link of 100 ms.
+
+A review agreed with this argument. Only a round trip after each instant would be safe, and every reading would then have to cover all of that round trip.
+
+## A lag of under 15 ms, which can be mended
+
+The argument above does not cover a lag so small that the report still looks punctual (`SmallLagTest`, expected to fail). A review tried the cautious answer: `Source.report` also covers the 15 ms before the instant.
+That test then passes, as do the agent's own, and 16 seeds keep every promise. But they give 3% fewer bounded answers, probably because an instant that is chosen just after a move then covers the value from before it.
+
+The change is not in. It still needs instants between beats that wait out those 15 ms, and a measurement of the reference workloads, where every change of a value within them widens its reading.
+It would not cover the part of a lag that hides in a round trip.

@@ -14,3 +14,5 @@ To forgive the delay instead would let a paused agent pass.
 **Test.** `BusyRelayTest.answersStayBoundedWhileASiteIsSlow`.
 
 **Cost.** If a server dies between its two reports, its zone's silent servers are flagged up to 400 ms later, and still by the deadline. A late report still costs three more datagrams, and the farthest relays gain no time.
+
+**Attacks.** A review found no way for the longer wait to count a server: only a report that has been dated again is evidence. Its sweep is described with [bug 612](bug-612-late-reading-is-called-silence.md).
