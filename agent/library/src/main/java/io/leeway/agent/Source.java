@@ -375,7 +375,7 @@ public final class Source implements StateMachine {
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     TimeFix then = time.forInstant(instantUs, now);
-    long fromUs = then.monotonicBefore(instantUs) - 15_000;
+    long fromUs = then.monotonicBefore(instantUs);
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs =
         Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.awakeSinceUs());
