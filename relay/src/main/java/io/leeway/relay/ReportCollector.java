@@ -7,6 +7,7 @@ import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Plan;
+import io.leeway.link.evidence.Presence;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantReports;
@@ -402,7 +403,8 @@ final class ReportCollector {
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    Digest digest = digests().next(filed.presence(twins, complete), likely, nowUs);
+    Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
+    Digest digest = digests().next(presence, likely, nowUs);
     List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
     uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;

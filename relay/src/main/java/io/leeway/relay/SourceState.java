@@ -322,6 +322,19 @@ final class SourceState {
     return position >= 0 && !leaving && current != null && current.isAs(roster.get(position));
   }
 
+  /** Returns the declared metrics that it has as series, and is applying to be listed with. */
+  List<String> seriesBeyond(Assignment.Enrolled enrolled) {
+    if (current == null
+        || leaving
+        || current.isAs(enrolled)
+        || current.fingerprint() != enrolled.fingerprint()) {
+      return List.of();
+    }
+    return current.member().metrics().series().stream()
+        .filter(name -> !enrolled.series().contains(name))
+        .toList();
+  }
+
   /** Whether its only agent was last heard with another description than the roster has. */
   boolean wantsRelabelling(List<Assignment.Enrolled> roster) {
     return position >= 0

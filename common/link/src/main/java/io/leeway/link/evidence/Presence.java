@@ -13,8 +13,19 @@ import java.util.List;
  * @param twins the sources that are left out because two agents claim them
  * @param unasked the sources that no poll has asked for yet; none at a beat
  * @param complete whether no more reports are expected from those that were asked
+ * @param newSeries whether or not their sources have reported for this instant
  */
-public record Presence(BitSet present, BitSet twins, BitSet unasked, boolean complete) {
+public record Presence(
+    BitSet present, BitSet twins, BitSet unasked, boolean complete, List<NewSeries> newSeries) {
+  /** Of a zone whose roster lists all its sources' series. */
+  public Presence(BitSet present, BitSet twins, BitSet unasked, boolean complete) {
+    this(present, twins, unasked, complete, List.of());
+  }
+
+  public Presence withNewSeries(List<NewSeries> others) {
+    return new Presence(present, twins, unasked, complete, others);
+  }
+
   /** Returns whether each of these sources has reported or is no longer waited for. */
   public boolean hasSettled(Positions sources) {
     return complete ? unasked.isEmpty() || !sources.anyIn(unasked) : sources.allIn(present);
@@ -22,12 +33,16 @@ public record Presence(BitSet present, BitSet twins, BitSet unasked, boolean com
 
   void write(WireWriter out) {
     List.of(present, twins, unasked).forEach(sources -> Runs.write(sources, out));
-    out.flag(complete);
+    NewSeries.writeAll(newSeries, out.flag(complete));
   }
 
   static Presence read(WireReader in) {
     int limit = Zone.MAX_SOURCES;
     return new Presence(
-        Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), in.flag());
+        Runs.read(in, limit),
+        Runs.read(in, limit),
+        Runs.read(in, limit),
+        in.flag(),
+        NewSeries.readAll(in));
   }
 }

@@ -233,6 +233,11 @@ public final class SchemaChecker {
         || (takesGauges && servers.hasSeriesOfAny(metrics));
   }
 
+  /** Returns a term's candidates in one zone, or null if it has none there. */
+  public static @Nullable Positions candidatesOf(Term term, Roster roster, Zone zone) {
+    return zone.select(candidatesOf(term, roster));
+  }
+
   private static Selector candidatesOf(Term term, Roster roster) {
     return new Selector(
         term.selector().matchers().stream()

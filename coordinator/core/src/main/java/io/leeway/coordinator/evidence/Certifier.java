@@ -162,6 +162,7 @@ public final class Certifier {
     private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
+    private final SeriesOnTheirWay unlisted;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
 
     private final Map<Expression, BitSet> moversByExpression = new IdentityHashMap<>();
@@ -173,6 +174,11 @@ public final class Certifier {
       this.pending = pending;
       this.absentZones = absentZones;
       this.answeredBy = answeredBy;
+      this.unlisted =
+          new SeriesOnTheirWay(
+              merger.countsOnly(answeredBy) ? merger.newSeriesByZone() : Map.of(),
+              answeredBy,
+              pending.zone());
       this.results =
           new TermResults(
               instantUs,
@@ -229,6 +235,9 @@ public final class Certifier {
             instantUs,
             expiresUs(),
             willPass ? Reason.WARMING_UP : Reason.AMBIGUOUS_SERIES);
+      }
+      if (unlisted.mayCountIn(expression)) {
+        return Answer.unavailable(standing, instantUs, expiresUs(), Reason.WARMING_UP);
       }
       Collection<? extends Group> all = withGroupsOfApplicants(expression, groups);
       if (all == null) {

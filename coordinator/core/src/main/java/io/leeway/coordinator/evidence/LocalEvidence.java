@@ -188,7 +188,13 @@ public final class LocalEvidence {
     boolean anyChanged = false;
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      Covered described = new Covered(zone, heard(zone).silent(), found, heard(zone).newcomers());
+      Covered described =
+          new Covered(
+              zone,
+              heard(zone).silent(),
+              found,
+              heard(zone).newcomers(),
+              heard(zone).newSeriesIn(roster.zones().get(zone)));
       anyChanged |= !described.equals(covered.put(zone, described));
     }
     renewedZones.clear();

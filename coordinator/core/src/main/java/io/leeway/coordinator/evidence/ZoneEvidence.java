@@ -8,6 +8,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.NewSeries;
 import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
@@ -15,6 +16,7 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.StandIns.Cause;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -110,6 +112,20 @@ public final class ZoneEvidence {
         add(number, tally, latest.presence().present());
       }
     }
+  }
+
+  /** Between beats, the session may have another version of its zone than the roster has. */
+  List<NewSeries> newSeriesIn(Zone inRoster) {
+    List<NewSeries> all = new ArrayList<>();
+    for (NewSeries some : latest.presence().newSeries()) {
+      BitSet sources = new BitSet();
+      some.sources().stream()
+          .map(source -> inRoster.positionOf(relaySession.zone().members().get(source).id()))
+          .filter(position -> position >= 0)
+          .forEach(sources::set);
+      all.add(new NewSeries(some.metric(), sources));
+    }
+    return all;
   }
 
   long instantUs() {

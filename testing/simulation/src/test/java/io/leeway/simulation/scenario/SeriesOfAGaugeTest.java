@@ -9,6 +9,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.link.RosterRequests;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.MetricList;
@@ -63,6 +64,64 @@ class SeriesOfAGaugeTest {
     fleet.world.network().impair((from, to) -> from == withSeries, Conditions.CUT);
     showSeries();
     fleet.runBeats(4);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("b");
+  }
+
+  @Test
+  void noAnswerIsBoundedWithoutSeriesThatOnlyTheirRelayHasHeardOf() {
+    fleet.addServer("c", "fra", config -> config.gauges("gpu")).set(0, 0);
+    putSum();
+    fleet.put("ams", "sum(gpu{site='ams'}) within 1");
+    fleet.put("c", "sum(gpu{instance='c'}) within 1");
+    Runnable mend = loseApplications();
+    showSeries();
+
+    assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.reason() == Reason.WARMING_UP);
+    assertThat(List.of(fleet.latest("ams"), fleet.latest("c")))
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
+    mend.run();
+    assertOnlyEverBoundedWithTheSeries();
+  }
+
+  @Test
+  void seriesThatAGaugeHidesCostNoAnswer() {
+    putSum();
+    fleet.show(withGauge, "gpu", "card", Map.of("0", 70.0));
+    fleet
+        .world
+        .network()
+        .corrupt(
+            fleet.world.relaysOf("ams").get(0),
+            sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
+
+    assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 900: a query does not wait for a zone in which it has no member")
+  void seriesInAFarZoneWithoutMembersAreMissed() {
+    putSum();
+    Host relay = fleet.world.relaysOf("fra").get(0);
+    fleet
+        .world
+        .network()
+        .impair((from, to) -> from == relay && to != withSeries, Conditions.delayed(150_000, 0));
+    fleet.runBeats(4);
+    loseApplications();
+    showSeries();
+
+    assertThat(fleet.answers("q", 3)).noneMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
+  void seriesOfAnIdThatTwoAgentsClaimAreMissed() {
+    putSum();
+    SourceHost twin = fleet.world.addSource("twin", withSeries.config());
+    twin.start();
+    fleet.runBeats(3);
+    showSeries();
+    fleet.runBeats(6);
 
     assertThat(fleet.latest("q").missingSources()).containsExactly("b");
   }
@@ -144,6 +203,16 @@ class SeriesOfAGaugeTest {
 
     assertThat(fleet.latest("q").missingSources()).containsExactly("b", "c");
     assertThat(requireNonNull(fleet.latest("q").range()).hi()).isInfinite();
+  }
+
+  /** Returns what lets them through again. */
+  private Runnable loseApplications() {
+    Host relay = fleet.world.relaysOf("fra").get(0);
+    fleet
+        .world
+        .network()
+        .corrupt(relay, sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
+    return () -> fleet.world.network().corrupt(relay, sent -> List.of(sent));
   }
 
   private void showSeries() {

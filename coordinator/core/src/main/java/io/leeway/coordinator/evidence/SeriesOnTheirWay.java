@@ -1,0 +1,99 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.link.evidence.NewSeries;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.SchemaChecker;
+import io.leeway.model.roster.StandIns;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The series that relays have heard of and the catalog has not. A query of gauges takes its members
+ * from the roster, so it cannot be answered while it would leave out their servers.
+ */
+final class SeriesOnTheirWay {
+  private record Holders(Zone zone, BitSet positions) {}
+
+  private final Roster roster;
+  private final Map<String, Zone> annexes = new HashMap<>();
+  private final Map<String, List<Holders>> byMetric = new HashMap<>();
+
+  /**
+   * The applicants are missing already from the queries of the series that they have applied with.
+   */
+  SeriesOnTheirWay(Map<Integer, List<NewSeries>> byZone, Roster roster, Zone applicants) {
+    this.roster = roster;
+    if (!byZone.isEmpty()) {
+      roster.zones().stream()
+          .filter(Zone::isOfUnenrolled)
+          .forEach(zone -> annexes.put(zone.name(), zone));
+    }
+    byZone.forEach((zone, all) -> all.forEach(some -> add(roster.zone(zone), some, applicants)));
+  }
+
+  boolean mayCountIn(Expression expression) {
+    return !byMetric.isEmpty()
+        && expression.terms().stream()
+            .anyMatch(term -> term.metricOfMembers() != null && mayCountIn(term, expression));
+  }
+
+  private boolean mayCountIn(Term term, Expression expression) {
+    for (String metric : term.expression().metrics()) {
+      for (Holders holders : byMetric.getOrDefault(metric, List.of())) {
+        Positions candidates = SchemaChecker.candidatesOf(term, roster, holders.zone());
+        List<Member> members = holders.zone().members();
+        BitSet selected = new BitSet();
+        if (candidates != null) {
+          candidates.addTo(selected);
+        }
+        selected.and(holders.positions());
+        if (selected.stream().anyMatch(at -> !givesGauge(members.get(at), metric, expression))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean givesGauge(Member member, String metric, Expression expression) {
+    return member.metrics().includes(metric)
+        && expression.labels().stream().noneMatch(label -> member.label(label).isEmpty());
+  }
+
+  private void add(@Nullable Zone zone, NewSeries some, Zone applicants) {
+    if (zone == null || !some.areAmong(roster.metrics().size(), zone.size())) {
+      return;
+    }
+    String metric = roster.metrics().get(some.metric()).name();
+    BitSet positions = new BitSet();
+    for (int position : some.sources().stream().toArray()) {
+      Member member = zone.members().get(position);
+      positions.set(
+          position,
+          !zone.maintenance().containsKey(member.id())
+              && !lists(applicants, member.id(), metric)
+              && !hasStandIn(member, zone, metric));
+    }
+    byMetric.computeIfAbsent(metric, first -> new ArrayList<>()).add(new Holders(zone, positions));
+  }
+
+  /** A full zone takes no more names, so a stand-in is missing in the server's place. */
+  private boolean hasStandIn(Member member, Zone zone, String metric) {
+    Zone annex = annexes.get(StandIns.annexOf(zone.name()));
+    return annex != null && lists(annex, StandIns.inAnnex(member, zone.name()).id(), metric);
+  }
+
+  private static boolean lists(Zone zone, String id, String metric) {
+    int position = zone.positionOf(id);
+    return position >= 0 && zone.members().get(position).metrics().series().contains(metric);
+  }
+}
