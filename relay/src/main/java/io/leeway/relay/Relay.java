@@ -283,7 +283,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from);
     source.onHeard(report.sentAtUs(), nowUs);
-    declared.onHeld(source, report.held(), nowUs);
+    declared.onReport(source, report, nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     SourceReport said =
         new SourceReport(

@@ -1,7 +1,5 @@
 package io.leeway.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
@@ -103,7 +101,7 @@ final class RosterBatcher {
     List<Member> silent =
         applicants.stream()
             .filter(source -> source.heardAtUs() < heardBeforeUs)
-            .map(source -> requireNonNull(source.incarnation()).member())
+            .map(source -> source.application(assignment.sources()))
             .toList();
     send(new RosterRequests(silent, List.of()));
     return !applicants.isEmpty();

@@ -138,9 +138,9 @@ final class SourceTable {
           leaving.add(source.id());
         }
       } else if (position < 0 && source.isJoining()) {
-        joining.add(incarnation.member());
+        joining.add(source.application(enrolled));
       } else if (position >= 0 && !incarnation.isAs(enrolled.get(position))) {
-        joining.add(incarnation.member());
+        joining.add(source.application(enrolled));
       }
     }
     return new RosterRequests(joining, leaving);

@@ -46,9 +46,12 @@ final class DeclaredSeries {
     }
   }
 
-  /** Returns what the last poll found, which is null until an input has had some series. */
+  /** Returns what the last poll found, which is null if the inputs have had no series. */
   @Nullable HeldSeries held() {
-    return held;
+    boolean mayGrow = store.hasUnreadInput() || store.timesMetricsGrew() != timesMetricsGrew;
+    return mayGrow
+        ? new HeldSeries(listId, held == null ? new BitSet() : held.places(), true)
+        : held;
   }
 
   /** Returns what the relay must be told without waiting for a report, if anything. */

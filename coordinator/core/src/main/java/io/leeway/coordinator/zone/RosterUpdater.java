@@ -12,6 +12,7 @@ import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.SourceTimes;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
@@ -161,10 +162,14 @@ public final class RosterUpdater {
 
   /** An older catalog would drop the series, and be asked for them again and again. */
   private Member withSeriesThatCount(Member applicant) {
-    boolean areKept = replica.catalog().version() >= Versions.V6;
+    if (replica.catalog().version() < Versions.V6) {
+      return applicant.withSeries(List.of(MemberMetrics.UNTOLD));
+    }
     return applicant.withSeries(
         applicant.metrics().series().stream()
-            .filter(name -> areKept && rosters().latest().metricIndex(name) >= 0)
+            .filter(
+                name ->
+                    name.equals(MemberMetrics.UNTOLD) || rosters().latest().metricIndex(name) >= 0)
             .toList());
   }
 

@@ -13,6 +13,7 @@ import io.leeway.link.RosterRequests;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.MetricList;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.Conditions;
@@ -127,6 +128,34 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
+  void theSeriesOfAnAgentOfVersion5Count() {
+    downgrade(withSeries);
+    showSeries();
+    putSum();
+
+    assertOnlyEverBoundedWithTheSeries();
+  }
+
+  @Test
+  void anUpgradedAgentIsExcludedOnlyOnceItHasReadItsInputs() {
+    downgrade(withSeries);
+    putSum();
+    fleet.runBeats(3);
+    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+    fleet.stopShowing(withSeries);
+    withSeries.kill();
+    fleet.world.network().corrupt(withSeries, sent -> List.of(sent));
+    withSeries.start();
+
+    assertThat(fleet.answers("q", 6))
+        .allMatch(answer -> answer.missingSources().equals(List.of("b")));
+    fleet.show(withSeries, "other", "card", Map.of("0", 0.0));
+    fleet.runBeats(5);
+    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+    assertThat(fleet.latest("q").members()).isOne();
+  }
+
+  @Test
   void reportsMakeUpForLostNoticesAndLists() {
     AtomicInteger lists = new AtomicInteger();
     fleet
@@ -213,6 +242,23 @@ class SeriesOfAGaugeTest {
         .network()
         .corrupt(relay, sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
     return () -> fleet.world.network().corrupt(relay, sent -> List.of(sent));
+  }
+
+  /** Restarts an agent as one that says only what version 5 can. */
+  private void downgrade(SourceHost server) {
+    server.kill();
+    fleet
+        .world
+        .network()
+        .corrupt(
+            server,
+            sent -> {
+              if (sent instanceof Report report) {
+                return List.of(report.withDating(null).withHeld(null));
+              }
+              return sent instanceof SeriesNotice ? List.of() : List.of(sent);
+            });
+    server.start();
   }
 
   private void showSeries() {
