@@ -207,6 +207,7 @@ class FleetTest {
 
   @Test
   void anExpectedSourceIsAMemberUntilItsAgentSaysWhatItIs() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
     apply(new Expect(List.of(listed("new", "z1"), listed("z0-0", "z1"))));
     restart();
     assertThat(members("sum(load{site='z1'})")).isEqualTo(101);
@@ -261,6 +262,7 @@ class FleetTest {
 
   @Test
   void aSourceKeepsAMetricThatItsAgentDropsAndNeedNotApplyAgain() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
     apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load", "gpu"))));
     Member restarted = agent("z0-0", "z0");
     apply(new Enrol("z0", List.of(restarted)));
