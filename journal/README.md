@@ -320,7 +320,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator can stop following the catalog after it has compacted the log. *Open.* |
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
-| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name count only once the roster has heard of them. *Open.* |
+| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.* |
 | [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |
 | [945](bug-945-idle-connection-closed.md) | An OTLP sender that pushed once a minute was never known, since the agent closed its connection. |
 | [946](bug-946-takeover-of-an-emptied-zone.md) | The relays of a zone without members took turns for no reason. |

@@ -35,9 +35,11 @@ The simulation and the audit again demand that such a server is no member, and t
 ## What it cost
 
 Two datagrams and a field in reports, assignments, members and backups, all in version 6. A report grows by one byte, or by about seven if its agent has inputs. A server enrols again once for each name that it gains.
-Series that the roster has not heard of are left out, which is [900](bug-900-series-not-yet-on-the-roster.md).
+Series that the roster had not heard of were left out, which is [900](bug-900-series-not-yet-on-the-roster.md).
 
 ## The attack
 
 Its author found two ways to lose the news, and both are mended and tested. A report that goes in pieces is written in the oldest version, so the pieces now carry it. An input with more names than it has room for is now taken to have had any metric.
 The scripts of 201 to 205 and 220 still show no bug on real processes. The audit had found that a refused agent with no labels and no gauges widened the queries of other zones, and no longer does.
+
+A review then found that twins never passed on their series, and mended that and most of [900](bug-900-series-not-yet-on-the-roster.md). The script of 214 shows no bug.

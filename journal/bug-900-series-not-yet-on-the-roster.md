@@ -1,16 +1,50 @@
-# Bug 900: series of a gauge's name count only once the roster has heard of them
+# Bug 900: series of a gauge's name counted only once the roster had heard of them
 
-This bug is open. It is what [the fix of 810](bug-810-member-without-the-gauge.md) leaves of [203](bug-203-gauge-hides-series.md).
+It is what [the fix of 810](bug-810-member-without-the-gauge.md) left of [203](bug-203-gauge-hides-series.md). A part is open.
 
-## How it shows
+## How it showed
 
-One server has the gauge `gpu`. Another is cut off, and then its exporter shows its first series of that name. `sum(gpu)` is bounded without them, and counts that server in `excluded`, until it is heard again.
-`SeriesOfAGaugeTest.seriesThatAppearWhileTheirServerIsCutOffAreMissed` shows it. The same holds if the metric is declared while the server is cut off, and for the trip that the news takes from a healthy agent to the catalog.
-If thousands of servers have such series when the metric is declared, that lasts until all have enrolled again. An exporter that has never been read has had no series.
+One server has the gauge `gpu`, and another's exporter shows its first series of that name, or has some when the metric is declared. `sum(gpu)` was bounded without them, and counted that server in `excluded`:
 
-An agent or a relay of version 5 passes on no such news, and a catalog of version 5 keeps none. Until they are upgraded, such series are left out as they were in that release.
+- until its application was in the catalog, which takes long if it is lost, or if thousands apply at once;
+- for as long as two agents claimed its id;
+- for as long as its agent, its relay or the catalog was of version 5;
+- for as long as it was cut off.
 
-## Why the rest cannot be mended
+## The cause
+
+A query of gauges takes its members from the roster, and the roster was taken to know every server's series.
+
+## The fix
+
+- **A relay says what the roster lacks.** Each digest names the sources that have told of series which their assignment does not list (`NewSeries`), and the zone's owner passes that to every coordinator.
+  A query that those series would count in is unavailable as `warming_up` until the catalog has them (`SeriesOnTheirWay`). A query that cannot select the server, or takes its gauge, is answered as before.
+- **Twins may add to their id's series,** though they may still not relabel it.
+- **A server that has been heard only in version 5 may have any series** (`MemberMetrics.UNTOLD`), so it is a member, as it was before the fix of 810. That holds for each server in a catalog or a backup of version 5,
+  for each application from such a relay, and for an agent after two such reports. The mark goes once a newer agent has read all its inputs and told of their series, so an upgrade cannot shrink a sum.
+
+## The test
+
+`SeriesOfAGaugeTest` loses the applications, adds a twin, and downgrades and upgrades an agent. `FleetTest.aSourceOfAnOlderCatalogMayHaveAnySeriesUntilItSays` has the catalog.
+
+## What it cost
+
+- Version 6 has a list in digests and partials, which takes one byte while it is empty, and a flag in the reports of agents with inputs. A relay looks at each source for each digest.
+- A query is unavailable, whatever it tolerates, while a relay has such news for it.
+- During an upgrade from version 5, a query of a gauge that some selected server lacks is read as series, and that server's silence widens it. So bug 810 is back until the server has been upgraded or retired.
+  Coordinators of the two versions plan such a query differently, so it may be widened until all are upgraded. Each server enrols once more after its upgrade.
+
+## What is left
+
+- **A query does not wait for a zone in which it has no member,** so the news may come after its answer (`seriesInAFarZoneWithoutMembersAreMissed`). It is then missed only while the application is on its way too.
+  To wait for each zone with a selected server, and to poll it between beats, would mend this. Such queries would then be as slow as the slowest of those zones. That has not been tried.
+- A new agent of version 5 is excluded until its second report, since every hello is in that version. A relay of version 5 that takes over from a newer one passes on no news of the servers that are enrolled already.
+- An exporter that has never been read has had no series.
+- **A server that is cut off** from before its first such series, or from before the declaration (`seriesThatAppearWhileTheirServerIsCutOffAreMissed`).
+
+## Why the last cannot be mended
 
 A server that never had the gauge is promised to be no member even while it is silent, so the sum must be bounded if the server that is cut off has no such series. No process but its own agent can tell that history from the one above.
 To widen both is bug 810. The same is true of a server that gains the gauge itself while it is cut off: members are what the roster says.
+
+A review agreed. It considered missing only the silent servers that have inputs, which would leave a healthy fleet bounded. But that breaks the same promise for every server with an exporter, so the two promises cannot both be kept here.
