@@ -17,6 +17,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The expected answers for a delta that may be a whole total (a877640f). | They are exact intervals, and so stricter. But one test **dropped** its check at all collections but two, which is back. |
 | The expected failure of a second loss (0c31bcaf). | As strict on lost writes, and it adds that the lost member serves nothing. It **no longer asks** that this member rejoin by itself: its folder is emptied first. That is the cost of the fix of bug 118, and its entry records it. |
 | The judges' allowances for applicants (468590f8). | **Stricter** on a server that applied after the instant, though the simulation takes that time from the catalog and not from its own record. **Looser** on width: the audit allows an applicant any, and `OwnRanges` demanded [bug 915](bug-915-joins-open-every-sum.md). It now allows an applicant its own range or none, which is still looser than before 468590f8, and `JoiningRangesTest` holds the promise. The truth also demanded [bug 972](bug-972-relabelled-server-counts-twice.md), and no longer does. |
+| The checks that took a server without the gauge for a member are undone (42a40710). | Stricter on members, and on why a query is read as series. But `GaugesAsSeries` **skipped** every answer in which a server's series count in place of its gauge. It now skips only their values, which the truth does not model. When run, one script needs that, and it asserts them itself, as `MixedFleetTest` does. |
 
 ## Those that are as strict, or stricter
 
@@ -42,3 +43,4 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | Two checks of pages (8f4f975f). | They let a page overlook a silent server, or not name it. One history's page now waits for a dead bystander, which is a recorded cost of bug 402. The other history still ends without it. |
 | The scripted cluster has groups and Alertmanager's restarts, and two helpers follow new signatures (2765219f, cceb13ad). | It had one page. No assertion changed. It does not imitate `CoordinatorApi.recall`, which only `AlertmanagerTest` covers. |
 | The expected failures of an unfinished upgrade (7a505587). | They allowed no refusal. The new ones demand the refusal, that it changes nothing, and success afterwards. That of a read now asks for the order itself, and not for an entry in the log. None looked at the refusal's code, which was wrong (bug 925). |
+| The truth's groups of a gauge are those of the servers that have it (ab9e2fa7). | A merge had lost that filter, which the truth had before these bugs were mended. |
