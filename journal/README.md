@@ -311,6 +311,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
 | [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
 | [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. *Open during one write.* |
+| [927](bug-927-forgotten-time-keeps-a-wrong-correction.md) | An agent that was told a time far ahead, and then forgot the time, had unknown values until that time came. |
 | [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
 | [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
 | [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |

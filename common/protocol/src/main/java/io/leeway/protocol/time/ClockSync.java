@@ -26,13 +26,14 @@ public final class ClockSync {
   /** More than a source makes while one instant can be asked for. */
   private static final int CORRECTIONS_KEPT = 32;
 
+  private static final long MOST_LAG_US = 2 * LivenessTimes.OWNER_HEARTBEAT_US;
+
   /** A round trip gave {@code fresh}, which ruled out what was known until then. */
   private record Correction(TimeFix refuted, TimeFix fresh) {
     /** The refuted time may be the right one, since a relay can lag until it hears its owner. */
     long latestUs() {
       long freshUs = fresh.time().latestUs();
-      long mostLagUs = 2 * LivenessTimes.OWNER_HEARTBEAT_US;
-      return Math.max(freshUs, Math.min(refuted.time().latestUs(), freshUs + mostLagUs));
+      return Math.max(freshUs, Math.min(refuted.time().latestUs(), freshUs + MOST_LAG_US));
     }
   }
 
@@ -225,7 +226,12 @@ public final class ClockSync {
     // Once one came before the instant so did all earlier ones, whatever times they were told.
     for (Iterator<Correction> newest = corrections.descendingIterator(); newest.hasNext(); ) {
       Correction correction = newest.next();
-      if (correction.latestUs() < instantUs) {
+      // If the time has been forgotten since, no later correction shows that this one was ahead.
+      boolean wasForgottenBefore =
+          correction.fresh().monotonicUs() <= awakeSinceUs
+              && awakeSinceUs + MOST_LAG_US
+                  < new TimeFix(now.monotonicUs(), time).monotonicBefore(instantUs);
+      if (correction.latestUs() < instantUs || wasForgottenBefore) {
         break;
       }
       time = time.hull(correction.refuted().at(now.monotonicUs()));

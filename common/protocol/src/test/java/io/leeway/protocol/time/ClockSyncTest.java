@@ -46,6 +46,23 @@ class ClockSyncTest {
     assertThat(misled.forInstant(clock.trueUs() - SECOND, now)).isEqualTo(now);
   }
 
+  /** The right time then contradicts nothing, so it is no correction. */
+  @Example
+  void norDoTheyIfTheTimeWasForgottenBeforeItWasPutRight() {
+    ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
+    for (long aheadUs : new long[] {7_200 * SECOND, 3_600 * SECOND}) {
+      long toldUs = clock.trueUs() + aheadUs;
+      misled.onEcho(new Echo(clock.monotonicUs(), 0, new TimeInterval(toldUs, toldUs)));
+    }
+    clock.pass(2 * ClockTimes.LONGEST_UNREAD_US);
+    assertThat(misled.read()).isNull();
+    roundTrip(misled, 100);
+    keepReading(misled, 2);
+
+    TimeFix now = requireNonNull(misled.read());
+    assertThat(misled.forInstant(clock.trueUs() - SECOND, now)).isEqualTo(now);
+  }
+
   @Example
   void aSlowEchoThatShowsALagLeavesTheTrueTimeInside() {
     ClockSync misled = new ClockSync(clock, ClockError.UNKNOWN);
