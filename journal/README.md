@@ -318,7 +318,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
 | [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
-| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator can stop following the catalog after it has compacted the log. *Open.* |
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.* |
