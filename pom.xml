@@ -6,7 +6,7 @@
 
   <groupId>io.leeway</groupId>
   <artifactId>leeway</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Leeway</name>
   <description>Standing queries over a large fleet, answered within a guaranteed bound.</description>

@@ -8,4 +8,5 @@
 
 **Test.** `DocumentsTest.theReadmesExampleToleratesADeadServer` and `theReadmesFiguresAreNotOfAReplacedDesign`.
 
-**Still open.** The build is numbered 0.1.0, as the release is that it cannot talk to. The figures must be measured once more when the last bug is mended.
+The build was also numbered 0.1.0, as the release is that it cannot talk to. It is now 0.2.0, which `theBuildIsNotNumberedAsTheFirstRelease` checks.
+The README's figures name the commit that they are of, and must be measured again when the code stops changing.

@@ -11,7 +11,6 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the links in the repository's Markdown files, and the journal's index. */
 class DocumentsTest {
@@ -66,7 +65,6 @@ class DocumentsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 608: the build has the number of a release that it cannot talk to")
   void theBuildIsNotNumberedAsTheFirstRelease() {
     assertThat(ROOT.resolve("pom.xml"))
         .content()
