@@ -227,10 +227,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
 | [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
 | [401](bug-401-colliding-label-names.md) | One exporter's label names stopped every page. |
-| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.* |
-| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.* |
+| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.*. |
+| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.*. |
 | [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
-| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.* |
+| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.*. |
 | [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
 | [407](bug-407-wide-incident-never-fires.md) | An alert on each series with a `for` never fired in a wide incident. |
 | [408](bug-408-all-clear-without-a-catalog.md) | A coordinator without a catalog said that nothing was firing. |
@@ -259,7 +259,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
 | [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.*. |
 | [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
-| [603](bug-603-bystanders-on-long-links.md) | A ranking with changing leaders was too wide over long links. *Open for a confirmation that lost packets make late.* |
+| [603](bug-603-bystanders-on-long-links.md) | A ranking with changing leaders was too wide over long links. *Open for a confirmation that lost packets make late.*. |
 | [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
 | [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
@@ -289,8 +289,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. |
 | [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.*. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
-| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
+| [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
 | [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. |
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
@@ -299,29 +299,29 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
-| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. *Open for the groups of other aggregates.* |
+| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. *Open for the groups of other aggregates.*. |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
 | [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
+| [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
+| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.*. |
+| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.*. |
+| [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
+| [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
+| [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. *Open during one write.*. |
+| [927](bug-927-forgotten-time-keeps-a-wrong-correction.md) | An agent that was told a time far ahead, and then forgot the time, had unknown values until that time came. |
+| [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
+| [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
+| [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |
+| [945](bug-945-idle-connection-closed.md) | An OTLP sender that pushed once a minute was never known, since the agent closed its connection. |
+| [946](bug-946-takeover-of-an-emptied-zone.md) | The relays of a zone without members took turns for no reason. |
 | [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
 | [955](bug-955-page-without-room-ended-in-ignorance.md) | A page without room stayed resolved while a server at fault was silent. |
 | [956](bug-956-post-after-a-slow-connection.md) | A post left after its answer had expired. |
 | [957](bug-957-innocent-server-at-fault-again.md) | A server stayed innocent although a coordinator had heard it at fault again. |
-| [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
-| [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
-| [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. *Open during one write.* |
-| [927](bug-927-forgotten-time-keeps-a-wrong-correction.md) | An agent that was told a time far ahead, and then forgot the time, had unknown values until that time came. |
-| [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
-| [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
-| [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
-| [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
-| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
-| [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
-| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
-| [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
-| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.* |
-| [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |
-| [945](bug-945-idle-connection-closed.md) | An OTLP sender that pushed once a minute was never known, since the agent closed its connection. |
-| [946](bug-946-takeover-of-an-emptied-zone.md) | The relays of a zone without members took turns for no reason. |
 | [965](bug-965-pieces-of-two-keys.md) | A piece that a thief sent before a server enrolled could become part of its report. |
+| [970](bug-970-server-without-labels.md) | A server with no labels and no gauges widened the queries of every zone. |
+| [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
+| [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
+| [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
