@@ -18,6 +18,9 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The expected failure of a second loss (0c31bcaf). | As strict on lost writes, and it adds that the lost member serves nothing. It **no longer asks** that this member rejoin by itself: its folder is emptied first. That is the cost of the fix of bug 118, and its entry records it. |
 | The judges' allowances for applicants (468590f8). | **Stricter** on a server that applied after the instant, though the simulation takes that time from the catalog and not from its own record. **Looser** on width: the audit allows an applicant any, and `OwnRanges` demanded [bug 915](bug-915-joins-open-every-sum.md). It now allows an applicant its own range or none, which is still looser than before 468590f8, and `JoiningRangesTest` holds the promise. The truth also demanded [bug 972](bug-972-relabelled-server-counts-twice.md), and no longer does. |
 | The checks that took a server without the gauge for a member are undone (42a40710). | Stricter on members, and on why a query is read as series. But `GaugesAsSeries` **skipped** every answer in which a server's series count in place of its gauge. It now skips only their values, which the truth does not model. When run, one script needs that, and it asserts them itself, as `MixedFleetTest` does. |
+| An applicant's range, and a relabelled server's group (1039c6f1). | Stricter than 468590f8: a range that is assumed of an applicant must be its own, and a server counts in one group. It is **still looser** than before that commit, since an applicant may have no range at all (bug 915). |
+| The truth postpones a change that follows a postponed one (62fece4c). | The old truth raised a false alarm at seed 9350016. The new one takes the latest start from the catalog, so it is **less independent** of the code for changes that are not yet settled. |
+| Two tests of a gauge's members run in a catalog of version 6 (18a06af1). | Their assertions are the same. They **no longer cover** version 5, where a server without the gauge is now a member. That is a cost of the fix of bug 900. |
 
 ## Those that are as strict, or stricter
 
@@ -44,3 +47,5 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The scripted cluster has groups and Alertmanager's restarts, and two helpers follow new signatures (2765219f, cceb13ad). | It had one page. No assertion changed. It does not imitate `CoordinatorApi.recall`, which only `AlertmanagerTest` covers. |
 | The expected failures of an unfinished upgrade (7a505587). | They allowed no refusal. The new ones demand the refusal, that it changes nothing, and success afterwards. That of a read now asks for the order itself, and not for an entry in the log. None looked at the refusal's code, which was wrong (bug 925). |
 | The truth's groups of a gauge are those of the servers that have it (ab9e2fa7). | A merge had lost that filter, which the truth had before these bugs were mended. |
+| Revoking a zone ends a key that was believed (136838fa); a restarted sender's rate at every collection (f541c7e6); answers with a hidden gauge (953f871c). | Each restores what an earlier change had dropped, and removes no assertion. The last still leaves such an answer's value to `MixedFleetTest`. |
+| A post in turns counts the requests that arrive (2ae44b5e). | It counted how often the answer's age was asked, which the fix of bug 956 asks twice. It still demands every page after three turns, and now one request in each. |
