@@ -3,6 +3,7 @@ package io.leeway.catalog.zookeeper;
 import io.leeway.protocol.seal.WholeFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,14 +102,21 @@ final class MemberDisk extends FileTxnSnapLog {
     settleAt(zxid);
   }
 
+  /**
+   * A failure is unchecked, because ZooKeeper answers an {@link IOException} by ending the process,
+   * even if the member was only being closed. The failed write stops the member anyway.
+   */
   @Override
-  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
-      throws IOException {
-    // Always synced, because older files are deleted next.
-    File snapshot = write(() -> super.save(tree, sessions, true));
-    perform(this::syncFolder);
-    perform(this::purge);
-    return snapshot;
+  public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) {
+    try {
+      // Always synced, because older files are deleted next.
+      File snapshot = write(() -> super.save(tree, sessions, true));
+      perform(this::syncFolder);
+      perform(this::purge);
+      return snapshot;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
   }
 
   /** Runs something that writes to this disk, unless an earlier write has failed. */
