@@ -326,3 +326,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
+| [992](bug-992-tolerant-ratio-between-beats.md) | A tolerant ratio was not usable between beats. *Open.* |

@@ -3,9 +3,11 @@ package io.leeway.simulation.trial;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
@@ -37,6 +39,15 @@ class HardshipTest {
     Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS);
 
     assertThat(Trial.run(seed, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 992: a tolerant ratio is too wide to act on between beats")
+  void aTolerantRatioStaysUsableBetweenBeats() {
+    Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS, Hardship.FROZEN_CLOCKS);
+
+    assertThat(Trial.run(927037, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
         .isEmpty();
   }
 
