@@ -1,6 +1,6 @@
 # Why the Python client withdrew answers late in the audit's seed 9101
 
-`library_withdraws_in_time` failed for 126 answers of one instant, by up to 82 ms beyond its allowance of 0.1 s. The record points to a wait for a processor, and to no bug.
+`library_withdraws_in_time` failed for 126 answers of one instant, by up to 82 ms beyond its allowance of 0.1 s. The record points to a wait for a processor, and to no mistake about the time.
 
 - **None of the 126 was bounded.** All were widened as `catalog_unconfirmed`.
 - **The burst met the cluster's busiest moment.** The catalog had just been confirmed again, and four coordinators sent about 245 answers to each watcher, some twice, on four cores.
@@ -10,3 +10,4 @@
 
 It was no stall of the whole machine: the audit's probe noted none, and the servers' processes logged values with no gap over 25 ms. The record has no trace of the scheduler, so the cause is inferred.
 The check and its allowance are unchanged, and the run counts as failed.
+Later runs failed alike for bounded answers, so it is open as [bug 976](bug-976-late-withdrawals.md).

@@ -30,3 +30,6 @@ Each of the 31 that can start a page also started one that had ended.
 - A late end could be prevented by a label for each episode. But all coordinators must agree on the label before the first post, or each pages by itself. So a page would wait for the catalog, which
   [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#why-the-rest-cannot-be-mended) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
   A late start would then also open a second page. The label itself was not tried. The bug resolves a page until the next post, and loses none.
+
+**In a real run.** In the recorder's seed 9209, at 5e2392cb, three pages of one group came back 0.8 s after they had ended, and ended again 0.25 s later. A coordinator that had been cut off while they were open had been reconnected 0.4 s before.
+That fits a post that the cut held up. The record has no posts, so a new post from its stale state is not ruled out.
