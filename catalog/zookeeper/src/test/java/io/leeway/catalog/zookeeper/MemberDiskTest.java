@@ -11,12 +11,19 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A snapshot that fails stops its member, and not the process. Without that, this JVM exits. */
 class MemberDiskTest {
   private final List<IOException> failures = new ArrayList<>();
+
+  /** ZooKeeper reads its settings as its classes load, and the other tests share this JVM. */
+  @BeforeAll
+  static void applySettings() {
+    PeerSettings.applyToProcess();
+  }
 
   @Test
   void aSnapshotThatCannotBeWrittenDoesNotEndTheProcess(@TempDir Path dir) throws IOException {
