@@ -9,6 +9,9 @@ import picocli.CommandLine.Option;
 /** Keeps a process that has no security off the network, unless its operator says otherwise. */
 @Command
 public final class LoopbackRule {
+  // This saves handing out keys, and 60,000 sources enrolled 5 to 15 s sooner without security. It
+  // is off by default because anyone on the network could forge answers. Turn it on only for a
+  // trial, on a network whose every host you trust. See journal/tls-and-rotation.md.
   @Option(
       names = "--allow-insecure-network",
       description =

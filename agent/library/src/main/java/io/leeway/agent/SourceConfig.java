@@ -140,6 +140,12 @@ public record SourceConfig(
     /**
      * Promises that the wall clock is this close to true time. Without it the agent relies on round
      * trips to its relay alone, which is safe anywhere but less precise.
+     *
+     * <p>That narrows the answers of a site far from every coordinator, where the worst wide {@code
+     * max} was bounded 86 to 93% of the time. The gain itself was not measured. It is off by
+     * default because a false promise makes answers wrong. Turn it on at a far site whose clocks
+     * are kept in time, and prefer an error that is measured. See journal/far-clocks.md and
+     * journal/far-machines.md.
      */
     public Builder clockError(Duration error) {
       return clockError(ClockError.declared(error));
@@ -151,7 +157,14 @@ public record SourceConfig(
       return this;
     }
 
-    /** Makes a gauge unknown once it has not been set for this long. By default it stands. */
+    /**
+     * Makes a gauge unknown once it has not been set for this long. By default it stands.
+     *
+     * <p>That keeps a value from freezing when the thread that sets it dies, a gain that was not
+     * measured. It is off by default because a gauge that is set only when it changes would become
+     * unknown. Turn it on if a thread polls for the values. No journal entry weighs it;
+     * journal/bug-302-micrometer-gauges.md tells of such a fault.
+     */
     public Builder maxAge(Duration age) {
       maxAgeUs = MICROSECONDS.convert(age);
       return this;
@@ -185,7 +198,14 @@ public record SourceConfig(
       return this;
     }
 
-    /** Lets a source with no key use a relay on another machine, where anyone can speak for it. */
+    /**
+     * Lets a source with no key use a relay on another machine, where anyone can speak for it.
+     *
+     * <p>That saves handing out keys, and 60,000 sources enrolled 5 to 15 s sooner without
+     * security. It is off by default because a forged report makes answers wrong. Turn it on only
+     * for a trial, on a network whose every host you trust. See journal/tls-and-rotation.md and
+     * journal/datagram-seal.md.
+     */
     public Builder allowInsecureNetwork() {
       insecureNetwork = true;
       return this;

@@ -49,16 +49,25 @@ public final class ApplyCommand implements Callable<Integer> {
       description = "Show the difference, and change nothing.")
   boolean dryRun;
 
+  // This makes the file the whole truth about queries; there is no figure for that gain. It is off
+  // by default because it deletes other teams' queries too. Turn it on if one file holds all the
+  // cluster's queries. See journal/bug-117-prune-from-an-empty-file.md.
   @Option(
       names = "--prune",
       description = "Also delete every query that is not in the file, whoever registered it.")
   boolean prune;
 
+  // This frees the places of metrics, of which there are 256. It is off by default, even with
+  // --prune, because many files list only queries. Turn it on if one file holds all the cluster's
+  // metrics. Its gain was not measured. See journal/metric-deletion.md.
   @Option(
       names = "--prune-metrics",
       description = "Also delete every metric that is not in the file. No query may still use one.")
   boolean pruneMetrics;
 
+  // This lets an empty file delete everything; there is no figure for that gain. It is off by
+  // default because a template that failed once deleted every query so. Turn it on by hand, to
+  // empty a cluster. See journal/bug-117-prune-from-an-empty-file.md.
   @Option(
       names = "--force",
       description =

@@ -43,6 +43,10 @@ public final class InventoryCommand {
         description = "The label that holds a source's id. Default: the target, without its port.")
     @Nullable String idLabel;
 
+    // This lets a large change through; there is no figure for that gain. It is off by default
+    // because a file that is cut off looks the same, and would drop expected servers from answers.
+    // Turn it on for one load, once you have checked the file. See
+    // journal/bug-213-yaml-inventory.md.
     @Option(
         names = "--force",
         description =

@@ -13,6 +13,9 @@ import picocli.CommandLine.Option;
 /** A coordinator's options for sending alerts. */
 @Command
 final class AlertingFlags {
+  // This makes alerts page, where they are otherwise only fields of answers; there is no figure for
+  // that gain. It is off by default because only the operator knows the address. Turn it on as soon
+  // as anyone relies on an alert. See journal/alertmanager.md.
   @Option(
       names = "--alertmanager",
       split = ",",

@@ -56,11 +56,17 @@ public final class CatalogCommand implements Callable<Integer> {
       description = "This member's own folder.")
   Path dataDir;
 
+  // This lets a new cluster start; there is no figure for that gain. It is off by default because
+  // members whose volumes are missing would found an empty catalog in place of the real one. Turn
+  // it on for the first start only. See journal/catalog-old-disk.md.
   @Option(
       names = "--bootstrap",
       description = "Found a new catalog if every member's folder is empty.")
   boolean bootstrap;
 
+  // This gains the same, and is safe to leave on. It is off by default because only the operator
+  // knows a place off the data's volume. Turn it on in a service's config, as the package does. See
+  // journal/bug-119-bootstrap.md.
   @Option(
       names = "--bootstrap-once",
       paramLabel = "FILE",

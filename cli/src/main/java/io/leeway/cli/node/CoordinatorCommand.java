@@ -64,12 +64,19 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "The members of the catalog, or of your own ZooKeeper and then its /chroot.")
   String catalog;
 
+  // This saves running catalog members of Leeway's own, a gain that was not measured. It is off by
+  // default because a stock ZooKeeper can lose acknowledged writes to an old disk, and has open
+  // ACLs. Turn it on only for an ensemble that is kept as docs/operating.md says. See
+  // journal/catalog-old-disk.md and journal/bug-103-leader-serves-a-gap.md.
   @Option(
       names = "--external-zookeeper",
       description =
           "Do not use --credentials for --catalog, but ZooKeeper's own system properties.")
   boolean externalZooKeeper;
 
+  // chrony puts a measured error in place of a promise; no cluster was measured on it. It is off by
+  // default because it needs chronyd, and to fall back on a promise would not be safe. Turn it on
+  // wherever chronyd runs. See journal/far-clocks.md.
   @Option(
       names = "--clock-error",
       defaultValue = "1ms",
@@ -88,12 +95,19 @@ public final class CoordinatorCommand implements Callable<Integer> {
               + " older, and eases the burst for relays that are short of processors. Give every coordinator the same. Default: ${DEFAULT-VALUE}.")
   Duration spread;
 
+  // This gives a coordinator every query's history, and saves a first read its round trip, which
+  // was not measured. It is off by default for its traffic: when all of 16 coordinators answered
+  // everything, messages were 2.19% of streaming against 1.27%. Turn it on at the one or two that
+  // serve dashboards. See journal/sharing-the-queries.md.
   @Option(
       names = "--answer-all",
       description =
           "Answer every query even in a cluster of more than five, so as to have each one's history.")
   boolean answerAll;
 
+  // equal gains only a baseline that shows what reallocation saves. It is off by default because it
+  // sends more: reports were 1.95% of streaming against 1.85% on kestrel, and 4.81% against 4.73%
+  // on noisy. Turn it on only in a benchmark. See journal/cells.md.
   @Option(
       names = "--allocator",
       defaultValue = "priced",
@@ -101,6 +115,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
       description = "For benchmarks: equal gives every cell of a sum the same share of its width.")
   Allocator allocator;
 
+  // This saves a relay's process, a gain that was not measured. It is off by default because a
+  // relay belongs near its servers, and this one fails with its coordinator. Turn it on for a small
+  // cluster at one site. See journal/what-a-release-contains.md.
   @Option(
       names = "--relay-listen",
       paramLabel = "HOST:PORT",

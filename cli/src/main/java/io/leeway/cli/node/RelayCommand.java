@@ -60,6 +60,10 @@ public final class RelayCommand implements Callable<Integer> {
       description = "Where coordinators listen. Any one that is running will name the others.")
   List<String> coordinators;
 
+  // One relay that knows the time narrows the answers of its whole site. At far sites without one,
+  // the worst wide max was bounded 86 to 93% of the time; the gain itself was not measured. It is
+  // off by default because a false promise makes answers wrong. Turn it on, as chrony if you can,
+  // at sites far from every coordinator. See journal/far-clocks.md and journal/far-machines.md.
   @Option(
       names = "--clock-error",
       paramLabel = "DURATION|chrony",
@@ -69,6 +73,9 @@ public final class RelayCommand implements Callable<Integer> {
               + " round trip.")
   ClockError clockError = ClockError.UNKNOWN;
 
+  // This lets Prometheus watch the relay itself, a gain that was not measured. It is off by default
+  // because it asks for no token. Turn it on where only your monitoring can reach the port. No
+  // journal entry weighs it; SECURITY.md has the risk.
   @Option(
       names = "--metrics-listen",
       paramLabel = "HOST:PORT",

@@ -8,6 +8,9 @@ import picocli.CommandLine.Option;
 
 /** Where a relay or a coordinator keeps count of its messages. */
 final class TrafficOption {
+  // This lets a benchmark count the messages of a process that it has killed; there is no figure
+  // for that gain. It is off by default because /metrics has the same counters and needs no file.
+  // Turn it on only to measure traffic through crashes. See journal/what-a-release-contains.md.
   @Option(
       names = "--traffic-file",
       paramLabel = "FILE",

@@ -56,14 +56,23 @@ final class SimulateCommand implements Callable<Integer> {
       description = "How many seeds to run at once. Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  // This checks the sharing of queries, and found a late pass of probes in 2 of 900 clusters. It is
+  // off by default so that a seed keeps its run. Turn it on after a change to coordinators. See
+  // journal/sharing-the-queries.md.
   @Option(
       names = "--large",
       description = "Have 5 to 13 coordinators, which share the queries, in place of 1 to 5.")
   boolean large;
 
+  // This checks queries of series too; there is no figure for that gain. It is off by default so
+  // that a seed keeps its run. Turn it on after a change to series or formulas. See
+  // journal/series-through-the-cluster.md.
   @Option(names = "--series", description = "Give the servers labelled series too, and query them.")
   boolean series;
 
+  // Harsher trials reach what the usual ones do not, and found bugs 720 to 722. They are off by
+  // default so that a seed keeps its faults. Turn them on to hunt for bugs, and after a change to
+  // what one of them strains. See journal/bug-609-narrowed-trials.md.
   @Option(
       names = "--hardship",
       paramLabel = "NAME",

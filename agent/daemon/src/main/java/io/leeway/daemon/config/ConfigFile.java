@@ -90,8 +90,22 @@ public final class ConfigFile {
         source(root, inputs, sampling),
         sampling,
         inputs,
+        // With retire_on_stop, a server that stops leaves the roster, and does not widen its
+        // queries as a missing member. That gain was not measured. It is off because a server that
+        // goes on working would be left out of bounded answers while its agent restarts, and
+        // because a stop can then take 30 s. Turn it on where the server ends with its agent, as in
+        // an autoscaled group. See journal/planned-absence.md and
+        // journal/bug-316-unconfirmed-retirement.md.
         root.flag("retire_on_stop"),
+        // metrics_listen lets Prometheus watch the agent itself, a gain that was not measured. It
+        // is off because it gives its counters and the inputs' names to anyone who connects. Turn
+        // it on where only your monitoring can reach the port. No journal entry weighs it;
+        // SECURITY.md has the risk.
         root.optional("metrics_listen", this::address),
+        // [relay] runs one of the zone's relays here and saves a process, a gain that was not
+        // measured. It is off because a zone needs only two. Turn it on for two servers of a site
+        // that has no hosts to spare. No journal entry weighs it; journal/packages-and-reloading.md
+        // has what it adds to the package.
         root.section("relay").map(this::relay));
   }
 
@@ -101,6 +115,8 @@ public final class ConfigFile {
     // The agent looks these up, at the start and again whenever it needs to.
     root.list("relays", Notation::address).forEach(source::relay);
     keys(root, source);
+    // SourceConfig.Builder says why allow_insecure_network and clock_error are off by default, what
+    // each gains and when to turn it on. See journal/tls-and-rotation.md and journal/far-clocks.md.
     if (root.flag("allow_insecure_network")) {
       source.allowInsecureNetwork();
     }
@@ -167,7 +183,17 @@ public final class ConfigFile {
     return new OtlpInput(
         section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
         staleness(section),
+        // With whole_collections, a delta that is left out counts as zero. A real SDK's metric with
+        // an idle series was bounded at all 45 beats with it, and at none without. It is off
+        // because a collection that is split after all makes a rate too low. Turn it on if every
+        // sender puts each collection in one request, and no Collector batches them. See
+        // journal/bug-310-otlp-rates.md.
         section.flag("whole_collections"),
+        // With unique_resources, a sender may change its connection. Without it, one that sent a
+        // request in twenty by a second connection had a known rate at 6 of 120 collections; no
+        // count with it was recorded. It is off because two workers with one resource would pass
+        // for one sender, which once bounded a sum of 510 at 10. Turn it on if no two processes
+        // have the same resource. See journal/bug-836-pool-of-connections.md.
         section.flag("unique_resources"),
         sampling);
   }

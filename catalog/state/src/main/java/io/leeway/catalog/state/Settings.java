@@ -15,6 +15,10 @@ import io.leeway.protocol.wire.WireWriter;
 public record Settings(Timetable timetable, long retireAfterUs, double estimateBudget) {
   public static final double DEFAULT_ESTIMATE_BUDGET = 3.3;
 
+  // Automatic retirement is off by default. With it, dead servers stop widening their queries with
+  // no operator's help, a gain that was not measured. But a live server that is cut off for as long
+  // is retired too, and answers are then bounded without it. Turn it on where servers vanish
+  // unannounced, with a time longer than any outage. See journal/planned-absence.md.
   public static final Settings DEFAULT = new Settings(Timetable.DEFAULT, 0);
 
   /** More would cost about as much as streaming. */

@@ -115,8 +115,15 @@ public final class AnswerEndpoints {
 
   private Future<Reply> answer(ApiRequest request) {
     String id = request.id("query id");
+    // fresh gives an answer about now and not about the last beat, a gain that was not measured. It
+    // is off by default because it costs a message from each member. Turn it on for a single read
+    // just before acting. No journal entry weighs it; journal/far-clocks.md has the cost of such
+    // polls.
     boolean fresh = request.allowing("fresh", "stale", "after_us").flag("fresh");
     OptionalLong afterUs = afterUs(request);
+    // stale gives what was last known, with no quorum; there is no figure for that gain. It is off
+    // by default because such an answer is in no order, and never usable. Turn it on to look around
+    // while the catalog is down. See journal/missing-members.md.
     if (request.flag("stale")) {
       if (fresh) {
         throw ApiException.badRequest("give fresh or stale, and not both");

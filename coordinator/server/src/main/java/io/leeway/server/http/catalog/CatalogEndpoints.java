@@ -232,6 +232,9 @@ public final class CatalogEndpoints {
 
   /** A list that may be stale is of this coordinator's copy, and so needs no quorum. */
   private Future<?> confirmUnlessStale(ApiRequest request) {
+    // stale is off by default because such a list may lack acknowledged writes. Turn it on to look
+    // around while the catalog is down; there is no figure for that gain. See
+    // journal/missing-members.md.
     if (!request.allowing("stale").flag("stale")) {
       return gateway.read(Catalog::revision);
     }

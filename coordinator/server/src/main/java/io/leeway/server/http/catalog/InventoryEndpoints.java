@@ -43,6 +43,9 @@ public final class InventoryEndpoints {
   }
 
   private Future<Reply> load(ApiRequest request) {
+    // force lets a large change through; there is no figure for that gain. It is off by default
+    // because an inventory that is cut off looks the same. Turn it on for one load that has been
+    // checked. See journal/bug-213-yaml-inventory.md.
     boolean forced = request.allowing("force", "id_label").flag("force");
     String idLabel = request.parameter("id_label");
     return request.stream(MAX_BODY_BYTES)
