@@ -58,8 +58,7 @@ final class OwnRanges implements Invariant {
                 member ->
                     isUnchecked(part, member, instantUs)
                         ? part.assumed().rangeOf(member).equals(Range.ALL)
-                        : assumesNoMore(
-                            part, member, sum.metric(), limitOf(part.id(member), sum, instantUs)));
+                        : assumesNoMore(part, member, sum, instantUs));
   }
 
   /**
@@ -95,7 +94,8 @@ final class OwnRanges implements Invariant {
   }
 
   /** An end may be open only if the member has really been beyond it. */
-  private boolean assumesNoMore(Part part, int member, Metric metric, double limit) {
+  private boolean assumesNoMore(Part part, int member, MemberValues sum, long instantUs) {
+    Metric metric = sum.metric();
     Range assumed = part.assumed().rangeOf(member);
     String id = part.id(member);
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
@@ -106,10 +106,10 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      return assumed.hi() <= limit;
+      return assumed.hi() <= limitOf(id, sum, instantUs);
     }
     return truth.catalogHistory().enrolments().stream()
-        .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment));
+        .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
   }
 
   /** A member that was beyond an earlier declaration is not taken to be within a later one. */
@@ -121,9 +121,10 @@ final class OwnRanges implements Invariant {
   /**
    * Whether it has been above its limit in this version of the roster, at an instant that could
    * still be answered once the version was committed. It may since have raised that limit, and the
-   * limit may count only from the next beat.
+   * limit may count only from the next beat. A member that fell silent before then is judged by its
+   * last reading.
    */
-  private boolean wasAboveLimit(String id, Metric metric, Enrolment enrolment) {
+  private boolean wasAboveLimit(String id, Metric metric, Enrolment enrolment, long instantUs) {
     long lifetimeUs = truth.catalogHistory().slowestTimetableSince(0).answerLifetimeUs();
     return enrolment.roster().zones().stream()
         .flatMap(zone -> zone.members().stream())
@@ -136,10 +137,11 @@ final class OwnRanges implements Invariant {
                     .getOrDefault(metric.name(), declaredIn(enrolment, metric).max()))
         .anyMatch(
             limit ->
-                truth.reached(
-                    id,
-                    metric,
-                    new TimeInterval(enrolment.committedUs() - lifetimeUs, truth.nowUs()),
-                    value -> value > limit));
+                truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs, limit)
+                    || truth.reached(
+                        id,
+                        metric,
+                        new TimeInterval(enrolment.committedUs() - lifetimeUs, truth.nowUs()),
+                        value -> value > limit));
   }
 }

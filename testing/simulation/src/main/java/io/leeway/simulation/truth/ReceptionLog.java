@@ -3,6 +3,7 @@ package io.leeway.simulation.truth;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.AnswerTimes;
@@ -35,8 +36,13 @@ public final class ReceptionLog implements Wiretap {
     }
   }
 
+  private record Gauge(String source, String metric) {}
+
   private final Timeline timeline;
   private final Map<String, TreeSet<Long>> heardAtUs = new HashMap<>();
+
+  /** The known readings that relays have received, by their instants. */
+  private final Map<Gauge, TreeMap<Long, Reading>> readings = new HashMap<>();
 
   /** By source, host and time. Twins share an id, and each keeps to what it was told itself. */
   private final Map<String, Map<Host, TreeMap<Long, Long>>> beatsToldUs = new HashMap<>();
@@ -53,6 +59,9 @@ public final class ReceptionLog implements Wiretap {
     // An answer to a standby renews no lease.
     if (from instanceof SourceHost source && !(message instanceof StandbyReply)) {
       timesOf(source.config().id()).add(timeline.nowUs());
+      if (message instanceof Report report) {
+        noteReadings(report, source.config().gauges());
+      }
     } else if (message instanceof Order order) {
       beatsToldUs
           .computeIfAbsent(order.source(), id -> new HashMap<>())
@@ -94,6 +103,13 @@ public final class ReceptionLog implements Wiretap {
     return timesOf(source).ceiling(instantUs) != null;
   }
 
+  /** Whether the last reading that any relay had of a gauge before an instant was above a limit. */
+  public boolean wasLastHeardAbove(String source, String metric, long instantUs, double limit) {
+    Map.Entry<Long, Reading> last =
+        readings.getOrDefault(new Gauge(source, metric), new TreeMap<>()).lowerEntry(instantUs);
+    return last != null && last.getValue().hi() > limit;
+  }
+
   /** The silences that began between two times. */
   public List<Silence> silences(String source, long fromUs, long untilUs) {
     List<Silence> silences = new ArrayList<>();
@@ -104,6 +120,17 @@ public final class ReceptionLog implements Wiretap {
       atUs = nextUs;
     }
     return silences;
+  }
+
+  private void noteReadings(Report report, List<String> metrics) {
+    for (int index = 0; index < Math.min(metrics.size(), report.readings().size()); index++) {
+      Reading reading = report.readings().get(index);
+      if (reading.isKnown()) {
+        readings
+            .computeIfAbsent(new Gauge(report.source(), metrics.get(index)), key -> new TreeMap<>())
+            .put(report.instantUs(), reading);
+      }
+    }
   }
 
   private TreeSet<Long> timesOf(String source) {

@@ -144,6 +144,12 @@ final class ScenarioCluster {
     source(source).set(0, value);
   }
 
+  /** Kills a server for good, so that it holds no value from now on. */
+  void scrap(String source) {
+    source(source).kill();
+    requireNonNull(series.get(source)).end(nowUs());
+  }
+
   /** Reads a query's latest answer, and checks it like any other. */
   Answer read(CoordinatorHost host, String query) {
     CoordinatorApi coordinatorApi = host.coordinatorApi();
