@@ -37,11 +37,25 @@ class ClockDoubtsTest {
     "sum(load), 50, 110, false",
     "sum(load), 1, 5, true",
     "sum(load), 1, 30, false",
+    "sum(load), 1, -20, true",
+    "sum(load), 1, -30, false",
     "count(load > 15), 1, 5, true",
     "count(load > 25), 1, 5, false"
   })
   void aJumpExcusesWidthOnlyInsideItsOwnClocksDoubt(
       String expression, int clockErrorMs, int jumpAfterMs, boolean isExcused) {
+    assertThat(excusedWidth(expression, clockErrorMs, jumpAfterMs) > 0).isEqualTo(isExcused);
+  }
+
+  /** The ratio may be anywhere from 10/20 to 20/10, and rounding adds a little. */
+  @ParameterizedTest
+  @CsvSource({"5, 1.5", "30, 0"})
+  void aJumpExcusesOnlyTheWidthThatItGivesARatio(int jumpAfterMs, double width) {
+    assertThat(excusedWidth("sum(load) / sum(load{id=\"s1\"})", 1, jumpAfterMs))
+        .isBetween(width, 1.05 * width);
+  }
+
+  private double excusedWidth(String expression, int clockErrorMs, int jumpAfterMs) {
     world.addCoordinator(1_000, Allocator.PRICED, it -> new InvariantChecker(truth, it)).start();
     RelayHost relay = world.addRelay("a", OptionalLong.empty());
     relay.start();
@@ -61,7 +75,6 @@ class ClockDoubtsTest {
     doubts.onReceived(source, relay, new Report("s1", 1, 0, instantUs, 0, false, false, both));
 
     MemberValues moment = truth.moments(Query.parse(expression + " within 1"), instantUs).get(0);
-    assertThat(doubts.widthOf(truth, moment, new Range(10, 20), 1, instantUs) > 0)
-        .isEqualTo(isExcused);
+    return doubts.widthOf(truth, moment, new Range(10, 20), 1, instantUs);
   }
 }

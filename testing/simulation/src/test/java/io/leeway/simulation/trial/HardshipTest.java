@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
@@ -43,7 +42,6 @@ class HardshipTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 992: a tolerant ratio is too wide to act on between beats")
   void aTolerantRatioStaysUsableBetweenBeats() {
     Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS, Hardship.FROZEN_CLOCKS);
 
