@@ -18,8 +18,8 @@ BEAT_US = 1_800_000
 DATING_ERROR_US = 2_000
 LEASE_US = 2_000_000
 TWIN = "+twin"
-# docs/guarantees.md: a clock that lags by 15 ms more than a round trip looks like a delay.
-UNSEEN_LAG_US = {"near": 17_000, "far": 97_000, "lossy": 317_000}
+# docs/guarantees.md: a relay's clock can lag unseen by its round trip to a far coordinator.
+UNSEEN_LAG_US = {"near": 0, "far": 80_000, "lossy": 300_000}
 
 
 class Series:

@@ -29,7 +29,8 @@ class BeatPhaseTest {
 
   @Example
   void aValueThatWouldLandOnABeatWaitsForItToPass() {
-    assertThat(beatPhase.clearOfBeatAt(6_780_000)).isEqualTo(6_780_000);
+    assertThat(beatPhase.clearOfBeatAt(6_765_000)).isEqualTo(6_765_000);
+    assertThat(beatPhase.clearOfBeatAt(6_780_000)).isEqualTo(6_814_000);
     assertThat(beatPhase.clearOfBeatAt(6_795_000)).isEqualTo(6_814_000);
     assertThat(beatPhase.clearOfBeatAt(6_803_000)).isEqualTo(6_814_000);
   }
