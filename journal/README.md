@@ -329,4 +329,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where agents share the coordinators' cores. *Open.*. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
-| [992](bug-992-tolerant-ratio-between-beats.md) | A tolerant ratio was not usable between beats. *Open.*. |
+| [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |
+| [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |

@@ -17,7 +17,7 @@ each report is confirmed, until a later round trip agrees. The relay extends the
 and a second report, and its source is missing if those come too late. A notice's span is longer, and ends when the relay received the news.
 
 **What stays an assumption.** An error that is smaller than the round trips cannot be told from a delay. [guarantees.md](../docs/guarantees.md#what-is-assumed) gives the sizes.
-That needs no second fault, and is open: the audit's seed 9103 had 10 bounded answers with values from up to 9 ms after their instant, and `SmallLagTest.aShortPauseGivesNoLaterValue` is expected to fail.
+A lag of under 15 ms was at first among them, and is [mended](#a-lag-of-under-15-ms).
 
 **Attacks.** A review broke the first fix in two ways, with wrong bounded answers or notices in 11 of the 12 cases that it added to `WrongRateTest`.
 
@@ -60,10 +60,21 @@ A last sweep of 270 pauses, slews, failovers and delays gave wrong answers only 
 
 A review agreed with this argument. Only a round trip after each instant would be safe, and every reading would then have to cover all of that round trip.
 
-## A lag of under 15 ms, which can be mended
+## A lag of under 15 ms
 
-The argument above does not cover a lag so small that the report still looks punctual (`SmallLagTest`, expected to fail). A review tried the cautious answer: `Source.report` also covers the 15 ms before the instant.
-That test then passes, as do the agent's own, and 16 seeds keep every promise. But they give 3% fewer bounded answers, probably because an instant that is chosen just after a move then covers the value from before it.
+Found by the audit, seed 9103: 10 bounded answers had values from up to 9 ms after their instant. The lag was so small that the reports still looked punctual.
 
-The change is not in. It still needs instants between beats that wait out those 15 ms, and a measurement of the reference workloads, where every change of a value within them widens its reading.
-It would not cover the part of a lag that hides in a round trip.
+**Fix.** A reading now covers every lag with which its report would still count (`ClockSync.coverFromUs`). That is the 15 ms before the instant. Lateness is measured against the latest round trip, so a slow one hid a longer lag, and an agent
+that declares no clock covers that too. A fresh answer's instant is at least 15 ms ahead, so that it need not cover a value from before the request, and the samplers keep clear of those 15 ms.
+
+**Test.** `SmallLagTest`. The audit no longer allows the 15 ms.
+
+**Cost.** A value that changes in those 15 ms counts as both values, even with a perfect clock. So a value that never rests cannot be bounded more tightly than it moves in that time. A fresh answer comes 15 ms later.
+These are replays of 6,000 sources for 70 s, with seed 1. Each cell gives the figure after, and then before.
+
+FIGURES
+
+**The other way** was to have each report say how long its values had been steady, and to confirm by a round trip those that were later than that. It would keep readings sharp, but a busy relay would make more round trips,
+as in [bug 930](bug-930-dating-outlasts-the-wait.md). It was not built.
+
+**What is left** is within the argument above: an error that hides in a relay's round trip, a clock that gains by less than its relay's uncertainty, and a declared clock that is wrong by less than the round trips that check it.

@@ -8,7 +8,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | --- | --- |
 | The simulation and the audit count a server without a gauge as a member, and the planted bug of that is reversed (a86790f2, f721b410, da9b0037, 8c1b660a). | **The old checks were right** by the promise. The new ones demand the behaviour of open [bug 810](bug-810-member-without-the-gauge.md), and only its expected failure holds the promise. Values are judged as before. `SeriesPathTest`'s queries of a gauge now leave such servers out, and the audit's leave out the intruders' rack, so it no longer measures what an intruder without the gauge costs. **All this was undone with the fix of 810,** and the reversed planted bug is kept beside the restored one. |
 | An answer may count a server that applied after its instant (5beaa5b3, ac68a38f). | **Stricter** for a server that had applied by the instant. **Looser** for a later one: the old checks would have shown bug 811, which a record of a real cluster found instead. The audit again demands the true value without such a server (dba14c7e), and still lets it be counted. |
-| The audit accepts a value from up to 15 ms and a round trip after the instant: in every check of values, for a zone whose relays' clocks are slowed and for three beats more, and in `slow_clocks_are_seen` (1950b9ad). | **Looser, and the old check was right.** It was added after `bounded_is_true` had failed for 10 answers in seed 9103. The promise is that a bounded interval holds the value at its timestamp, and that a pause costs no right answer. A limit that the documents admit does not lift that, and this one was written with the fix. So those answers are the rest of [bug 210](bug-210-slewed-and-paused-clocks.md), and a run that passes shows only that the error is no larger. `SmallLagTest` holds the promise as an expected failure: run, it gives a bounded 1,156 for 956 after a pause of 12 ms. Outside that drill the allowance is zero, and no other check changed with it. |
+| The audit accepts a value from up to 15 ms and a round trip after the instant: in every check of values, for a zone whose relays' clocks are slowed and for three beats more, and in `slow_clocks_are_seen` (1950b9ad). | **Looser, and the old check was right.** It was added after `bounded_is_true` had failed for 10 answers in seed 9103. The promise is that a bounded interval holds the value at its timestamp, and that a pause costs no right answer. A limit that the documents admit does not lift that, and this one was written with the fix. So those answers are the rest of [bug 210](bug-210-slewed-and-paused-clocks.md), and a run that passes shows only that the error is no larger. `SmallLagTest` holds the promise as an expected failure: run, it gives a bounded 1,156 for 956 after a pause of 12 ms. Outside that drill the allowance is zero, and no other check changed with it. **The 15 ms went with the fix of that lag,** so in one region the check is as it first was. The round trip of a long link is still allowed. |
 | The simulation takes a report that a paused relay reads as heard when it was sent, or when the pause began (5d9cb433). | Right, since the old measure held a relay's own wait against the server ([bug 612](bug-612-late-reading-is-called-silence.md)). **Looser** in one case: a report that was sent in time, held up on the way, and delivered during the pause. Its delay is forgiven too, because the relay cannot see it. A server that sends late, or whose report is lost, is judged as before. |
 | Six planted bugs are caught by scripts, and not by seeds (40281391). | Right, since rare seeds caught them by luck, and the same invariants must still catch them. Nothing now shows that random trials reach those six. **A seventh** was taken off the seeds without cause, and is back: seed 21 catches it. |
 | The fuzzers reach the newest version (45a05741). | It **dropped** distortions in the oldest. 71e3c793 runs each input in both, and is as strict. |

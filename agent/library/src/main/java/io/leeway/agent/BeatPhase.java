@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Timetable;
 
 /**
@@ -25,8 +26,9 @@ record BeatPhase(Timetable timetable, long fromUs, long untilUs) {
 
   /** The first time, from now on, at which a new value cannot be mistaken for one at a beat. */
   long clearOfBeatAt(long nowUs) {
-    long windowUs = untilUs - fromUs + 2 * MARGIN_US;
-    long intoWindowUs = Math.floorMod(nowUs - (fromUs - MARGIN_US), timetable.beatUs());
+    long windowFromUs = fromUs - ClockTimes.UNSEEN_LAG_US - MARGIN_US;
+    long windowUs = untilUs + MARGIN_US - windowFromUs;
+    long intoWindowUs = Math.floorMod(nowUs - windowFromUs, timetable.beatUs());
     return nowUs + Math.max(0, windowUs - intoWindowUs);
   }
 }

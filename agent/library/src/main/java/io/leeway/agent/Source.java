@@ -375,7 +375,7 @@ public final class Source implements StateMachine {
 
   private void report(TimeFix now, long instantUs, boolean wantsTime) {
     TimeFix then = time.forInstant(instantUs, now);
-    long fromUs = then.monotonicBefore(instantUs);
+    long fromUs = time.coverFromUs(instantUs, now);
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs =
         Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.awakeSinceUs());
@@ -407,7 +407,7 @@ public final class Source implements StateMachine {
   /** The filters are polled first, so that a spike which has just happened is in this report. */
   private void recentreFilters(TimeFix now) {
     pollFilters(now);
-    long fromUs = now.monotonicBefore(lastBeatUs);
+    long fromUs = time.coverFromUs(lastBeatUs, now);
     long untilUs = now.monotonicAfter(lastBeatUs);
     filters.forEach(filter -> filter.onBeat(fromUs, untilUs, now.monotonicUs()));
   }

@@ -240,6 +240,21 @@ public final class ClockSync {
   }
 
   /**
+   * Returns the reading of the monotonic clock from which a report of an instant must cover all
+   * values. It allows for any lag with which that report would still be {@linkplain
+   * Dating#isCredible credible}, unless the lag breaks a declared clock error.
+   *
+   * @param now as {@link #read} last returned it
+   */
+  public long coverFromUs(long instantUs, TimeFix now) {
+    long fromUs = forInstant(instantUs, now).monotonicBefore(instantUs);
+    if (!believesWall()) {
+      fromUs = Math.min(fromUs, requireNonNull(latestEcho).monotonicBefore(instantUs));
+    }
+    return fromUs - ClockTimes.UNSEEN_LAG_US;
+  }
+
+  /**
    * Dates a report of an instant that is sent at this moment. The latest time is that of the latest
    * round trip, which includes the delay of a message to the relay, so a slow path is not taken for
    * a lag. Nor is the earliest time later than the relay's own can be.

@@ -42,6 +42,12 @@ public final class ClockTimes {
   /** An agent whose reports keep arriving this much later than expected is told the time. */
   public static final long SLIGHT_LAG_US = 2_000;
 
+  /**
+   * A report that is this late still counts, though its agent's clock may lag by as much. So every
+   * reading also covers this long before its instant.
+   */
+  public static final long UNSEEN_LAG_US = ReportTimes.SITE_ROUND_TRIP_US;
+
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 

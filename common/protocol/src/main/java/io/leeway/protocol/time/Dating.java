@@ -39,7 +39,7 @@ public record Dating(TimeInterval sent, Basis basis) {
       case EARLIER_ROUND_TRIPS ->
           sent.earliestUs() <= arrival.latestUs()
               && sent.earliestUs() <= arrival.earliestUs() + ReportTimes.SITE_ROUND_TRIP_US
-              && sent.latestUs() >= arrival.latestUs() - ReportTimes.SITE_ROUND_TRIP_US;
+              && sent.latestUs() >= arrival.latestUs() - ClockTimes.UNSEEN_LAG_US;
     };
   }
 

@@ -15,6 +15,7 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
@@ -47,10 +48,13 @@ public final class Rounds {
     this.latestAnswers = latestAnswers;
   }
 
-  /** The instant for which a fresh answer asked for now would be. */
+  /**
+   * The instant for which a fresh answer asked for now would be. It is far enough ahead that its
+   * readings need not cover a value that has already been replaced.
+   */
   public long freshInstantUs(TimeFix now) {
-    return (Math.floorDiv(now.time().latestUs(), AnswerTimes.FRESH_GRID_US) + 1)
-        * AnswerTimes.FRESH_GRID_US;
+    long afterUs = now.time().latestUs() + ClockTimes.UNSEEN_LAG_US;
+    return (Math.floorDiv(afterUs, AnswerTimes.FRESH_GRID_US) + 1) * AnswerTimes.FRESH_GRID_US;
   }
 
   public void onRefresh(Refresh refresh, TimeFix now) {

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A machine with a server and its relays is paused just before a beat, with nothing else wrong, and
@@ -25,17 +25,53 @@ class SmallLagTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 210: a lag of under 15 ms is taken for a delay")
   void aShortPauseGivesNoLaterValue() {
     jumpAfterAPauseOf(12_000);
   }
 
-  private void jumpAfterAPauseOf(long pauseUs) {
-    List<Host> hosts = new ArrayList<>(scene.world.relaysOf("a"));
-    hosts.add(scene.startRun("new", "a", 1));
+  /** The next report is as late as the slow one was, and so looks punctual. */
+  @Test
+  void aPauseThatFollowsASlowRoundTripGivesNoLaterValue() {
+    Host server = startSharpSource();
+    scene.runPastBeat(BEAT_US / 2);
+    Runnable repair =
+        scene.world.network().impair((from, to) -> from == server, Conditions.delayed(60_000, 0));
+    scene.runPastBeat(BEAT_US / 2);
+    repair.run();
+
+    jumpAfterAPause(List.of(server), 50_000);
+  }
+
+  @Test
+  void aFreshAnswerDoesNotCoverAValueFromBeforeItWasAskedFor() {
+    startSharpSource();
+    scene.runPastBeat(BEAT_US / 2 - 10_000);
+    scene.set("new", 300);
+    scene.run(5_000);
+
+    scene.world.coordinators().get(0).coordinatorApi().refresh("sharp");
+
+    assertThat(answersTo("sharp", scene.run(BEAT_US / 4)))
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
+  }
+
+  private Host startSharpSource() {
+    Host server = scene.startRun("new", "a", 1);
     scene.put("sharp", "sum(load{id=\"new\"}) within 1");
     scene.run(8 * BEAT_US);
-    scene.runPastBeat(BEAT_US - 10_000 - pauseUs);
+    return server;
+  }
+
+  private void jumpAfterAPauseOf(long pauseUs) {
+    List<Host> hosts = new ArrayList<>(scene.world.relaysOf("a"));
+    hosts.add(startSharpSource());
+    scene.runPastBeat(0);
+    jumpAfterAPause(hosts, pauseUs);
+  }
+
+  private void jumpAfterAPause(List<Host> hosts, long pauseUs) {
+    scene.runPastBeat(-10_000 - pauseUs);
 
     List<Runnable> resumes = hosts.stream().map(Host::pause).toList();
     List<Runnable> thaws = hosts.stream().map(host -> host.clock().freeze()).toList();
