@@ -9,6 +9,6 @@ The check allowed an open end only if the server had held such a value since sho
 
 **Fix.** `OwnRanges` also accepts an open end if the last reading that any relay had of the server was above the limit. An earlier reading excuses nothing.
 
-**Test.** `LoweredRangeTest`. With only this change, the seed passes at 289226e4.
+**Test.** `LoweredRangeTest`. With only this change, the seed passes at 289226e4, as do -3200171, and -3200643 with `--large --series`, which had failed the same check.
 
 **Cost.** None.

@@ -72,7 +72,10 @@ that declares no clock covers that too. A fresh answer's instant is at least 15 
 **Cost.** A value that changes in those 15 ms counts as both values, even with a perfect clock. So a value that never rests cannot be bounded more tightly than it moves in that time. A fresh answer comes 15 ms later.
 These are replays of 6,000 sources for 70 s, with seed 1. Each cell gives the figure after, and then before.
 
-FIGURES
+| workload | bounded | reports | sources send |
+| --- | --- | --- | --- |
+| `kestrel` | 99.97, 100 | 1.25, 1.23 | 11.60, 11.51 |
+| `noisy` | 99.90, 100 | 3.64, 3.85 | 12.73, 12.50 |
 
 **The other way** was to have each report say how long its values had been steady, and to confirm by a round trip those that were later than that. It would keep readings sharp, but a busy relay would make more round trips,
 as in [bug 930](bug-930-dating-outlasts-the-wait.md). It was not built.
