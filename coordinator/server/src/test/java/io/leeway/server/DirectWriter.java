@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Writes to a cluster's catalog as another coordinator would, on the caller's thread. */
 final class DirectWriter implements CatalogReplica.Observer, AutoCloseable {
@@ -29,12 +30,21 @@ final class DirectWriter implements CatalogReplica.Observer, AutoCloseable {
 
   /** Returns once the command has been made at least so many times, each under a key of its own. */
   void write(Command command, int times) throws InterruptedException {
+    write(command, times, Clock.SYSTEM::wallUs);
+  }
+
+  /** Makes a write that was proposed at an earlier time, and has been on its way since. */
+  void writeLate(Command command, long proposedUs) throws InterruptedException {
+    write(command, 1, () -> proposedUs);
+  }
+
+  private void write(Command command, int times, LongSupplier stampUs) throws InterruptedException {
     made = 0;
     while (made < times) {
       for (; unanswered < Math.min(MAX_UNANSWERED, times - made); unanswered++) {
         replica.submit(UUID.randomUUID().toString(), command, this::onOutcome);
       }
-      replica.poll(Clock.SYSTEM.wallUs());
+      replica.poll(stampUs.getAsLong());
       Runnable event = events.poll(10, TimeUnit.MILLISECONDS);
       if (event != null) {
         event.run();

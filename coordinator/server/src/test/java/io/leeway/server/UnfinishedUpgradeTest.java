@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.leeway.catalog.state.Command.Announce;
+import io.leeway.catalog.state.Command.Forget;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
 import io.leeway.client.Settings;
@@ -101,6 +102,26 @@ class UnfinishedUpgradeTest {
 
     assertThat(Http.JSON.readTree(reply.text()).path("timestamp_us").asLong())
         .isGreaterThanOrEqualTo(sentUs);
+  }
+
+  /** Another coordinator may have given a read any instant until the write was committed. */
+  @Test
+  void aReadDuringTheWriteThatEndsAnUpgradeIsCovered() throws Exception {
+    Http http = new Http(host.httpAddress());
+    String settings = "{\"lease_ms\":60000,\"retire_after_ms\":0,\"estimate_budget\":1}";
+    assertThat(http.send("PUT", "/v1/settings", settings).status()).isEqualTo(200);
+    client.putQuery("q", "sum(load) within 1");
+    long proposedUs = Clock.SYSTEM.wallUs();
+    Cluster.await(() -> http.get("/v1/queries/q/answer"), one -> one.status() != 503);
+    long readUs = Clock.SYSTEM.wallUs();
+    try (DirectWriter other = new DirectWriter(cluster)) {
+      other.writeLate(new Forget("old"), proposedUs);
+    }
+
+    Reply reply = Cluster.await(() -> http.get("/v1/queries/q/answer"), one -> one.status() != 503);
+
+    assertThat(Http.JSON.readTree(reply.text()).path("timestamp_us").asLong())
+        .isGreaterThanOrEqualTo(readUs);
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CatalogUpgradeTest {
   private static final int OLD = Versions.SUPPORTED.newest();
@@ -75,20 +74,6 @@ class CatalogUpgradeTest {
     upgraded.replica.onEntry(++index, upgraded.appended.get(1));
 
     assertThat(upgraded.replica.catalog().readInstants().latestUs("q", readUs)).isEqualTo(readUs);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 926: the end of an upgrade is dated when its entry was proposed")
-  void aReadDuringTheWriteThatEndsAnUpgradeIsCovered() {
-    commit(new Announce("a", "a:1", "a:2", Versions.V6 - 1));
-    long readUs = Clock.SYSTEM.wallUs();
-
-    upgraded.replica.propose(new Announce("a", "a:1", "a:2", Versions.V6));
-    upgraded.replica.poll(readUs - 5_000);
-    upgraded.replica.onEntry(++index, upgraded.appended.get(1));
-
-    assertThat(upgraded.replica.catalog().readInstants().latestUs("q", readUs))
-        .isGreaterThanOrEqualTo(readUs);
   }
 
   @Test
