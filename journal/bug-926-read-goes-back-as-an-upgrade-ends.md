@@ -1,6 +1,6 @@
 # Bug 926: a plain read could go back in time just as an upgrade ended
 
-**How it showed.** It was found by reading the fix of [bug 211](bug-211-reads-go-back.md). A read is given an answer between beats, and version 5 records none. The catalog moves to version 6.
+**How it showed.** Found by an attack, by reading the fix of [bug 211](bug-211-reads-go-back.md). A read is given an answer between beats, and version 5 records none. The catalog moves to version 6.
 The next read, at another coordinator, finds no record and is given the last beat's answer, which under a long lease may be a minute older.
 
 **Cause.** The first moment of version 6 was treated as if every earlier read had been recorded.
@@ -11,5 +11,8 @@ The next read, at another coordinator, finds no record and is given the last bea
 
 **Tests.** `CatalogUpgradeTest.theEndOfAnUpgradeFromVersion5CountsAsAReadOfEveryQuery` and `theStartOfANewClusterHoldsUpNoRead`.
 
-**What is left.** The move is dated when its entry was proposed, which is usually milliseconds before it counts. Two answers whose instants both fall between those times can still be read out of order, once in a cluster's life.
-`aReadDuringTheWriteThatEndsAnUpgradeIsCovered` is expected to fail. Each coordinator could date the move by when it applied it, and confirm its catalog before it leaves a read unrecorded. That has not been tried.
+**The rest.** The catalog dates the move when its entry was proposed, which is some time before it counts. Two answers whose instants both fell between those times could still be read out of order, and a change of the lease had the same gap.
+Now each coordinator also dates such a change by when it learned of it (`ReadOrder`). In version 5 it confirms its catalog before it gives a plain read an instant between beats, so the move is committed after every instant that went unrecorded.
+`UnfinishedUpgradeTest.aReadDuringTheWriteThatEndsAnUpgradeIsCovered` commits the move late, and failed before. It replaces a test of the catalog alone, which has no clock by which to date a commit.
+
+That costs one more confirmation for such a read during an upgrade. In a cluster that has ever been upgraded or changed its lease, a coordinator that has just started gives plain reads a fresh answer until the next beat.

@@ -341,11 +341,13 @@ public final class Coordinator implements StateMachine, Link.Listener {
           ZonePlans.Context {
     @Override
     public void onApplied(Command command) {
+      coordinatorApi.onCatalogChanged();
       catalogChanges.onApplied(command);
     }
 
     @Override
     public void onReplaced() {
+      coordinatorApi.onCatalogChanged();
       catalogChanges.onReplaced();
     }
 

@@ -38,7 +38,6 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
-import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
@@ -72,6 +71,7 @@ public final class CoordinatorApi {
   private final StatisticsRequests statisticsRequests;
   private final Surveyor surveyor;
   private final RefreshBudget refreshBudget;
+  private final ReadOrder readOrder;
   private final SilenceRetirer silenceRetirer;
 
   CoordinatorApi(
@@ -101,7 +101,12 @@ public final class CoordinatorApi {
     this.statisticsRequests = statisticsRequests;
     this.surveyor = surveyor;
     this.silenceRetirer = silenceRetirer;
+    this.readOrder = new ReadOrder(replica, wallClock);
     this.refreshBudget = new RefreshBudget(wallClock.read().monotonicUs());
+  }
+
+  void onCatalogChanged() {
+    readOrder.onCatalogChanged();
   }
 
   public String id() {
@@ -241,29 +246,12 @@ public final class CoordinatorApi {
    * instant up to the present may have been read.
    */
   public TimeInterval lastInstantOf(String queryId) {
-    TimeInterval now = wallClock.read().time();
-    Timetable timetable = catalog().settings().timetable();
-    long readUs = catalog().readInstants().latestUs(queryId, now.latestUs());
-    if (catalog().version() < Versions.V6) {
-      // The next beat is answered anyway, so it is preferred unless it is far off.
-      long beatUs = timetable.beatAfter(now.latestUs());
-      boolean isNear = beatUs - now.latestUs() <= Timetable.DEFAULT.beatUs();
-      return new TimeInterval(now.earliestUs(), isNear ? beatUs : now.latestUs());
-    }
-    return new TimeInterval(
-        Math.max(readUs, timetable.beatAtOrBefore(now.earliestUs())),
-        Math.max(readUs, timetable.beatAtOrBefore(now.latestUs())));
+    return readOrder.lastInstantOf(queryId);
   }
 
   /** Calls back with true once no coordinator would give a later read an older answer than this. */
   public void recordRead(Answer answer, Consumer<Boolean> done) {
-    RecordRead read = new RecordRead(answer.query(), answer.timestampUs());
-    if (catalog().version() < read.minVersion()
-        || read.instantUs() <= lastInstantOf(read.query()).earliestUs()) {
-      done.accept(true);
-    } else {
-      replica.submit("", read, outcome -> done.accept(outcome.kind() == Outcome.Kind.DONE));
-    }
+    readOrder.record(new RecordRead(answer.query(), answer.timestampUs()), done);
   }
 
   /**

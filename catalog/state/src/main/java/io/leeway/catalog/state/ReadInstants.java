@@ -24,6 +24,11 @@ public final class ReadInstants {
         isAhead(instantUs, nowUs) ? 0 : instantUs, isAhead(anyReadUs, nowUs) ? 0 : anyReadUs);
   }
 
+  /** When the last change that counts as a read of every query was proposed, or else zero. */
+  public long anyReadUs() {
+    return anyReadUs;
+  }
+
   void onAnyRead(long stampUs) {
     anyReadUs = stampUs;
   }
