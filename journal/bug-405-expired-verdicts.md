@@ -16,7 +16,7 @@
 
 ## Why the rest cannot be mended
 
-A request that a proxy or the network holds has left its sender, which cannot call it back, and its answer was current when it left. So only Alertmanager could refuse it, and that lets the last request to arrive win.
+A request that has not left its sender's kernel can be called back, which was [bug 1030](bug-1030-kernel-delivers-a-stale-post.md). One that a proxy or a router holds cannot, and its answer was current when it left. So only Alertmanager could refuse it, and that lets the last request to arrive win.
 A trial with Alertmanager 0.25 posted 81 pairs of `startsAt` and `endsAt`, each of them absent, past or to come. Each of the 20 that can end a page also ended the next one, whichever of five starts that had.
 Each of the 31 that can start a page also started one that had ended.
 
@@ -31,5 +31,14 @@ Each of the 31 that can start a page also started one that had ended.
   [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#why-the-rest-cannot-be-mended) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
   A late start would then also open a second page. The label itself was not tried. The bug resolves a page until the next post, and loses none.
 
-**In a real run.** In the recorder's seed 9209, at 5e2392cb, three pages of one group came back 0.8 s after they had ended, and ended again 0.25 s later. A coordinator that had been cut off while they were open had been reconnected 0.4 s before.
-That fits a post that the cut held up. The record has no posts, so a new post from its stale state is not ruled out.
+**The other half.** Alertmanager knows an alert by its labels alone, and the trial shows that any end closes any page with the same labels. So there are only three ways to keep a held end from the next page.
+
+| the way | why it is no fix |
+| --- | --- |
+| Send no end, and let each page lapse soon unless it is renewed. | The coordinators' silence then resolves every page. |
+| Start no page while an earlier end has had no reply. | A request that is lost looks the same as one that is held, and its sender may have crashed. The page would never start. |
+| Give the next page other labels. | Two coordinators that cannot reach each other or the catalog must each page at once, and must choose the same labels, or the page starts twice. One that has seen the alert clear in between must choose new ones. One that missed that beat cannot tell the relapse from one long incident, in which it must keep the old. |
+
+Each breaks a promise about pages after a single fault, to prevent a breach that needs a request to be held through a whole recovery and relapse. So no sender can keep all the promises while requests are held for any length of time.
+
+**In a real run.** The pages that came back in the recorder's seed 9209 were [bug 1030](bug-1030-kernel-delivers-a-stale-post.md).

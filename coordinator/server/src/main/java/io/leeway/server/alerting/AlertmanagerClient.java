@@ -7,41 +7,33 @@ import com.fasterxml.jackson.core.JsonFactory.Feature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.leeway.server.series.LabelOrder;
+import io.vertx.core.http.HttpMethod;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Flow;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of Alertmanager's API, version 2, that Leeway needs. */
-final class AlertmanagerClient {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+final class AlertmanagerClient implements AutoCloseable {
   private static final int ALERTS_PER_REQUEST = 200;
+
+  /** A post is called back if it has no reply this long after its answers have expired. */
+  private static final Duration REPLY_GRACE = Duration.ofMillis(500);
+
+  private static final Duration LOOK_INTERVAL = Duration.ofMillis(50);
 
   /** Label names could be chosen to overflow Jackson's table of field names, so it keeps none. */
   private static final ObjectMapper JSON =
@@ -77,10 +69,8 @@ final class AlertmanagerClient {
     }
   }
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpConnector http;
   private final String base;
-  private final @Nullable String userInfo;
   private final Map<String, String> labels;
   private final String sender;
 
@@ -89,13 +79,19 @@ final class AlertmanagerClient {
 
   private long turn;
 
+  /**
+   * Whether the last post had no reply in time. The next is then waited for, since a slow proxy may
+   * drop a request whose client has gone, and no page would ever get through it.
+   */
+  private boolean isSlow;
+
   /** Takes the labels that this cluster adds to every alert. */
   AlertmanagerClient(URI url, Map<String, String> labels) {
     this.labels = new TreeMap<>(labels);
     this.sender = matchers().collect(Collectors.joining(", "));
     String hostAndPort = url.getRawAuthority().substring(url.getRawAuthority().indexOf('@') + 1);
     this.base = url.getScheme() + "://" + hostAndPort + url.getRawPath().replaceAll("/+$", "");
-    this.userInfo = url.getUserInfo();
+    this.http = new HttpConnector(url);
   }
 
   /**
@@ -107,7 +103,7 @@ final class AlertmanagerClient {
         matchers()
             .map(matcher -> "filter=" + URLEncoder.encode(matcher, UTF_8))
             .collect(Collectors.joining("&"));
-    byte[] reply = send(request("alerts?" + filters).GET());
+    byte[] reply = get("alerts?" + filters);
     return Arrays.stream(JSON.readValue(reply, AlertJson[].class))
         .map(AlertJson::toAlert)
         .filter(alert -> alert.annotations().getOrDefault(SENDER, sender).equals(sender))
@@ -117,7 +113,7 @@ final class AlertmanagerClient {
   /** When it says that it started, which is when it last forgot its alerts, if it says. */
   Optional<String> startedAt() throws InterruptedException {
     try {
-      byte[] reply = send(request("status").GET());
+      byte[] reply = get("status");
       return Optional.ofNullable(JSON.readTree(reply).path("uptime").textValue());
     } catch (IOException unread) {
       // The requests that follow report an Alertmanager that is out of reach.
@@ -144,24 +140,32 @@ final class AlertmanagerClient {
   }
 
   /**
-   * A connection can take seconds to make, so the body is chosen only then. Its length has been
-   * sent, so an empty list that is padded with spaces stands in for alerts that have expired.
+   * A connection can take seconds to make, so the body is chosen only then, and an empty list
+   * stands in for alerts that have expired. A post that a partition holds up is called back.
    */
   private boolean postUnlessExpired(byte[] alerts, BooleanSupplier areCurrent)
       throws IOException, InterruptedException {
-    AtomicBoolean wereCurrent = new AtomicBoolean();
-    Flow.Publisher<ByteBuffer> body =
-        connection -> {
-          wereCurrent.set(areCurrent.getAsBoolean());
-          byte[] chosen =
-              wereCurrent.get() ? alerts : ("[]" + " ".repeat(alerts.length - 2)).getBytes(UTF_8);
-          BodyPublishers.ofByteArray(chosen).subscribe(connection);
-        };
-    send(
-        request("alerts")
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.fromPublisher(body, alerts.length)));
-    return wereCurrent.get();
+    try (HttpConnector.Exchange post = http.open(HttpMethod.POST, urlOf("alerts"))) {
+      boolean wereCurrent = areCurrent.getAsBoolean();
+      post.sendJson(wereCurrent ? alerts : "[]".getBytes(UTF_8));
+      boolean wasSlow = isSlow;
+      isSlow = !isOverInTime(post, areCurrent);
+      if (isSlow && !wasSlow) {
+        return false;
+      }
+      post.reply();
+      return wereCurrent;
+    }
+  }
+
+  private static boolean isOverInTime(HttpConnector.Exchange post, BooleanSupplier areCurrent)
+      throws InterruptedException {
+    while (areCurrent.getAsBoolean()) {
+      if (post.isOverWithin(LOOK_INTERVAL)) {
+        return true;
+      }
+    }
+    return post.isOverWithin(REPLY_GRACE);
   }
 
   /**
@@ -187,6 +191,11 @@ final class AlertmanagerClient {
     return true;
   }
 
+  @Override
+  public void close() {
+    http.close();
+  }
+
   /** Its URL, without the password. */
   @Override
   public String toString() {
@@ -197,33 +206,14 @@ final class AlertmanagerClient {
     return labels.entrySet().stream().map(label -> label.getKey() + "=" + quote(label.getValue()));
   }
 
-  private HttpRequest.Builder request(String resource) {
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + "/api/v2/" + resource));
-    if (userInfo != null) {
-      request.header(
-          "Authorization", "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
-    }
-    return request;
+  private URI urlOf(String resource) {
+    return URI.create(base + "/api/v2/" + resource);
   }
 
-  /** A request's own timeout would not cover a reply that stalls half way. */
-  private byte[] send(HttpRequest.Builder request) throws IOException, InterruptedException {
-    Future<HttpResponse<byte[]>> pending =
-        http.sendAsync(request.build(), BodyHandlers.ofByteArray());
-    try {
-      HttpResponse<byte[]> response = pending.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      if (response.statusCode() != 200) {
-        throw new IOException(
-            "it replied %d: %.300s"
-                .formatted(response.statusCode(), new String(response.body(), UTF_8)));
-      }
-      return response.body();
-    } catch (ExecutionException e) {
-      throw new IOException(e.getMessage(), e.getCause());
-    } catch (TimeoutException e) {
-      throw new IOException("it did not reply in " + TIMEOUT.toSeconds() + " s", e);
-    } finally {
-      pending.cancel(true);
+  private byte[] get(String resource) throws IOException, InterruptedException {
+    try (HttpConnector.Exchange get = http.open(HttpMethod.GET, urlOf(resource))) {
+      get.send();
+      return get.reply();
     }
   }
 

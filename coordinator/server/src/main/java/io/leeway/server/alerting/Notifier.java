@@ -144,6 +144,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     if (thread != null) {
       thread.interrupt();
     }
+    alertmanager.close();
   }
 
   private void run(Coordinator coordinator) {

@@ -1,19 +1,30 @@
 package io.leeway.server.alerting;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +34,8 @@ class AlertmanagerClientTest {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final Set<String> received = ConcurrentHashMap.newKeySet();
   private final AtomicInteger requests = new AtomicInteger();
+  private volatile Supplier<CompletableFuture<Void>> mayReply =
+      () -> CompletableFuture.completedFuture(null);
 
   AlertmanagerClientTest() throws IOException {
     server.createContext(
@@ -31,7 +44,9 @@ class AlertmanagerClientTest {
           new ObjectMapper()
               .readTree(exchange.getRequestBody())
               .forEach(alert -> received.add(alert.at("/labels/site").asText()));
+          CompletableFuture<Void> reply = mayReply.get();
           requests.incrementAndGet();
+          reply.join();
           exchange.sendResponseHeaders(200, -1);
           exchange.close();
         });
@@ -56,6 +71,54 @@ class AlertmanagerClientTest {
 
     assertThat(client.post(pages, () -> true)).isTrue();
     assertThat(received).containsExactly("a");
+  }
+
+  /** What Alertmanager has no room to receive waits in the sender's kernel, as in a partition. */
+  @Test
+  void aPostThatHasNotArrivedWhenItsAnswersExpireNeverArrives() throws Exception {
+    List<AlertmanagerAlert> pages =
+        List.of(page("a".repeat(30_000)), page("b".repeat(30_000)), page("last"));
+    try (ServerSocket deaf = new ServerSocket()) {
+      deaf.setReceiveBufferSize(2_048);
+      deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
+      AtomicBoolean areCurrent = new AtomicBoolean(true);
+      try (AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
+        FutureTask<Boolean> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get));
+        new Thread(posted).start();
+        try (Socket connection = deaf.accept()) {
+          InputStream request = connection.getInputStream();
+          request.readNBytes(1_000);
+          areCurrent.set(false);
+
+          Throwable failure = catchThrowable(() -> assertThat(posted.get()).isFalse());
+
+          assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
+          assertThat(failure).isNull();
+        }
+      }
+    }
+  }
+
+  /** A proxy may drop a request whose client has gone, and then no page would ever get through. */
+  @Test
+  void anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedForTheNextTime() throws Exception {
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    CompletableFuture<Void> firstReply = new CompletableFuture<>();
+    try (AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
+      mayReply = () -> firstReply;
+      assertThat(client.post(List.of(page("a")), () -> requests.get() == 0)).isFalse();
+      mayReply = () -> new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.SECONDS);
+      firstReply.complete(null);
+
+      assertThat(client.post(List.of(page("b")), () -> requests.get() == 1)).isTrue();
+    } finally {
+      firstReply.complete(null);
+    }
+  }
+
+  private static AlertmanagerAlert page(String site) {
+    return new AlertmanagerAlert(Map.of("site", site), Map.of(), Instant.EPOCH, Instant.EPOCH);
   }
 
   @Test
