@@ -214,7 +214,7 @@ public final class Catalog {
         return "the regular expressions cost too much for a label with so many values; shorten them, list the values as a|b|c, or give those sources a label";
       }
     }
-    if (expression.isGrouped() && new Grouping(expression, scanner).findGroups(roster).isEmpty()) {
+    if (expression.isGrouped() && new Grouping(expression, scanner).hasTooManyKnownGroups(roster)) {
       return "by (%s) makes more than %d groups; select fewer members, or use topk"
           .formatted(String.join(", ", expression.by()), Grouping.MAX_GROUPS);
     }
@@ -337,15 +337,7 @@ public final class Catalog {
   }
 
   private Outcome deleteMetric(String name, Effect effect) {
-    List<String> users =
-        queries.byId().values().stream()
-            .filter(
-                standing ->
-                    standing.query().expression().terms().stream()
-                        .anyMatch(term -> term.metric().equals(name)))
-            .map(StandingQuery::id)
-            .sorted()
-            .toList();
+    List<String> users = queries.idsThatUse(name);
     return users.isEmpty()
         ? rosters.deleteMetric(name, effect)
         : Outcome.failed(
@@ -387,14 +379,21 @@ public final class Catalog {
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
-    long sinceUs = old != null && old.query().asksTheSameAs(query) ? old.sinceUs() : stampUs;
-    if (old != null && !old.query().asksTheSameAs(query)) {
+    long sinceUs = stampUs;
+    if (old != null && isSameQuestion(old.query(), query)) {
+      sinceUs = old.sinceUs();
+    } else {
       episodes.forget(put.id());
     }
     // A token takes a query over only if it has room for one more.
     String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
     queries.put(new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata()));
     return Outcome.done(revision);
+  }
+
+  /** Version 5 takes a query with other savings for a new one. */
+  private boolean isSameQuestion(Query old, Query next) {
+    return version >= Versions.V6 ? old.meansTheSameAs(next) : old.asksTheSameAs(next);
   }
 
   private @Nullable String problemWith(PutQuery put, boolean ofFirstRelease) {

@@ -82,6 +82,17 @@ final class Queries {
     return query != null && !query.isAlertRanking();
   }
 
+  /** In order, the queries that have a term of the metric. */
+  List<String> idsThatUse(String metric) {
+    return byId.values().stream()
+        .filter(
+            standing ->
+                standing.query().expression().terms().stream()
+                    .anyMatch(term -> term.metric().equals(metric)))
+        .map(StandingQuery::id)
+        .toList();
+  }
+
   /** Which limit on the number of queries the put would break, or null if none. */
   @Nullable String problemWithCount(PutQuery put) {
     StandingQuery old = byId.get(put.id());

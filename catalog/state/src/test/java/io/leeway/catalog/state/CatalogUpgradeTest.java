@@ -13,6 +13,7 @@ import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -118,6 +119,28 @@ class CatalogUpgradeTest {
     commit(new PutQuery("today", Query.parse("max(m{site='a'}) by (instance) > 90")));
 
     assertThat(upgraded.replica.catalog().queries()).containsOnlyKeys("accepted");
+  }
+
+  /**
+   * Version 5 tells of no series, so until its agent is upgraded any server may have any metric.
+   */
+  @Test
+  void serversThatOnlyMayHaveAGaugeDoNotCountAgainstTheGroupsOfAPut() {
+    commit(new Announce("a", "a:1", "a:2", Versions.V6 - 1));
+    commit(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
+    commit(new DeclareMetric(new Metric("gpu", "", 0, 100, 1)));
+    commit(new Enrol("a", withGauge("load", instances("a", 1_200, 1))));
+    commit(new Enrol("b", withGauge("gpu", instances("b", 10, 1))));
+
+    commit(new PutQuery("accepted", Query.parse("max(gpu) by (instance) > 90")));
+    commit(new PutQuery("refused", Query.parse("max(load) by (instance) > 90")));
+
+    assertThat(upgraded.replica.catalog().queries()).containsOnlyKeys("accepted");
+  }
+
+  private static List<Member> withGauge(String gauge, List<Member> members) {
+    MemberMetrics asVersion5Tells = MemberMetrics.of(List.of(gauge)).withUntoldSeries(true);
+    return members.stream().map(one -> one.withMetrics(asVersion5Tells)).toList();
   }
 
   private void replayOldPut(String id, String query) {

@@ -11,6 +11,7 @@ import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.RecordEpisodes.Change;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.roster.RosterScanner;
 import java.util.BitSet;
 import java.util.Collection;
@@ -53,6 +54,17 @@ class EpisodesTest {
     assertThat(copy.episodes().of("Hot")).isEqualTo(catalog.episodes().of("Hot"));
     assertThat(copy.episodes().of("Hot").ended()).hasSize(1);
     assertThat(open("Hot")).hasSize(1);
+  }
+
+  @Test
+  void anEpisodeOutlastsAPutOfTheSameTextWithOtherSavings() {
+    record("Hot", episode("ams"));
+    Change late = change("Hot", episode("fra"));
+
+    apply(new PutQuery("Hot", Query.parse("max(load) > 9").withSchema(Schema.ofSeries(List.of()))));
+    apply(new RecordEpisodes(List.of(late)));
+
+    assertThat(open("Hot")).hasSize(2);
   }
 
   @Test

@@ -114,7 +114,12 @@ public record Query(
    * alert's tolerance is part of what it asks, since it decides when the alert fires.
    */
   public boolean asksTheSameAs(Query other) {
-    return expression.equals(other.expression)
+    return expression.equals(other.expression) && meansTheSameAs(other);
+  }
+
+  /** The same, however the names of each are read. */
+  public boolean meansTheSameAs(Query other) {
+    return expression.toString().equals(other.expression.toString())
         && Objects.equals(alert, other.alert)
         && (alert == null || tolerance.equals(other.tolerance));
   }

@@ -72,7 +72,12 @@ public record MemberMetrics(
    * queries.
    */
   public boolean hasGaugeOrSeries(String metric) {
-    return includes(metric) || series.contains(metric) || hasUntoldSeries();
+    return isKnownToHave(metric) || hasUntoldSeries();
+  }
+
+  /** The same, without the series of which it has not told. */
+  boolean isKnownToHave(String metric) {
+    return includes(metric) || series.contains(metric);
   }
 
   /** Whether the source has the gauge, has had it, or may have it. */
