@@ -335,3 +335,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1030](bug-1030-kernel-delivers-a-stale-post.md) | A post that a partition had held up was delivered when it healed. |
 | [1000](bug-1000-upgrade-drops-a-grouped-query.md) | An upgrade from version 5 deleted a query that was grouped by server. |
 | [1001](bug-1001-put-again-forgets-episodes.md) | Putting an outdated alert again forgot its episodes. |
+| [1002](bug-1002-firing-without-members.md) | An alert that fired over no members had no page. |
+| [1003](bug-1003-healthy-servers-blamed.md) | Pages of formulas named healthy servers. |
+| [1005](bug-1005-brief-firing.md) | An alert with `every` that fired briefly was seldom sent. |
+| [1006](bug-1006-blank-page.md) | A blank page from an exporter resolved its pages. |

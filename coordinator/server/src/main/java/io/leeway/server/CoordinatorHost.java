@@ -52,7 +52,8 @@ public final class CoordinatorHost implements AutoCloseable {
               registry -> {
                 new TrafficMetrics(meter, loops.malformedInput()).bindTo(registry);
                 notifiers.forEach(notifier -> notifier.bindTo(registry));
-              });
+              },
+              () -> notifiers.forEach(Notifier::onFiring));
       closers.push(api::close);
       config = startCoordinator(options, loops, meter);
 

@@ -67,6 +67,22 @@ class PageDeliveryTest {
   }
 
   @Test
+  void anAlertThatFiresOverNoMembersHasAPageUntilItIsClear() throws Exception {
+    CoordinatorHost host = cluster.coordinator("c1");
+    LeewayClient client = cluster.client(host);
+    client.putMetric(Cluster.LOAD);
+    client.putQuery("Dark", "(sum(load{instance=~'hot|cool'}) or vector(0)) < 5");
+    client.putQuery("Absent", "absent(load{instance=~'hot|cool'})");
+    await(() -> alertmanager.active("Dark"), active -> !active.isEmpty());
+    await(() -> alertmanager.active("Absent"), active -> !active.isEmpty());
+
+    cluster.agent("hot", cluster.relay("ams", host).address(), 950);
+
+    await(() -> alertmanager.active("Dark"), List::isEmpty);
+    await(() -> alertmanager.active("Absent"), List::isEmpty);
+  }
+
+  @Test
   void whatIsFiringIsSentAlthoughAlertmanagerCannotBeRead() throws Exception {
     alertmanager.isUnreadable = true;
 

@@ -28,6 +28,7 @@ final class PageParser {
   private boolean hasText;
   private boolean hasSample;
   private long parsedBytes;
+  private boolean isBlank = true;
   private @Nullable String problem;
 
   /** Takes the {@link #parsedLabels} of the page before, and the wall clock. */
@@ -44,6 +45,7 @@ final class PageParser {
    */
   void onLine(String text) {
     String line = text.strip();
+    isBlank &= line.isEmpty();
     if (line.isEmpty() || line.charAt(0) == '#') {
       return;
     }
@@ -64,6 +66,11 @@ final class PageParser {
   /** Whether the page is something else, such as a health check's {@code OK}. */
   boolean hasTextButNoSample() {
     return hasText && !hasSample;
+  }
+
+  /** Whether it has not even a comment, as when an exporter is starting or has lost its data. */
+  boolean isBlank() {
+    return isBlank;
   }
 
   /** By the text of each series, from its name to its closing brace. */

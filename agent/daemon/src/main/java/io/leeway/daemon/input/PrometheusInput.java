@@ -117,6 +117,8 @@ public final class PrometheusInput implements Input {
     TimeInterval when = sample.time(() -> page.fetch(parser::onLine));
     if (parser.hasTextButNoSample()) {
       throw new IOException("cannot read " + url + ": it is not in Prometheus's text format");
+    } else if (parser.isBlank()) {
+      throw new IOException("cannot read " + url + ": it is blank");
     }
     parsedLabels = parser.parsedLabels();
     Scrape scrape = builder.build();

@@ -196,6 +196,21 @@ class PrometheusInputTest {
     assertThat(reader.series.read("up")).isEqualTo("[job, web]=0.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n"})
+  void aBlankPageDoesNotShowThatItsSeriesHaveEnded(String text) {
+    reader.series.want("x");
+    endpoint.serve("x 700\n");
+    reader.next();
+    endpoint.serve(text);
+    reader.next();
+    assertThat(reader.series.read("x")).isEqualTo("INPUT_FAILED");
+
+    endpoint.serve("# TYPE x gauge\n");
+    reader.next();
+    assertThat(reader.series.read("x")).isEmpty();
+  }
+
   @Test
   void aSampleThatWasStampedLongAgoIsNotCurrent() {
     reader.series.want("old", "text", "open");

@@ -4,19 +4,40 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Threshold;
 import io.leeway.protocol.number.Range;
+import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The query that ranks the servers behind an alert, the worst first. */
 public final class ServerRanking {
   private static final int SERVERS = 10;
   private static final Bound BOUND = new Bound(0, 0.05);
 
+  /** An aggregate over servers, and whether it is its rise that makes the alert fire. */
+  private record Cause(Syntax.Reduce reduce, boolean isUpward) {
+    boolean isExtreme() {
+      return reduce.aggregate() == Aggregate.MAX || reduce.aggregate() == Aggregate.MIN;
+    }
+
+    /** Whether one server's value is enough to take the aggregate that way. */
+    boolean isMovedByOne() {
+      return reduce.aggregate() == (isUpward ? Aggregate.MAX : Aggregate.MIN);
+    }
+
+    Aggregate direction() {
+      return switch (reduce.aggregate()) {
+        case MAX, COUNT -> Aggregate.TOPK;
+        case MIN -> Aggregate.BOTTOMK;
+        default -> isUpward ? Aggregate.TOPK : Aggregate.BOTTOMK;
+      };
+    }
+  }
+
   private ServerRanking() {}
 
   /**
    * It ranks what the alert's first aggregate over servers takes in, in the alert's own groups.
-   * There is none for a histogram's quantile, or for groups of series.
+   * There is none for a histogram's quantile, for groups of series, or if that aggregate's foremost
+   * servers may have no part in the firing.
    */
   public static Optional<Query> of(Query alert) {
     Expression expression = alert.expression();
@@ -24,14 +45,19 @@ public final class ServerRanking {
         || expression.syntax().parts().anyMatch(ServerRanking::isHistogramQuantile)) {
       return Optional.empty();
     }
-    return expression
-        .syntax()
-        .parts()
-        .filter(part -> mergesServers(part, expression.schema()))
-        .map(Syntax.Reduce.class::cast)
-        .filter(reduce -> isOfSingleServers(reduce.operand(), expression.schema()))
-        .findFirst()
-        .flatMap(reduce -> parse(textOf(reduce, alert)));
+    return causeOf(alert)
+        .filter(cause -> !cause.isExtreme() || cause.isMovedByOne() || isCompared(cause, alert))
+        .flatMap(cause -> parse(textOf(cause, alert)));
+  }
+
+  /**
+   * Whether only a server that may come first is to be named. That is so for a max or a min whose
+   * threshold is not known, as in a formula.
+   */
+  public static boolean namesOnlyTheFirst(Query alert) {
+    return causeOf(alert)
+        .filter(cause -> cause.isExtreme() && !isCompared(cause, alert))
+        .isPresent();
   }
 
   /**
@@ -65,23 +91,61 @@ public final class ServerRanking {
         && (threshold.passes(value.lo()) || threshold.passes(value.hi()));
   }
 
-  private static String textOf(Syntax.Reduce reduce, Query alert) {
+  /** Whether the aggregate itself is compared with the alert's threshold. */
+  private static boolean isCompared(Cause cause, Query alert) {
+    return requireNonNull(alert.alert()).threshold() != null
+        && cause.reduce().equals(alert.expression().syntax());
+  }
+
+  private static Optional<Cause> causeOf(Query alert) {
+    Threshold threshold = requireNonNull(alert.alert()).threshold();
+    Expression expression = alert.expression();
+    return causeIn(
+        expression.syntax(), threshold == null || threshold.isUpward(), expression.schema());
+  }
+
+  private static Optional<Cause> causeIn(Syntax part, boolean isUpward, Schema schema) {
+    if (part instanceof Syntax.Reduce reduce
+        && mergesServers(reduce, schema)
+        && isOfSingleServers(reduce.operand(), schema)) {
+      return Optional.of(new Cause(reduce, isUpward));
+    }
+    List<Syntax> merging =
+        part.operands().stream().filter(operand -> !isOfSingleServers(operand, schema)).toList();
+    if (merging.isEmpty()) {
+      return Optional.empty();
+    }
+    Syntax first = merging.get(0);
+    if (!(part instanceof Syntax.Infix infix)) {
+      return causeIn(first, isUpward, schema);
+    }
+    boolean isLeft = first.equals(infix.left());
+    // Either side of an "or" may be the one that fired, and the right of an "unless" never is.
+    return switch (infix.operator()) {
+      case OR -> merging.size() == 1 ? causeIn(first, isUpward, schema) : Optional.empty();
+      case UNLESS -> isLeft ? causeIn(first, isUpward, schema) : Optional.empty();
+      case GREATER, GREATER_OR_EQUAL -> causeIn(first, isLeft, schema);
+      case LESS, LESS_OR_EQUAL -> causeIn(first, !isLeft, schema);
+      case SUBTRACT, DIVIDE -> causeIn(first, isUpward == isLeft, schema);
+      case MULTIPLY -> causeIn(first, isUpward != hasNegativeFactor(infix), schema);
+      default -> causeIn(first, isUpward, schema);
+    };
+  }
+
+  private static boolean hasNegativeFactor(Syntax.Infix product) {
+    return product.operands().stream()
+        .anyMatch(factor -> factor instanceof Syntax.Literal number && number.value().signum() < 0);
+  }
+
+  private static String textOf(Cause cause, Query alert) {
     String by = String.join(", ", alert.expression().by());
     return "%s(%d, %s)%s %s"
         .formatted(
-            directionOf(reduce.aggregate(), requireNonNull(alert.alert()).threshold()),
+            cause.direction(),
             SERVERS,
-            reduce.operand(),
+            cause.reduce().operand(),
             by.isEmpty() ? "" : " by (" + by + ")",
             BOUND);
-  }
-
-  private static Aggregate directionOf(Aggregate aggregate, @Nullable Threshold threshold) {
-    return switch (aggregate) {
-      case MAX, COUNT -> Aggregate.TOPK;
-      case MIN -> Aggregate.BOTTOMK;
-      default -> threshold == null || threshold.isUpward() ? Aggregate.TOPK : Aggregate.BOTTOMK;
-    };
   }
 
   private static Optional<Query> parse(String text) {

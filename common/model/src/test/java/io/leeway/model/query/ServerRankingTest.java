@@ -6,6 +6,7 @@ import io.leeway.protocol.number.Range;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerRankingTest {
   @ParameterizedTest
@@ -18,10 +19,25 @@ class ServerRankingTest {
           max(sum by (site) (m)) > 5 | topk(10, m) within 5%
           sum(rate(bad[1m])) / sum(rate(all[1m])) > 0.1 | topk(10, rate(bad[1m])) within 5%
           count(free / size < 0.1) > 0 | topk(10, free / size < 0.1) within 5%
+          5 > sum(m) | bottomk(10, m) within 5%
+          1 - sum(good) / sum(all) > 0.1 | bottomk(10, good) within 5%
+          sum(m) < 5 and sum(n) > 1 | bottomk(10, m) within 5%
+          (sum(m) or vector(0)) < 5 | bottomk(10, m) within 5%
           """)
   void ranksWhatTheFirstAggregateTakesIn(String alert, String ranking) {
     assertThat(ServerRanking.of(Query.parse(alert)).map(Query::toString))
         .contains(Query.parse(ranking).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(m{site='a'}) > 90 or max(m{site='b'}) > 90",
+        "min(free) < 5 or max(m) > 90",
+        "max(min by (site) (m)) > 90"
+      })
+  void nothingIsRankedIfTheFirstAggregatesWorstMayBeHealthy(String alert) {
+    assertThat(ServerRanking.of(Query.parse(alert))).isEmpty();
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Need;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.SortedMap;
@@ -61,6 +63,18 @@ public record Answer(
 
   public int members() {
     return result.members();
+  }
+
+  /**
+   * Whether its alert is about anything. One such as {@code absent(x)} is, even with no members,
+   * since its query says what the lack of series means.
+   */
+  public boolean hasSubject(Expression expression) {
+    return members() > 0
+        || result.alert() == AlertState.FIRING
+        || (status() != Status.UNAVAILABLE
+            && !expression.isOfGauges()
+            && expression.uses().stream().noneMatch(use -> use.need() == Need.REQUIRED));
   }
 
   public int missing() {

@@ -260,7 +260,7 @@ final class QueryEpisodes {
 
   static Map<Labels, Answer.Group> groupsOf(Query query, Answer answer) {
     Map<Labels, Answer.Group> groups = new TreeMap<>();
-    if (!query.expression().hasLabels() && answer.members() > 0) {
+    if (!query.expression().hasLabels() && answer.hasSubject(query.expression())) {
       groups.put(Labels.NONE, new Answer.Group(Collections.emptySortedMap(), answer.result()));
     }
     answer.unlisted().gone().forEach(group -> groups.put(Labels.of(group.labels()), group));

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -33,8 +35,11 @@ import org.slf4j.LoggerFactory;
 public final class Notifier implements MeterBinder, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Notifier.class);
 
-  /** Shorter than a beat, so that every answer is seen. */
-  private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
+  /** Shorter than a beat, so that each beat's answer is seen. */
+  private static final Duration LOOK_INTERVAL = Duration.ofMillis(450);
+
+  /** After each look, so that a flood of firings cannot keep the coordinator's thread busy. */
+  private static final Duration REST = Duration.ofMillis(50);
 
   /** Without news too, since Alertmanager may have restarted and forgotten its alerts. */
   private static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
@@ -110,6 +115,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   private final AlertStates states;
   private final AlertmanagerClient alertmanager;
   private final ServerRankings rankings = new ServerRankings();
+  private final BlockingQueue<Boolean> news = new ArrayBlockingQueue<>(1);
   private @Nullable Thread thread;
   private @Nullable Summary sent;
   private Instant resendAt = Instant.MIN;
@@ -131,6 +137,11 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     thread.start();
   }
 
+  /** Has it look at once, since an alert with {@code every} may fire for less than its interval. */
+  public void onFiring() {
+    news.offer(true);
+  }
+
   @Override
   public void bindTo(MeterRegistry registry) {
     Gauge.builder("leeway.alertmanager.up", () -> failing ? 0 : 1)
@@ -150,7 +161,8 @@ public final class Notifier implements MeterBinder, AutoCloseable {
   private void run(Coordinator coordinator) {
     try {
       while (true) {
-        Thread.sleep(LOOK_INTERVAL.toMillis());
+        Thread.sleep(REST.toMillis());
+        news.poll(LOOK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
         try {
           AlertSnapshot snapshot = coordinator.snapshot();
           rankings.changes(snapshot).forEach(coordinator::submit);

@@ -11,7 +11,9 @@ import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Schema;
 import io.leeway.server.alerting.AlertStates.Verdict;
 import io.leeway.server.series.LabelOrder;
@@ -67,7 +69,8 @@ final class QueryAlerts {
     Instant now = snapshot.now();
     boolean unknown =
         answer.result().alert() == AlertState.UNKNOWN
-            || !groupsThatAre(AlertState.UNKNOWN).isEmpty();
+            || AlertOnsets.groupsNotClear(answer).stream()
+                .anyMatch(group -> group.result().alert() == AlertState.UNKNOWN);
     Instant since = earlier == null ? null : earlier.unknownSince;
     this.unknownSince = unknown ? Objects.requireNonNullElse(since, now) : null;
     int membersBefore = earlier == null ? 0 : earlier.membersWithData;
@@ -194,8 +197,13 @@ final class QueryAlerts {
   private Stream<String> holdersOf(Episode episode) {
     MissingMembers missing = resultOf(episode).coverage().missing();
     String server = episode.labels().get(Schema.INSTANCE);
-    return missing.sources().contains(server) && namesMembers()
-        ? Stream.of(server)
+    if (namesMembers() && missing.sources().contains(server)) {
+      return Stream.of(server);
+    }
+    boolean isHeardFiring =
+        namesMembers() && !server.isEmpty() && resultOf(episode).alert() == AlertState.FIRING;
+    return isHeardFiring && query.query().expression().formula() instanceof Formula.Leaf
+        ? Stream.empty()
         : missing.besides(episode.excused());
   }
 
@@ -327,11 +335,11 @@ final class QueryAlerts {
 
   /** A query without groups counts as one group, unless it has nothing left to be about. */
   private List<Answer.Group> groups() {
-    Result whole = answer.result();
-    if (query.query().expression().hasLabels() || whole.members() == 0) {
+    Expression expression = query.query().expression();
+    if (expression.hasLabels() || !answer.hasSubject(expression)) {
       return answer.groups();
     }
-    return List.of(new Answer.Group(Collections.emptySortedMap(), whole));
+    return List.of(new Answer.Group(Collections.emptySortedMap(), answer.result()));
   }
 
   private List<Answer.Group> groupsThatAre(AlertState state) {

@@ -100,10 +100,12 @@ final class ServerRankings {
     AlertSnapshot.Entry ranking = rankingOf(alert, snapshot);
     Optional<Result> ranked =
         ranking == null ? Optional.empty() : resultFor(group, ranking.answer());
+    boolean namesOnlyTheFirst = ServerRanking.namesOnlyTheFirst(alert.query());
     List<Ranked> leaders =
         ranked.stream()
             .flatMap(result -> result.ranking().stream())
             .filter(leader -> ServerRanking.isAtFault(alert.query(), leader.range()))
+            .filter(leader -> leader.bestRank() == 1 || !namesOnlyTheFirst)
             .toList();
     List<Ranked> beyond =
         leaders.stream()

@@ -33,7 +33,8 @@ class ActiveAlertsTest {
           "",
           Metadata.of(Map.of("severity", "page"), Map.of("summary", "{{ $labels.site }} is hot")));
 
-  private final AlertOnsets onsets = new AlertOnsets();
+  private int firings;
+  private final AlertOnsets onsets = new AlertOnsets(() -> firings++);
 
   @Test
   void eachGroupThatIsNotClearIsListedWithWhenItBegan() {
@@ -60,6 +61,17 @@ class ActiveAlertsTest {
     assertThat(see(answer(4, FIRING, FIRING)).alerts())
         .extracting(item -> item.group().get("site"), Item::firingSinceUs)
         .containsExactly(tuple("ams", 1L), tuple("fra", 4L));
+  }
+
+  @Test
+  void eachBeginningOfAFiringIsToldAtOnce() {
+    see(answer(1, FIRING, CLEAR));
+    see(answer(2, FIRING, UNKNOWN));
+    assertThat(firings).isEqualTo(1);
+
+    see(answer(3, CLEAR, CLEAR));
+    see(answer(4, FIRING, CLEAR));
+    assertThat(firings).isEqualTo(2);
   }
 
   @Test

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What holds a page, and what releases it. Every page here began at 100 s. */
 class PageEndsTest {
@@ -125,6 +126,44 @@ class PageEndsTest {
     see(query, noSeries(missing), List.of(), List.of());
 
     assertThat(states.changesShownBy(List.of(page))).hasSize(ends);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "max(load) * 100 > 9000",
+        "90 < max(load)",
+        "max(max by (site) (load)) > 90",
+        "max(load) > 90 and sum(free) > 1"
+      })
+  void aMaximumWithinAFormulaNamesOnlyTheServersThatMayHaveIt(String text) {
+    rank(
+        new Ranked("a", Map.of(), Range.exactly(99), null, 1, 1),
+        new Ranked("b", Map.of(), Range.exactly(10), null, 2, 2));
+    see(query(text, Map.of()), result(FIRING), List.of(), List.of());
+
+    assertThat(changes().get(0).annotations()).containsEntry("servers", "a");
+  }
+
+  @Test
+  void aSeriesThatStaysUnknownIsToldOfWhileAnotherFires() {
+    Answer.Group firing =
+        new Answer.Group(new TreeMap<>(Map.of("instance", "a")), result(FIRING, "b"));
+    Answer.Group silent =
+        new Answer.Group(new TreeMap<>(Map.of("instance", "b")), result(UNKNOWN, "b"));
+    Labels labels = Labels.of(firing.labels());
+    Episode episode = Episode.after(null, firing.labels(), 100_000_000, Map.of());
+    episodes = new Episodes.OfQuery(new TreeMap<>(Map.of(labels, episode)), new TreeMap<>());
+    UnlistedAlerts unlisted = new UnlistedAlerts(List.of(silent), List.of());
+    see(ofSeries("lag > 30"), result(FIRING, "b"), List.of(firing), unlisted);
+
+    now += 100_000;
+    see(ofSeries("lag > 30"), result(FIRING, "b"), List.of(firing), unlisted);
+
+    assertThat(changes())
+        .extracting(page -> page.labels().get("alertname"))
+        .containsExactlyInAnyOrder("Hot", "LeewayAlertUnknown");
+    assertThat(changes()).noneMatch(page -> page.annotations().containsKey("waiting_for"));
   }
 
   @ParameterizedTest
@@ -237,7 +276,11 @@ class PageEndsTest {
       Result whole,
       List<Answer.Group> groups,
       List<UnlistedAlerts.Others> others) {
-    UnlistedAlerts unlisted = new UnlistedAlerts(List.of(), others);
+    return see(query, whole, groups, new UnlistedAlerts(List.of(), others));
+  }
+
+  private AlertSnapshot see(
+      StandingQuery query, Result whole, List<Answer.Group> groups, UnlistedAlerts unlisted) {
     Answer answer = new Answer("Hot", 1, now * 1_000_000L, Long.MAX_VALUE, whole, groups, unlisted);
     Map<String, AlertSnapshot.Entry> alerts =
         Map.of("Hot", new AlertSnapshot.Entry(query, answer, episodes));

@@ -1,0 +1,13 @@
+# Bug 1005: an alert with `every` that fired briefly was seldom sent
+
+Found by a tester of queries and alerts, with real processes.
+
+**How it showed.** `max(g) > 90 every 200ms` fired for 0.3 s. Watchers saw it 15 times of 15, and Alertmanager 5 times.
+
+**Cause.** A notifier looked at the latest answers every half second.
+
+**Fix.** It also looks as soon as any group begins to fire, with 50 ms of rest between looks. An episode that has ended before Alertmanager replies is still not sent, as for one that is out of reach.
+
+**Test.** `ActiveAlertsTest.eachBeginningOfAFiringIsToldAtOnce`.
+
+**Cost.** While groups keep beginning to fire, a notifier takes up to ten times as many snapshots of the alerts.
