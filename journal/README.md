@@ -339,3 +339,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1003](bug-1003-healthy-servers-blamed.md) | Pages of formulas named healthy servers. |
 | [1005](bug-1005-brief-firing.md) | An alert with `every` that fired briefly was seldom sent. |
 | [1006](bug-1006-blank-page.md) | A blank page from an exporter resolved its pages. |
+| [1007](bug-1007-id-in-a-matching.md) | A series' label `id` in `on (...)` was taken for the server's id. |
+| [1008](bug-1008-promql-read-otherwise.md) | `Inf`, `NaN`, escapes and octal numbers were read otherwise than in PromQL. |
+| [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |

@@ -4,6 +4,7 @@ import io.leeway.protocol.datagram.Names;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A position in a query's text, and the tokens that can be read there. Skips white space and
@@ -11,6 +12,10 @@ import java.util.Map;
  */
 final class Cursor {
   private static final int LONGEST_NUMBER = 64;
+  private static final Pattern OCTAL = Pattern.compile("[-+]?0+[1-7][0-7]+");
+
+  /** After a backslash, each of these begins another character in PromQL. */
+  private static final String PROMQL_ESCAPES = "abfnrtvxuU01234567";
 
   private static final BigDecimal LONGEST_DURATION_MS =
       BigDecimal.valueOf(Long.MAX_VALUE / 1_000_000);
@@ -116,6 +121,9 @@ final class Cursor {
     if (Character.toLowerCase(charAt(end)) == 'e' && isDigit(skipSign(end + 1))) {
       end = skipDigits(skipSign(end + 1));
     }
+    if (OCTAL.matcher(text.substring(start, end)).matches() && !Character.isLetter(charAt(end))) {
+      throw expected(what + " without a leading zero, which makes it octal in PromQL");
+    }
     try {
       BigDecimal number = new BigDecimal(text.substring(start, end));
       if (end - start > LONGEST_NUMBER || Math.abs(number.scale()) > LONGEST_NUMBER) {
@@ -157,8 +165,8 @@ final class Cursor {
   }
 
   /**
-   * A backslash before anything but a quote or a backslash is kept, so "\d" works as written.
-   * Between backquotes, all are kept.
+   * A backslash before anything but a quote or a backslash is kept, so "\d" works as written. One
+   * that PromQL would read as another character is refused. Between backquotes, all are kept.
    */
   String string(String what) {
     int opening = column();
@@ -172,6 +180,11 @@ final class Cursor {
       if (next == quote) {
         position++;
         return value.toString();
+      }
+      if (quote != '`' && next == '\\' && PROMQL_ESCAPES.indexOf(charAt(position + 1)) >= 0) {
+        throw new QuerySyntaxException(
+            position + 1,
+            "this escape is not supported: write the character itself, or double the backslash");
       }
       boolean escapes = quote != '`' && next == '\\' && "\\\"'".indexOf(charAt(position + 1)) >= 0;
       value.append(escapes ? text.charAt(++position) : next);

@@ -81,6 +81,11 @@ final class Shapes {
   private static Stream<String> labelsNamedBy(Syntax part) {
     if (part instanceof Series series) {
       return series.selector().matchers().stream().map(Matcher::label);
+    } else if (part instanceof Infix infix) {
+      // Unless the schema says otherwise, "id" is taken for the server's wherever it stands.
+      Matching matching = infix.matching();
+      return Stream.concat(matching.on().labels().stream(), matching.copied().stream())
+          .filter(Schema.ID::equals);
     }
     return part instanceof Reduce reduce ? reduce.by().labels().stream() : Stream.empty();
   }

@@ -44,6 +44,8 @@ final class Splitter {
       throw syntax.refusal("a query must name a metric");
     } else if (syntax.toString().contains("__name__")) {
       throw syntax.refusal("__name__ is not a label here: write one query for each metric");
+    } else if (syntax.parts().anyMatch(Splitter::isNumberInPromql)) {
+      throw syntax.refusal("Inf and NaN are not supported: write a finite number");
     } else if (isAlertOnEachServer(syntax, schema)) {
       Terms terms = Terms.ofSeries(schema, List.of());
       return terms.expression(syntax, terms.addOffenders(syntax));
@@ -66,6 +68,11 @@ final class Splitter {
         && Shapes.isPerServer(syntax, schema)
         && (Shapes.hasUnaggregatedSeries(syntax)
             || !new Splitter(syntax, schema.asStored()).terms.areOfGauges());
+  }
+
+  private static boolean isNumberInPromql(Syntax part) {
+    return part instanceof Syntax.Series series
+        && (series.metric().equalsIgnoreCase("Inf") || series.metric().equalsIgnoreCase("NaN"));
   }
 
   private static Syntax unsorted(Syntax syntax) {

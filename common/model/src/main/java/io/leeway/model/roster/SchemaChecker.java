@@ -74,7 +74,8 @@ public final class SchemaChecker {
   /** Whether the expression's terms give what its text asks of this roster's servers. */
   public boolean isExact(Expression expression, Roster roster) {
     boolean takesGauges = expression.isOfGauges() || expression.schema().prefersGauges();
-    return objectionsTo(expression, takesGauges, roster).areNone()
+    return !mistakesId(expression, roster)
+        && objectionsTo(expression, takesGauges, roster).areNone()
         && (takesGauges || !mustTakeGauges(expression, roster));
   }
 
@@ -98,6 +99,13 @@ public final class SchemaChecker {
     } catch (QuerySyntaxException cannotBeAnswered) {
       return stored;
     }
+  }
+
+  private static boolean mistakesId(Expression expression, Roster roster) {
+    return !expression.isOfGauges()
+        && !expression.schema().seriesLabels().contains(Schema.ID)
+        && expression.labels().contains(Schema.ID)
+        && !Schemas.isIdOfServers(expression, roster);
   }
 
   private Schema schemaFor(Expression stored, Roster roster) {

@@ -144,6 +144,11 @@ class SplitterTest {
       quantile(0.5, sum by (disk) (m))            | use min, max or avg
       histogram_quantile(0.9, rate(m_bucket[1m])) | add up the buckets first
       sum by (a, b) (m) / sum by (a) (m)          | group_left
+      sum(m < Inf)                                | a finite number
+      sum(m != nan)                               | a finite number
+      sum(m) > 010                                | leading zero
+      sum(m{a="x\\ty"})                           | double the backslash
+      sum(m{a=~"x\\b"})                           | double the backslash
       sum(m) or 0                                 | write vector(0)
       sum(m) ^ 2                                  | or inside an aggregate
       sum(hour())                                 | must name a metric

@@ -1,10 +1,12 @@
 package io.leeway.model.roster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.QuerySyntaxException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -83,6 +85,30 @@ class SchemasTest {
     }
     assertThat(warningsOf(resolved("sum(load)", early)))
         .containsExactly("load is now a gauge, but is read as series; put the query again");
+  }
+
+  @Test
+  void anIdThatOnlyAMatchingNamesIsALabelOfSeriesToo() {
+    Expression ratio = resolved("used / on (instance, id) size");
+
+    assertThat(ratio.schema().seriesLabels()).containsExactly("id");
+    assertThat(ratio.by()).doesNotContain("id");
+    assertThatThrownBy(() -> resolved("count(wanted unless on (id) running)"))
+        .isInstanceOf(QuerySyntaxException.class);
+  }
+
+  @Test
+  void aStoredQueryThatTookSuchAnIdForTheServersIsCorrectedOrNotExact() {
+    SchemaChecker checker = new SchemaChecker(new RosterScanner(() -> {}));
+    Query ratio = Query.parseStored("used / on (instance, id) size within 1 series ()");
+    Query count = Query.parseStored("count(wanted unless on (id) running) within 1 series ()");
+
+    Expression corrected = checker.correct(ratio, ratio, roster).expression();
+
+    assertThat(corrected.schema().seriesLabels()).containsExactly("id");
+    assertThat(checker.isExact(corrected, roster)).isTrue();
+    assertThat(checker.isExact(checker.correct(count, count, roster).expression(), roster))
+        .isFalse();
   }
 
   @Test

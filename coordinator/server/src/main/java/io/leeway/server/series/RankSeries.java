@@ -68,7 +68,7 @@ enum RankSeries implements MetricFamily {
     Map<String, String> labels = new TreeMap<>(groupLabels);
     labels.putAll(ranked.labels());
     Map<String, String> track = Series.trackOf(answer.query(), labels);
-    if (ranked.labels().isEmpty()) {
+    if (labels.equals(groupLabels)) {
       String name = SOURCE_LABEL;
       while (track.containsKey(name)) {
         name = ExportedLabels.EXPORTED + name;

@@ -204,6 +204,15 @@ class HistoryTest {
         .contains("leeway_query_rank_hi{query=\"q\",source=\"(none)\"} 8.0\n");
   }
 
+  @Test
+  void aLeaderWithOnlyItsGroupsLabelsDoesNotTakeTheGroupsName() {
+    Map<String, String> group = Map.of("instance", "s1");
+    Ranked leader = new Ranked("s1", group, new Range(7, 8), null, 1, 1);
+
+    assertThat(RankSeries.entry(answer("q", 1, Status.BOUNDED), group, leader).track())
+        .isEqualTo(Map.of("query", "q", "instance", "s1", "source", "s1"));
+  }
+
   private static String scrapeOf(Ranked leader) {
     Result whole = answer("q", 1, Status.BOUNDED).result();
     Result ranking =
