@@ -4,6 +4,7 @@ journal/ has each bug under its number."""
 import os
 import time
 from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 
 from . import guests, oddities
@@ -102,6 +103,7 @@ class Inputs(ApplicationDrill):
                 self._reload()
         with self.truly(_values(_AFTER) | egress, is_due=True):
             time.sleep(4 * BEAT_S)
+        self._note_when_the_uplinks_counted()
         self._jump_over_zero()
 
     def _start(self):
@@ -139,6 +141,14 @@ class Inputs(ApplicationDrill):
     def _name_the_uplinks(self):
         """Bug 304. Until now their traffic may have been unknown, but not that of one alone."""
         self._add_to_config(UPLINKED, 'interfaces = ["up0", "up1"]')
+
+    def _note_when_the_uplinks_counted(self):
+        """Their rate's window began to fill when the daemon took up the changed config."""
+        lines = (self.cluster.folder / "logs" / f"{UPLINKED}.log").read_text().splitlines()
+        for stamp in (line.split()[0] for line in lines if "ConfigReloader: Reloaded" in line):
+            from_us = int(datetime.fromisoformat(stamp.replace("Z", "+00:00")).timestamp() * 1e6)
+            traffic = {"rate": oddities.EGRESS_MBPS, "burst_s": oddities.BURST_S}
+            self.journal.note("filling", id=_EGRESS, from_us=from_us, **traffic)
 
     def _reload(self):
         """Bug 312. One change is a comment, and one is another input."""

@@ -34,6 +34,8 @@ _NEGATIVE, _ZERO, _POSITIVE = f"{-(2**0.125)},-1.0", "0.0,0.0", f"1.0,{2**0.125}
 _OLD_TOTAL = 1e9
 _DATAGRAM, _HEADERS, _DATAGRAMS_A_SECOND = 1000, 42, 500
 EGRESS_MBPS = (_DATAGRAM + _HEADERS) * _DATAGRAMS_A_SECOND * 8 / 1e6
+_CLIENTS = 100
+BURST_S = _CLIENTS / _DATAGRAMS_A_SECOND
 ODD_SERIES = 20
 _NAMES_IN_SERIES = 36
 
@@ -198,6 +200,6 @@ class _Inputs:
     def send_traffic(self):
         """To a hundred clients, whom the kernel shares between the uplinks. None of it leaves."""
         with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            for _ in _ticks(100 / _DATAGRAMS_A_SECOND):
-                for client in range(1, 101):
+            for _ in _ticks(BURST_S):
+                for client in range(1, _CLIENTS + 1):
                     sender.sendto(bytes(_DATAGRAM), (f"198.51.100.{client}", 9))

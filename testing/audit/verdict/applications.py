@@ -10,6 +10,10 @@ from .truth import BEAT_US
 ROUNDING = 1e-6
 # What docs/agent.md allows a change of the config to widen.
 RELOAD_BEATS = 2
+# A polled input is sampled so long before an answer's timestamp.
+SAMPLE_LEAD_S = 0.1
+# From then on, one burst more or less is within the share that a truth's span allows.
+FILLED_S = 2
 
 
 def told(record, id, from_us, until_us):
@@ -30,12 +34,24 @@ def _truths(record, topic):
     return [truth for truth in record.truths if truth["id"].startswith(topic)]
 
 
+def _spans(record, truth, answer):
+    """A rate whose window has just begun is over the part that has passed. A part of any length
+    may hold one burst of traffic more or less than its share."""
+    for filling in (filling for filling in record.fillings if filling["id"] == truth["id"]):
+        passed_s = (answer["data"]["timestamp_us"] - filling["from_us"]) / 1e6
+        if 0 < passed_s < FILLED_S:
+            share = filling["burst_s"] / max(passed_s - SAMPLE_LEAD_S, ROUNDING)
+            return [(filling["rate"] * max(0, 1 - share), filling["rate"] * (1 + share))]
+    return truth["spans"]
+
+
 def holds(record, topic):
     """Every interval meets a true span. Where answers are due, each watcher gets a bounded one."""
     for truth in _truths(record, topic):
         answers = list(told(record, truth["id"], truth["from_us"], truth["at_us"]))
         for answer in (answer for answer in answers if "lo" in answer["data"]):
-            yield any(_meets(answer["data"], span) for span in truth["spans"]), (truth, answer)
+            spans = _spans(record, truth, answer)
+            yield any(_meets(answer["data"], span) for span in spans), (truth, answer)
         if truth["is_due"]:
             bounded = {a["actor"] for a in answers if a["data"]["status"] == "bounded"}
             for watcher in record.watchers():

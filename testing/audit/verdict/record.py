@@ -166,6 +166,7 @@ class GuestRecord(DaemonRecord):
         self.java_answers, self.java_ends = of["java answer"], of["java end"]
         self.odd_names, self.survivals = of["odd names"], of["survival"]
         self.timepieces, self.sessions = of["timepiece"], of["session"]
+        self.fillings = of["filling"]
         _unlist(self.calls, "servers-of:")
         # These follow the roster, which the guests change, and are no part of what was written.
         for call in (call for call in self.calls if call["path"].startswith("/v1/queries")):
