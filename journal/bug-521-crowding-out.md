@@ -2,7 +2,7 @@
 
 This bug is mended in part.
 
-**How it showed.** By reading: connections and their memory were limited only in all, a token's terms could overload a relay, planning a histogram was not metered, and labels could write escapes to an operator's terminal.
+**How it showed.** Found by the first reviews of security and of the admitted limits, by reading: connections and their memory were limited only in all, a token's terms could overload a relay, planning a histogram was not metered, and labels could write escapes to an operator's terminal.
 
 **Cause.** Each of these was charged to nobody, or taken on trust.
 
@@ -21,10 +21,19 @@ and each time the other's query must stay. So the coordinators would have to agr
 
 **A relay's budget.** One token's many terms of series took a relay's room for keys from another's newer term of the same size, since each term had an equal share. A plan now numbers the token that each subject is charged to (protocol version 6).
 The keys that a relay combines, and those that a digest lists, are divided among tokens first (`FairShare.byToken`). `RelayMemoryTest.aTokensQueriesLeaveRoomAtARelayForAnothers` failed before.
-It costs a byte for each subject in a plan. A subject that two tokens need is charged to the one that needed it first.
+It costs four bytes for each subject in a plan. A subject that two tokens need is charged to the one that needed it first.
 
-**What is left.** One server's keys can still stop the larger queries of the token that selects it (`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt`). A token can also fill a server's report,
-which drops its largest expressions whoever needs them (`RelayMemoryTest.aTokensQueriesLeaveRoomInAReportForAnothers`), and so a relay's room for reports. Orders would have to tell agents whose each expression is, and a relay would have to
-tell them how much room it has. That has not been tried.
+**A server's report.** A full report dropped its largest expressions, whoever needed them. An order now tells the agent the token of each expression (protocol version 6), and the report drops those of the token that takes most (`ReadingsEncoder`).
+The number is a hash of the token's name, so that it outlasts a failover. `RelayMemoryTest.aTokensQueriesLeaveRoomInAReportForAnothers` failed before. It costs four bytes for each expression in an order.
+An expression that a process of version 5 ordered is charged to no token until its agent restarts, and all such share one part.
+
+**A token's large queries.** `TimeShares` now also sets room aside for the oldest large queries with each set of selectors, up to an equal part of what the modest ones leave. A server can inflate only the sets that select it.
+`SlowQueriesTest.aServersKeysCostNoQueryThatDoesNotSelectIt` failed before. The cost is that a token's new query with another selector can displace the newest of its queries in a set that takes more than its part.
+
+**What is left.** A set that takes more than its part can still lose the excess to a server that it does not select (`SlowQueriesTest.aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare`). By the argument above that needs the catalog,
+since a coordinator that went by its own memory of who grew would suspend other queries than one that had restarted.
+
+A token can also still fill a relay's room for reports (`RelayMemoryTest.aTokensQueriesLeaveRoomForAnothersAmongARelaysReports`). A relay cannot keep part of a report, since all its expressions share one dictionary.
+It would have to tell every agent in the zone to send less, and later more again. Telling only those that it refuses leaves the room with the servers that came first. Neither has been tried.
 
 [SECURITY.md](../SECURITY.md#what-is-not-defended) lists other ways, which cost time, traffic or history and have no tests: the rate of requests and handshakes with no token, one long search, the shared history, and a zone that is made to resend.

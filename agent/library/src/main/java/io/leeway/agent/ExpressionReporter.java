@@ -9,6 +9,7 @@ import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.ReadingsEncoder;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class ExpressionReporter {
   /** By id. Empty for one that this build cannot read, which is then reported as unknown. */
   private final Map<Long, Optional<ServerExpression>> expressions = new LinkedHashMap<>();
 
+  /** By id, the number of the token that each is charged to. */
+  private final Map<Long, Integer> tokens = new HashMap<>();
+
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
 
   ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
@@ -33,9 +37,12 @@ final class ExpressionReporter {
 
   void obey(ExpressionOrder order) {
     order.dropped().forEach(expressions::remove);
-    for (EncodedExpression added : order.added()) {
+    order.dropped().forEach(tokens::remove);
+    for (ExpressionOrder.Addition added : order.added()) {
+      EncodedExpression expression = added.expression();
       if (expressions.size() < EncodedReadings.MAX_EXPRESSIONS) {
-        expressions.computeIfAbsent(added.id(), id -> decode(added));
+        expressions.computeIfAbsent(expression.id(), id -> decode(expression));
+        tokens.put(expression.id(), added.token());
       }
     }
     evaluateAll();
@@ -48,6 +55,7 @@ final class ExpressionReporter {
 
   void takeOver(ExpressionReporter predecessor) {
     expressions.putAll(predecessor.expressions);
+    tokens.putAll(predecessor.tokens);
     evaluateAll();
   }
 
@@ -75,7 +83,7 @@ final class ExpressionReporter {
     gauges.atInstant().evaluate(fromUs, untilUs);
     Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
     readers.forEach((id, reader) -> readings.put(id, reader.between(fromUs, untilUs)));
-    return encoder.encode(readings);
+    return encoder.encode(readings, tokens);
   }
 
   private static Optional<ServerExpression> decode(EncodedExpression encoded) {

@@ -85,7 +85,12 @@ public final class FakeRelay implements AutoCloseable {
   public void order(ServerExpression expression) throws IOException {
     EncodedExpression encoded = EncodedExpression.of(expression);
     Report first = await(report -> true);
-    reply(new ExpressionOrder(first.source(), first.incarnation(), List.of(), List.of(encoded)));
+    reply(
+        new ExpressionOrder(
+            first.source(),
+            first.incarnation(),
+            List.of(),
+            List.of(new ExpressionOrder.Addition(encoded, 0))));
   }
 
   /** Returns an expression's reading in the first report that is sent from now on. */

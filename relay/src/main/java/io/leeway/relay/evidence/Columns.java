@@ -30,6 +30,9 @@ public final class Columns {
   private final Map<Long, Integer> indexById = new HashMap<>();
   private final int[] columnBySubject;
 
+  /** By an expression's id, the token of the oldest subject that needs it. */
+  private final Map<Long, Integer> tokenById = new HashMap<>();
+
   /** By source, the columns that its agent is to evaluate. */
   private final BitSet[] orderedBySource;
 
@@ -53,6 +56,7 @@ public final class Columns {
       int index = indexOf(subject.question().expression(), earlier);
       columnBySubject[number] = index;
       Column column = columns.get(index);
+      tokenById.putIfAbsent(column.encoded().id(), layout.token(number));
       memberBytes +=
           (long) subject.sources().size()
               * (column.isEvaluatedByAgents() ? Integer.BYTES : BYTES_PER_MEMBER_OF_A_GAUGE);
@@ -84,6 +88,11 @@ public final class Columns {
     return column != null && orderedBySource[source].get(column);
   }
 
+  /** Returns the number of the token that an expression is charged to. */
+  public int tokenOf(long expression) {
+    return tokenById.getOrDefault(expression, 0);
+  }
+
   /** Returns about how much of the heap the members of the layout's subjects take. */
   public long memberBytes() {
     return memberBytes;
@@ -110,6 +119,7 @@ public final class Columns {
       for (int index : corrected.stream().toArray()) {
         EncodedExpression screen = columns.get(index).screen();
         if (screen != null && !seen.add(screen)) {
+          tokenById.putIfAbsent(screen.id(), tokenOf(columns.get(index).encoded().id()));
           order(source, indexOf(screen, earlier));
         }
       }

@@ -14,7 +14,8 @@ final class ExpressionOrders {
   /** Holds the longest expression, and leaves room in a datagram for the order's other fields. */
   private static final int BYTES_PER_ORDER = ServerExpressionCodec.MAX_BYTES + 200;
 
-  private static final int LENGTH_BYTES = 2;
+  /** An addition also has its length and its token. */
+  private static final int BYTES_BESIDE_AN_EXPRESSION = 2 + 5;
 
   private final String source;
   private final long incarnation;
@@ -40,7 +41,10 @@ final class ExpressionOrders {
     Set<Long> ids = new HashSet<>(held);
     for (EncodedExpression expression : plan.orderedOf(agent.position())) {
       if (!ids.contains(expression.id())) {
-        batch.withRoomFor(LENGTH_BYTES + expression.length()).added().add(expression);
+        batch
+            .withRoomFor(BYTES_BESIDE_AN_EXPRESSION + expression.length())
+            .added()
+            .add(new ExpressionOrder.Addition(expression, plan.tokenOf(expression.id())));
       }
     }
     return batch.orders;

@@ -28,7 +28,7 @@ public record Plan(
   /**
    * A subject, and a number that no other subject has.
    *
-   * @param token stands, in this session, for the token whose share of the relay it uses
+   * @param token stands for the token whose share of the relay and of reports it uses
    */
   public record Addition(int number, Subject subject, int token) {
     public Addition(int number, Subject subject) {

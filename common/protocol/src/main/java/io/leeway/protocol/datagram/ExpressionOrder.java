@@ -1,6 +1,7 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -12,16 +13,33 @@ import java.util.List;
  * @param dropped by their ids
  */
 public record ExpressionOrder(
-    String source, long incarnation, List<Long> dropped, List<EncodedExpression> added)
-    implements Datagram {
+    String source, long incarnation, List<Long> dropped, List<Addition> added) implements Datagram {
+  /**
+   * An expression to start on.
+   *
+   * @param token stands for the token whose share of the report it uses
+   */
+  public record Addition(EncodedExpression expression, int token) {
+    private void write(WireWriter out) {
+      expression.write(out);
+      if (out.version() >= Versions.V6) {
+        out.unsigned(token);
+      }
+    }
+
+    private static Addition read(WireReader in) {
+      return new Addition(EncodedExpression.read(in), in.version() >= Versions.V6 ? in.index() : 0);
+    }
+  }
+
   @Override
   public void write(WireWriter out) {
     out.text(source).fixed64(incarnation);
-    out.list(dropped, (id, to) -> to.fixed64(id)).list(added, EncodedExpression::write);
+    out.list(dropped, (id, to) -> to.fixed64(id)).list(added, Addition::write);
   }
 
   static ExpressionOrder read(WireReader in) {
     return new ExpressionOrder(
-        in.text(), in.fixed64(), in.list(WireReader::fixed64), in.list(EncodedExpression::read));
+        in.text(), in.fixed64(), in.list(WireReader::fixed64), in.list(Addition::read));
   }
 }

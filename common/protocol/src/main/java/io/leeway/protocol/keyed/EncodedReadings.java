@@ -17,7 +17,7 @@ public record EncodedReadings(
   /** The most expressions that an agent evaluates. */
   public static final int MAX_EXPRESSIONS = 256;
 
-  /** An agent that would need more gives its largest expressions as over the limit. */
+  /** An agent that would need more shares these among tokens, and drops the largest expressions. */
   public static final int MAX_BYTES = 20_000;
 
   /** The most bytes that an agent spends on names before it empties its dictionaries. */

@@ -41,8 +41,13 @@ public final class ReadingsEncoder {
     bytesOfNames = 0;
   }
 
-  /** Takes the readings by their expressions' ids. */
+  /** Takes the readings of one token's expressions. */
   public EncodedReadings encode(Map<Long, ExpressionReading> readings) {
+    return encode(readings, Map.of());
+  }
+
+  /** Takes the readings, and the numbers of the tokens that need them, by expressions' ids. */
+  public EncodedReadings encode(Map<Long, ExpressionReading> readings, Map<Long, Integer> tokens) {
     if (keys.size() > 2 * countValues(readings) + SPARE_KEYS
         || bytesOfNames > EncodedReadings.MAX_BYTES_OF_NAMES - EncodedReadings.MAX_BYTES) {
       startAgain();
@@ -52,35 +57,50 @@ public final class ReadingsEncoder {
         countValues(readings) > EncodedReadings.MAX_BYTES ? null : write(readings);
     if (encoded == null || encoded.size() > EncodedReadings.MAX_BYTES) {
       startAgain();
-      encoded = write(cutDown(readings));
+      encoded = write(cutDown(readings, inOrderOfClaim(readings, tokens)));
     }
     bytesOfNames += encoded.bytesOfNames();
     return encoded;
   }
 
-  /** Keeps as many of the smallest expressions as fit, which it finds by bisection. */
-  private static Map<Long, ExpressionReading> cutDown(Map<Long, ExpressionReading> readings) {
+  /**
+   * Orders expressions by the room that their token takes with them and its smaller ones. So a
+   * token loses its largest first, and none while another token takes more.
+   */
+  private static List<Long> inOrderOfClaim(
+      Map<Long, ExpressionReading> readings, Map<Long, Integer> tokens) {
     Map<Long, Integer> sizes = new HashMap<>();
     readings.forEach((id, reading) -> sizes.put(id, sizeOf(reading)));
     List<Long> smallestFirst =
         readings.keySet().stream().sorted(Comparator.comparing(sizes::get)).toList();
+    Map<Integer, Integer> byToken = new HashMap<>();
+    Map<Long, Integer> claims = new HashMap<>();
+    for (Long id : smallestFirst) {
+      claims.put(id, byToken.merge(tokens.getOrDefault(id, 0), sizes.get(id), Integer::sum));
+    }
+    return smallestFirst.stream().sorted(Comparator.comparing(claims::get)).toList();
+  }
+
+  /** Keeps as many of the first expressions as fit, which it finds by bisection. */
+  private static Map<Long, ExpressionReading> cutDown(
+      Map<Long, ExpressionReading> readings, List<Long> inOrder) {
     int fitting = 0;
-    int tooMany = smallestFirst.size() + 1;
+    int tooMany = inOrder.size() + 1;
     while (tooMany - fitting > 1) {
       int tried = (fitting + tooMany) / 2;
-      if (fitsAlone(keeping(tried, smallestFirst, readings))) {
+      if (fitsAlone(keeping(tried, inOrder, readings))) {
         fitting = tried;
       } else {
         tooMany = tried;
       }
     }
-    return keeping(fitting, smallestFirst, readings);
+    return keeping(fitting, inOrder, readings);
   }
 
   private static Map<Long, ExpressionReading> keeping(
-      int count, List<Long> smallestFirst, Map<Long, ExpressionReading> readings) {
+      int count, List<Long> inOrder, Map<Long, ExpressionReading> readings) {
     Map<Long, ExpressionReading> kept = new LinkedHashMap<>(readings);
-    smallestFirst.stream()
+    inOrder.stream()
         .skip(count)
         .forEach(id -> kept.put(id, ExpressionReading.unknown(Unknown.TOO_MANY_KEYS)));
     return kept;

@@ -73,7 +73,11 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 id,
                 signed,
                 signed.list().ofMaxSize(9),
-                name.map(SeriesSelector::of).map(EncodedExpression::of).list().ofMaxSize(9))
+                name.map(SeriesSelector::of)
+                    .map(EncodedExpression::of)
+                    .map(expression -> new ExpressionOrder.Addition(expression, 0))
+                    .list()
+                    .ofMaxSize(9))
             .as(ExpressionOrder::new),
         combine(
                 id,

@@ -1,6 +1,9 @@
 package io.leeway.coordinator.admission;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,8 +19,10 @@ import java.util.stream.Stream;
  * one does not fit: that one and all that are newer are suspended. So a query that is running never
  * gives way to a newer one, and the steps of the newer ones need not be known.
  *
- * <p>The exception is a modest query, for which its token's room is set aside first. Otherwise one
- * server that made the older queries costly would stop all the newer ones, whatever they select.
+ * <p>The exceptions have their token's room set aside first. They are the modest queries, and the
+ * oldest of each set of queries that select the same servers, up to an equal part of the room that
+ * is left. Otherwise one server that made the older queries costly would stop all the newer ones,
+ * whatever they select.
  */
 final class TimeShares {
   /** As with memory, a token may use half of what there is, and administrators all of it. */
@@ -40,7 +45,7 @@ final class TimeShares {
   private final Set<String> suspended = new HashSet<>();
   private long servedInAll;
 
-  /** Takes no query for modest. */
+  /** Sets no room aside. */
   TimeShares(long stepsPerQuery, long stepsPerToken) {
     this(0, stepsPerQuery, stepsPerToken);
   }
@@ -103,20 +108,22 @@ final class TimeShares {
     servedByOwner.clear();
     servedInAll = 0;
     Set<String> fullOwners = new HashSet<>();
+    List<Use> oldestFirst = uses.values().stream().sorted(OLDEST_FIRST).toList();
+    Set<String> sheltered = shelteredAmong(oldestFirst);
     Map<String, Long> setAside =
-        uses.values().stream()
-            .filter(use -> use.steps() <= modestSteps)
+        oldestFirst.stream()
+            .filter(use -> sheltered.contains(use.standing().id()))
             .collect(
                 Collectors.toMap(
                     use -> use.standing().owner(), Use::steps, Long::sum, HashMap::new));
-    for (Use use : uses.values().stream().sorted(OLDEST_FIRST).toList()) {
+    for (Use use : oldestFirst) {
       String owner = use.standing().owner();
-      boolean isModest = use.steps() <= modestSteps;
-      long forNewerModest = setAside.merge(owner, isModest ? -use.steps() : 0, Long::sum);
+      boolean isSheltered = sheltered.contains(use.standing().id());
+      long forNewerSheltered = setAside.merge(owner, isSheltered ? -use.steps() : 0, Long::sum);
       boolean fits =
-          isModest
+          isSheltered
               ? hasRoomFor(owner, use.steps())
-              : !fullOwners.contains(owner) && hasRoomFor(owner, use.steps() + forNewerModest);
+              : !fullOwners.contains(owner) && hasRoomFor(owner, use.steps() + forNewerSheltered);
       if (use.steps() > stepsPerQuery) {
         suspended.add(use.standing().id());
       } else if (!fits) {
@@ -147,6 +154,50 @@ final class TimeShares {
     return Stream.concat(before.stream(), after.stream())
         .filter(id -> before.contains(id) != after.contains(id))
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the ids of the queries for which room is set aside. */
+  private Set<String> shelteredAmong(List<Use> oldestFirst) {
+    Set<String> sheltered = new HashSet<>();
+    Map<String, Long> modestByOwner = new HashMap<>();
+    Map<String, Map<Set<Selector>, List<Use>>> largeByOwner = new HashMap<>();
+    for (Use use : modestSteps == 0 ? List.<Use>of() : oldestFirst) {
+      String owner = use.standing().owner();
+      if (use.steps() <= modestSteps) {
+        sheltered.add(use.standing().id());
+        modestByOwner.merge(owner, use.steps(), Long::sum);
+      } else if (use.steps() <= stepsPerQuery) {
+        largeByOwner
+            .computeIfAbsent(owner, first -> new HashMap<>())
+            .computeIfAbsent(selectorsOf(use), first -> new ArrayList<>())
+            .add(use);
+      }
+    }
+    largeByOwner.values().removeIf(sets -> sets.size() == 1);
+    largeByOwner.forEach(
+        (owner, sets) -> {
+          long part = (stepsPerToken - modestByOwner.getOrDefault(owner, 0L)) / sets.size();
+          sets.values().forEach(set -> sheltered.addAll(oldestWithin(part, set)));
+        });
+    return sheltered;
+  }
+
+  private static Set<Selector> selectorsOf(Use use) {
+    return use.standing().query().expression().terms().stream()
+        .map(Term::selector)
+        .collect(Collectors.toSet());
+  }
+
+  private static List<String> oldestWithin(long steps, List<Use> oldestFirst) {
+    List<String> ids = new ArrayList<>();
+    long taken = 0;
+    for (Use use : oldestFirst) {
+      taken += use.steps();
+      if (taken <= steps) {
+        ids.add(use.standing().id());
+      }
+    }
+    return ids;
   }
 
   private boolean fitsAsItIs(Use served) {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
@@ -13,6 +14,8 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.seal.Sha256;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -157,10 +160,15 @@ public final class ZonePlan {
       byNumber.set(number, planned);
       added.add(
           new Plan.Addition(
-              number, subject, tokens.computeIfAbsent(owner, first -> tokens.size())));
+              number, subject, tokens.computeIfAbsent(owner, ZonePlan::numberOfToken)));
       addedSinceUs = Math.min(addedSinceUs, term.sinceUs());
     }
     return planned;
+  }
+
+  /** Every session gives a token the same number, since agents keep it through a failover. */
+  private static int numberOfToken(String owner) {
+    return ByteBuffer.wrap(Sha256.of(owner.getBytes(UTF_8))).getInt() >>> 4;
   }
 
   /**

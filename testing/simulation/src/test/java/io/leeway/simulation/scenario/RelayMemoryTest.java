@@ -1,6 +1,7 @@
 package io.leeway.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
@@ -171,7 +172,6 @@ class RelayMemoryTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 521: a server's report is not shared out by token")
   void aTokensQueriesLeaveRoomInAReportForAnothers() {
     Map<String, Double> values =
         IntStream.range(0, 400).boxed().collect(Collectors.toMap(n -> "k" + n, n -> 1 + n / 7e3));
@@ -186,6 +186,24 @@ class RelayMemoryTest {
     fleet.runBeats(6);
 
     assertThat(fleet.answers("own", 4)).allSatisfy(answer -> assertBoundedAround(answer, 400));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 521: a relay's room for reports is not shared out by token")
+  void aTokensQueriesLeaveRoomForAnothersAmongARelaysReports() {
+    fleet.world.addRelay("a", OptionalLong.empty(), HEAP_BYTES).start();
+    for (int n = 0; n < SERVERS; n++) {
+      fleet.show(fleet.addServer("s" + n, "a"), "m", "k", valuesWithKeysOf(800));
+    }
+    fleet.put("own", "sum(m) within 1");
+    assumeThat(fleet.answers("own", 6).get(5).status()).isEqualTo(Status.BOUNDED);
+
+    Query large = Query.parse("max(sum by (k) (m)) within 1");
+    fleet.submit(new Command.PutQuery("large", large, "greedy"));
+    fleet.runBeats(6);
+
+    assertThat(fleet.answers("own", 4))
+        .allSatisfy(answer -> assertBoundedAround(answer, SERVERS * KEYS));
   }
 
   private List<SourceHost> fillTwoThirds() {

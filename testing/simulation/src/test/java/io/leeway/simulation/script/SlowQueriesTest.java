@@ -1,6 +1,7 @@
 package io.leeway.simulation.script;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.sun.management.ThreadMXBean;
 import io.leeway.catalog.state.Command;
@@ -144,7 +145,6 @@ class SlowQueriesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 521: one server's keys use up the time of the token that selects it")
   void aServersKeysCostNoQueryThatDoesNotSelectIt() {
     setKeys(500);
     cluster.setPage(
@@ -158,6 +158,26 @@ class SlowQueriesTest {
     cluster.runBeats(5);
 
     assertThat(states("ofB")).containsOnly(BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 521: queries with over an equal part of their token's time can lose it")
+  void aServersKeysCostNoQueryOfOthersThatTakeMostOfTheShare() {
+    setKeys(1);
+    cluster.setPage(
+        "b", IntStream.range(0, 500).mapToObj(n -> new Page.Line("n", "k", "b-" + n, 1)).toList());
+    cluster.enrol("b", Map.of("site", "y"));
+    Query ofA = Query.parse("sum by (k) (m{site='x'}) > 0");
+    Query ofB = Query.parse("sum by (k) (n{site='y'}) > 0");
+    IntStream.range(100, 190)
+        .forEach(n -> cluster.submit(new Command.PutQuery("q" + n, n < 140 ? ofA : ofB, "team")));
+    cluster.runBeats(5);
+    assumeThat(states("q189")).containsOnly(BOUNDED);
+
+    setKeys(500);
+    cluster.runBeats(5);
+
+    assertThat(states("q189")).containsOnly(BOUNDED);
   }
 
   @Test
