@@ -343,3 +343,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1007](bug-1007-id-in-a-matching.md) | A series' label `id` in `on (...)` was taken for the server's id. |
 | [1008](bug-1008-promql-read-otherwise.md) | `Inf`, `NaN`, escapes and octal numbers were read otherwise than in PromQL. |
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
+| [1040](bug-1040-expressions-hold-up-reports.md) | One token's new expressions held up a server's report. |

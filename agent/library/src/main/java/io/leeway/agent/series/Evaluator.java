@@ -76,7 +76,7 @@ final class Evaluator {
         () -> {
           graph.remove(feed);
           feed.onClose();
-          evaluate(leaf -> leaf.onFailure(feed));
+          evaluate(feed, leaf -> leaf.onFailure(feed));
         });
   }
 
@@ -87,7 +87,7 @@ final class Evaluator {
             if (feed.onRead(scrape, context.isWhole(), clock.monotonicUs()) && !feed.isOfGauges()) {
               onNewMetrics.run();
             }
-            evaluate(leaf -> leaf.take(feed, scrape, context));
+            evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
         });
   }
@@ -109,7 +109,7 @@ final class Evaluator {
     change(
         () -> {
           feed.onFailure();
-          evaluate(leaf -> leaf.onFailure(feed));
+          evaluate(feed, leaf -> leaf.onFailure(feed));
         });
   }
 
@@ -133,8 +133,9 @@ final class Evaluator {
   /**
    * Tells each leaf of a change to a feed, and recomputes what depends on those that it affects.
    */
-  private void evaluate(Consumer<SelectorNode> change) {
+  private void evaluate(Feed feed, Consumer<SelectorNode> change) {
     adoptRequest();
+    budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
     for (Root root : roots.values()) {
       root.resumeIfDue(graph, nowUs);

@@ -7,6 +7,9 @@ package io.leeway.agent.series;
  * <p>Steps accrue at a steady rate, up to a limit. Each expression in turn may spend half of those
  * that are left. Half of the limit is reserved for expressions that have had a value, so no stream
  * of new ones can starve them.
+ *
+ * <p>A report waits for an evaluation of gauges. In one of those, the new expressions also share a
+ * far smaller allowance in the same way, since finding their series is what can take long.
  */
 final class WorkBudget {
   /** Ends the evaluation of an expression that has spent its share. */
@@ -23,13 +26,31 @@ final class WorkBudget {
 
   private static final long MOST_STEPS = 20_000_000;
 
+  /** The allowance is what accrues in this part of a second, and is repaid as much more slowly. */
+  private static final int ALLOWANCE_PARTS = 5;
+
+  private static final long ALLOWANCE = 1_000_000 * STEPS_PER_US / ALLOWANCE_PARTS;
+
+  /** A new expression may take so many steps even if the allowance is spent. Most need far less. */
+  private static final long FEW_STEPS = 2_000;
+
   private long steps = MOST_STEPS;
   private long accruedAtUs;
   private long share;
   private long spent;
+  private boolean delaysReport;
+  private long allowance;
+  private boolean drawsOnAllowance;
 
   WorkBudget(long nowUs) {
     this.accruedAtUs = nowUs;
+  }
+
+  /** Starts a round in which each expression has a turn. */
+  void beginEvaluation(boolean isOfGauges) {
+    delaysReport = isOfGauges;
+    allowance = ALLOWANCE;
+    drawsOnAllowance = false;
   }
 
   /** Gives the next expression its share. */
@@ -37,6 +58,11 @@ final class WorkBudget {
     steps = Math.min(MOST_STEPS, Math.max(0, steps - spent) + (nowUs - accruedAtUs) * STEPS_PER_US);
     accruedAtUs = nowUs;
     share = Math.max(0, mayUseReserve ? steps : steps - MOST_STEPS / 2) / 2;
+    allowance -= drawsOnAllowance ? spent : 0;
+    drawsOnAllowance = delaysReport && !mayUseReserve;
+    if (drawsOnAllowance) {
+      share = Math.min(share, Math.max(FEW_STEPS, allowance / 2));
+    }
     spent = 0;
   }
 
@@ -52,6 +78,6 @@ final class WorkBudget {
 
   /** Returns how long an equal part of the rate takes to repay what this turn has spent. */
   long repaymentUs(int parts) {
-    return spent * parts / STEPS_PER_US;
+    return spent * parts * (drawsOnAllowance ? ALLOWANCE_PARTS : 1) / STEPS_PER_US;
   }
 }

@@ -35,6 +35,9 @@ public final class Regex {
 
   private record Attempt(int step, int position, int[] saved) {}
 
+  /** A meter is told as the steps are taken, so that it can end a long match by throwing. */
+  private static final int STEPS_PER_READING = 600;
+
   private final List<Instruction> program;
   private final int groups;
 
@@ -57,26 +60,30 @@ public final class Regex {
     return groups(text, steps -> {});
   }
 
-  /** Matches the text, and tells the meter how many steps that took. */
+  /** Matches the text, and tells the meter of all the steps that it takes. */
   public @Nullable List<String> groups(String text, IntConsumer meter) {
     int[] unset = new int[2 * groups];
     BitSet tried = new BitSet();
     Deque<Attempt> attempts = new ArrayDeque<>();
     attempts.push(new Attempt(0, 0, unset));
+    int steps = 0;
     while (!attempts.isEmpty()) {
       Attempt attempt = attempts.pop();
       int state = attempt.position() * (program.size() + 1) + attempt.step();
       if (attempt.step() == program.size()) {
         if (attempt.position() == text.length()) {
-          meter.accept(tried.cardinality());
+          meter.accept(steps % STEPS_PER_READING);
           return captured(text, attempt.saved());
         }
       } else if (!tried.get(state)) {
         tried.set(state);
         advance(attempt, text, attempts);
+        if (++steps % STEPS_PER_READING == 0) {
+          meter.accept(STEPS_PER_READING);
+        }
       }
     }
-    meter.accept(tried.cardinality());
+    meter.accept(steps % STEPS_PER_READING);
     return null;
   }
 
