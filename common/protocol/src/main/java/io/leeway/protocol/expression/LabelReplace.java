@@ -4,9 +4,6 @@ import static io.leeway.protocol.expression.Texts.quoted;
 import static io.leeway.protocol.expression.Texts.require;
 
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Where the label {@code source} matches the pattern, sets the label {@code target} to the
@@ -15,9 +12,6 @@ import java.util.regex.Pattern;
 public record LabelReplace(
     ServerExpression operand, String target, String replacement, String source, String pattern)
     implements ServerExpression {
-
-  /** As in Go: {@code $1}, <code>${1}</code> or {@code $$}. A group that is not there is empty. */
-  private static final Pattern REFERENCE = Pattern.compile("\\$(?:\\{(\\w+)}|(\\w+)|\\$)");
 
   public LabelReplace {
     require(!operand.isScalar(), "label_replace needs series, not a number");
@@ -31,20 +25,49 @@ public record LabelReplace(
     Regex.compile(pattern);
   }
 
-  /** The replacement, with its references filled in from what {@link Regex#groups} gave. */
+  /**
+   * Returns the replacement, with its references filled in from what {@link Regex#groups} gave. As
+   * in Go, they are {@code $1}, <code>${1}</code> or {@code $$}, and a group that is not there is
+   * empty. Callers charge a step for a character, and the JDK's matcher would take many.
+   */
   public static String expand(String replacement, List<String> groups) {
-    return REFERENCE
-        .matcher(replacement)
-        .replaceAll(reference -> Matcher.quoteReplacement(lookUp(reference, groups)));
+    StringBuilder expanded = new StringBuilder();
+    int copied = 0;
+    for (int at = replacement.indexOf('$'); at >= 0; at = replacement.indexOf('$', copied)) {
+      expanded.append(replacement, copied, at);
+      boolean hasBraces = replacement.startsWith("{", at + 1);
+      int start = at + (hasBraces ? 2 : 1);
+      int end = endOfName(replacement, start);
+      if (end > start && (!hasBraces || replacement.startsWith("}", end))) {
+        expanded.append(lookUp(replacement.substring(start, end), groups));
+        copied = end + (hasBraces ? 1 : 0);
+      } else {
+        expanded.append('$');
+        copied = at + (replacement.startsWith("$$", at) ? 2 : 1);
+      }
+    }
+    return expanded.append(replacement, copied, replacement.length()).toString();
   }
 
-  private static String lookUp(MatchResult reference, List<String> groups) {
-    String name = reference.group(1) != null ? reference.group(1) : reference.group(2);
-    if (name == null) {
-      return "$";
+  private static int endOfName(String text, int start) {
+    int end = start;
+    while (end < text.length() && isOfName(text.charAt(end))) {
+      end++;
     }
-    boolean exists = name.matches("\\d\\d?") && Integer.parseInt(name) < groups.size();
-    return exists ? groups.get(Integer.parseInt(name)) : "";
+    return end;
+  }
+
+  private static boolean isOfName(char character) {
+    return character == '_' || (character < 0x80 && Character.isLetterOrDigit(character));
+  }
+
+  private static String lookUp(String name, List<String> groups) {
+    boolean isNumber =
+        name.length() <= 2
+            && Character.isDigit(name.charAt(0))
+            && Character.isDigit(name.charAt(name.length() - 1));
+    int group = isNumber ? Integer.parseInt(name) : groups.size();
+    return group < groups.size() ? groups.get(group) : "";
   }
 
   @Override
