@@ -143,7 +143,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [audit-series-and-attacks](audit-series-and-attacks.md) | The audit of series, alerts, restarts and hostile credentials, with its findings. |
 | [audit-daemons](audit-daemons.md) | The audit of real daemons on messy inputs, of how pages end, and of one credential against the rest. |
 | [audit-late-withdrawals](audit-late-withdrawals.md) | Why the Python client once withdrew answers late in the audit. |
-| [The audit refused a true rate](audit-first-rate.md) | The first rate of bursty traffic may be a burst off. |
+| [audit-first-rate](audit-first-rate.md) | Why the audit once refused a true rate of bursty traffic. |
 | [changed-checks](changed-checks.md) | The reviews of the checks that changed while the bugs were mended, and those that were not as strict. |
 | [clock-steps-on-a-test-host](clock-steps-on-a-test-host.md) | Why a run of CI failed on a machine that had been restored from a snapshot. |
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |

@@ -10,4 +10,6 @@ Only new expressions are limited, because patterns are matched only when series 
 
 **Test.** `ReportingThreadTest`. Before the fix one evaluation took 9.7 million steps, and a cheap expression behind the burst was suspended. Now an evaluation takes 25 to 130 ms in that test.
 
-**Cost.** An expression that needs over half a million steps to match a gauge's labels is never evaluated, and is `over_limit`. One that needs over 2,000 may wait behind a hostile burst: 43 s behind 128 expressions that never fit, against under 20 s before.
+**Attack.** The first fix suspended an honest `label_replace` of 5,000 series for four minutes if a sample of the gauges was the first to meet it. An expression that only this allowance cut short is now resumed by the next scrape of any input.
+
+**Cost.** An expression that needs over half a million steps to match the labels of a gauge, or of series that are joined to one, may never be evaluated, and is `over_limit`. One that needs over 2,000 may wait behind a hostile burst: 43 s behind 128 expressions that never fit, against under 20 s before.

@@ -20,8 +20,9 @@ class Watch:
     """Yields each change of a query's current answer, and estimates, notices and deletions.
 
     An answer stands until the next one for the same query, which is an unavailable one if nothing
-    newer comes before it expires. A slow consumer skips to the newest answers and estimates, and
-    beyond 10,000 waiting notices it loses the oldest. Use it in a `with` block, or call `close`.
+    newer comes before it expires. What replaces an expired answer comes before all else. A slow
+    consumer skips to the newest answers and estimates, and beyond 10,000 waiting notices it loses
+    the oldest. Use it in a `with` block, or call `close`.
 
     It raises `Denied` once its token is refused, and then none of its answers stands any longer.
     """
@@ -34,6 +35,8 @@ class Watch:
         self._recent: deque[Json] = deque(maxlen=_NOTICES_REMEMBERED)  # A move repeats some.
         self._estimates: dict[tuple[str, frozenset[tuple[str, str]]], Estimate] = {}
         self._due: dict[str, bool] = {}  # Queries to look at, in turn, and whether each exists.
+        self._expired: deque[str] = deque()  # Due queries that are looked at before their turn.
+        self._hastened: set[str] = set()  # Each may be so once a turn, so that no query starves.
         self._shown: dict[str, Held] = {}
         self._next_expiry_s = math.inf
         self._failure: Exception | None = None
@@ -52,8 +55,11 @@ class Watch:
         with self._changed:
             while not self._closed.is_set():
                 self._find_expired()
-                if self._due:
-                    if change := self._show(next(iter(self._due))):
+                if self._expired:
+                    if change := self._show(self._expired.popleft()):
+                        return change
+                elif self._due:
+                    if change := self._take_turn(next(iter(self._due))):
                         return change
                 elif self._notices:
                     notice = self._notices.popleft()
@@ -113,13 +119,24 @@ class Watch:
         for query, held in self._shown.items():
             if held.good_until_s <= now_s:
                 self._due.setdefault(query, True)
+                if query not in self._hastened:
+                    self._hastened.add(query)
+                    self._expired.append(query)
             else:
                 self._next_expiry_s = min(self._next_expiry_s, held.good_until_s)
+
+    def _take_turn(self, query: str) -> Answer | Deleted | None:
+        change = self._show(query)
+        self._due.pop(query, None)
+        self._hastened.discard(query)
+        return change
 
     def _show(self, query: str) -> Answer | Deleted | None:
         """Expiry is judged here, on the way out, so time spent waiting for the consumer counts."""
         before = self._shown.pop(query, None)
-        if not self._due.pop(query):
+        if not self._due[query]:
+            del self._due[query]
+            self._hastened.discard(query)
             return Deleted(query)
         now = self._shown[query] = self._latest.current(query)
         self._next_expiry_s = min(self._next_expiry_s, now.good_until_s)

@@ -138,7 +138,7 @@ final class Evaluator {
     budget.beginEvaluation(feed.isOfGauges());
     long nowUs = clock.monotonicUs();
     for (Root root : roots.values()) {
-      root.resumeIfDue(graph, nowUs);
+      root.resumeIfDue(graph, nowUs, feed.isOfGauges());
       budget.beginTurn(root.hasHadAValue(), nowUs);
       try {
         for (Node node : root.nodes()) {
@@ -148,7 +148,7 @@ final class Evaluator {
       } catch (WorkBudget.Overrun e) {
         // At half an equal share each, suspended expressions cannot keep the budget empty.
         long waitUs = budget.repaymentUs(2 * EncodedReadings.MAX_EXPRESSIONS);
-        suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs);
+        suspend(root, Unknown.TOO_MUCH_WORK, nowUs + waitUs, budget.isCutToAllowance());
       }
     }
     graph.nodes().forEach(Node::endEvaluation);
@@ -181,13 +181,13 @@ final class Evaluator {
               .filter(root -> Node.cellsOf(root.nodes()) > SeriesLimits.CELLS / roots.size())
               .reduce((older, newer) -> newer)
               .orElseThrow();
-      suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US);
+      suspend(newest, Unknown.TOO_MANY_SERIES, nowUs + RETRY_US, false);
       cells = Node.cellsOf(graph.nodes());
     }
   }
 
-  private void suspend(Root root, Unknown reason, long untilUs) {
-    root.suspend(reason, untilUs);
+  private void suspend(Root root, Unknown reason, long untilUs, boolean orUntilInput) {
+    root.suspend(reason, untilUs, orUntilInput);
     graph.keepOnly(roots.values());
   }
 

@@ -29,6 +29,9 @@ final class Root {
 
   private long suspendedUntilUs;
 
+  /** Whether an evaluation that no report waits for may resume it before then. */
+  private boolean awaitsInput;
+
   /** The series that were present in the last result, and their keys. */
   private Labels[] present = Node.NO_SERIES;
 
@@ -56,18 +59,19 @@ final class Root {
     return hasHadAValue;
   }
 
-  void suspend(Unknown reason, long untilUs) {
+  void suspend(Unknown reason, long untilUs, boolean orUntilInput) {
     nodes = List.of();
     present = Node.NO_SERIES;
     keys = NO_KEYS;
     logged = false;
     hasHadAValue = false;
     suspendedUntilUs = untilUs;
+    awaitsInput = orUntilInput;
     log.addUnknown(reason);
   }
 
-  void resumeIfDue(Graph graph, long nowUs) {
-    if (isSuspended() && nowUs >= suspendedUntilUs) {
+  void resumeIfDue(Graph graph, long nowUs, boolean isOfGauges) {
+    if (isSuspended() && (nowUs >= suspendedUntilUs || (awaitsInput && !isOfGauges))) {
       nodes = graph.nodesOf(expression);
     }
   }

@@ -41,6 +41,7 @@ final class WorkBudget {
   private boolean delaysReport;
   private long allowance;
   private boolean drawsOnAllowance;
+  private boolean isCutToAllowance;
 
   WorkBudget(long nowUs) {
     this.accruedAtUs = nowUs;
@@ -60,9 +61,9 @@ final class WorkBudget {
     share = Math.max(0, mayUseReserve ? steps : steps - MOST_STEPS / 2) / 2;
     allowance -= drawsOnAllowance ? spent : 0;
     drawsOnAllowance = delaysReport && !mayUseReserve;
-    if (drawsOnAllowance) {
-      share = Math.min(share, Math.max(FEW_STEPS, allowance / 2));
-    }
+    long allowed = Math.max(FEW_STEPS, allowance / 2);
+    isCutToAllowance = drawsOnAllowance && allowed < share;
+    share = isCutToAllowance ? allowed : share;
     spent = 0;
   }
 
@@ -76,8 +77,13 @@ final class WorkBudget {
     }
   }
 
+  /** Whether this turn has fewer steps than it would have if no report waited for it. */
+  boolean isCutToAllowance() {
+    return isCutToAllowance;
+  }
+
   /** Returns how long an equal part of the rate takes to repay what this turn has spent. */
   long repaymentUs(int parts) {
-    return spent * parts * (drawsOnAllowance ? ALLOWANCE_PARTS : 1) / STEPS_PER_US;
+    return spent * parts * (isCutToAllowance ? ALLOWANCE_PARTS : 1) / STEPS_PER_US;
   }
 }

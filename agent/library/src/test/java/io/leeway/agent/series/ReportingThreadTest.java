@@ -72,6 +72,26 @@ class ReportingThreadTest extends StoreFixture {
     assertThat(read(modest)).isEqualTo("1.0");
   }
 
+  @Test
+  void aLargeExpressionOfSeriesThatASampleCutsShortHasAValueAtTheNextScrape() {
+    feed = store.addFeed(EXPORTER);
+    String[] page =
+        IntStream.range(0, 5_000)
+            .mapToObj(n -> "y k " + "a".repeat(40) + n + " 1")
+            .toArray(String[]::new);
+    ServerExpression large = sum(new LabelReplace(Y, "j", "$1", "k", "(.*)a.*"));
+    want(sum(Y));
+    sampleGauges();
+    scrape(page);
+    want(sum(Y), large);
+
+    sampleGauges();
+    assertThat(read(large)).isEqualTo("TOO_MUCH_WORK");
+    scrape(page);
+
+    assertThat(read(large)).isEqualTo("5000.0");
+  }
+
   /** Returns expressions that each match a long label once. */
   private static List<ServerExpression> matches(int count, String pattern) {
     ServerExpression labelled = new LabelReplace(X, "k", LONG_LABEL, "k", "");
