@@ -1,9 +1,21 @@
-# Bug 976: a Python watch that is short of a processor withdraws answers late
+# Bug 976: a Python watch withdraws answers late
 
-**How it showed.** In the audit's storm of seed 9205, at 5e2392cb, 43 bounded answers of 27,696 stood for up to 217 ms after they had expired, where the audit allows 100 ms. The attacks of seed 9204 had 112 late answers, by up to 317 ms.
+This bug is mended in part.
+
+**How it showed.** Found by the audit, with real processes. In its storm of seed 9205, at 5e2392cb, 43 bounded answers of 27,696 stood for up to 217 ms after they had expired, where the audit allows 100 ms. The attacks of seed 9204 had 112 late answers, by up to 317 ms.
 Each cluster had four cores for all its processes. Earlier runs failed alike, from seed 44 on.
 
-**The likely cause** is a wait for a processor, as [the trace of seed 9101](audit-late-withdrawals.md) found. In seed 9205 the client handed over 123 events in 4 ms, and then nothing for over 0.1 s, and a plain watcher had gaps of 86 ms.
-`Watch` also takes queries in turn, so a withdrawal waits behind other queries' fresh answers. No answer was handed over after it had expired.
+**One cause** was that `Watch` took queries strictly in turn. A withdrawal waited behind every other query's fresh answer, which takes seconds if the consumer is slow. The Java client withdraws first.
 
-**Open.** No fix has been tried, and there is no test, since no deterministic case is known. To put withdrawals first would shorten the delay, but no client can act while it does not run.
+**Fix.** What replaces an expired answer now comes before all else. A query can pass the others only once between its own turns, so a consumer that cannot keep up still hears of every query.
+
+**Test.** Three cases in `test_withdrawal.py` failed before. **Cost.** None.
+
+**The other cause** is a wait for a processor, as [the trace of seed 9101](audit-late-withdrawals.md) found. In seed 9205 the client handed over 123 events in 4 ms, nearly all of them withdrawals, and then nothing for 0.14 s.
+In seed 9204 it did not run for 0.35 s before the expiry either, while fresh answers waited in its socket. No answer was handed over after it had expired.
+
+## Why the rest cannot be mended
+
+A process that does not run can hand over nothing, and cannot know beforehand that it will not run. So up to the stall, a history in which it stalls across an expiry is the same as one in which the next answer comes just in time.
+To withdraw early by some margin only moves the limit by that margin. And there is little to spend: the next answer may come 0.65 s before the expiry, of which doubt about the coordinator's clock may take 0.4 s, and a failover needs the rest.
+`test_a_process_that_does_not_run_for_a_while_withdraws_in_time` shows it.
