@@ -327,7 +327,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link is a member of queries of gauges that it lacks. *Open.*. |
 | [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.* |
-| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where agents share the coordinators' cores. *Open.*. |
+| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
 | [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |

@@ -15,3 +15,6 @@ and so are the slacks of the rules. A member can stay silent under a max only if
 But that was because nothing was sent between beats: the 3,601 notices became none, and there were no estimates. That breaks other promises, so it was not kept. Probes would also still have named other zones' leaders.
 
 **What is left to try.** Size each zone's targets and rules from its own values alone, as if it were the whole query. Nothing shows that this must pass 10% of streaming, though noisy workloads are at that limit already.
+
+**The budget does not rule a fix out.** The attempt above shows that a zone which is told nothing can still send enough for every answer, at 2.1% of streaming. A zone's own max is never above the query's, so rules that were sized from it would give every notice that is due, and more.
+What stands in the way is the work: targets, slacks, probes and the windows of histograms all carry other zones' values, and to change only the targets would pass the test and leave the leak.

@@ -10,3 +10,6 @@ differences between buckets. `HistogramEdgesTest.theGreatestObservationIsBounded
 
 **The attack.** A review read both fixes and found nothing. It tried to mend the quantile 1 by having each agent compare a bucket with its total, which would give whole numbers. That fails too,
 since an agent's own rates are intervals, and two equal intervals do not prove equal values. A window would have to subtract the counters before it takes their rates.
+
+**What a fix needs.** A second review found that three things must change together. A window needs a rise that is not divided by its time, which is a new function of agents. Each agent must send its buckets' differences from their total,
+since a report with over 100 values rounds any that is not whole. And the coordinators must split such a query into other terms, which those of version 5 would not plan, so it needs a gate in the catalog. It can be done, and has not been, since the answers are true.

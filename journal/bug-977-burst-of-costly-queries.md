@@ -1,9 +1,18 @@
-# Bug 977: a burst of costly queries widens others' answers where agents share the coordinators' cores
+# Bug 977: a burst of costly queries widens others' answers where many agents share a few cores
 
-**How it showed.** In the audit's daemons of seed 9201, one token sent about 80 nests of `label_replace`. At the next beat up to 266 of 300 healthy servers were `source_silent`, in 39 of the other clients' queries. The answers were true, and the next beat was whole.
+This bug is mended in part.
+
+**How it showed.** Found by the audit, with real processes. In the audit's daemons of seed 9201, one token sent about 80 nests of `label_replace`. At the next beat up to 266 of 300 healthy servers were `source_silent`, in 39 of the other clients' queries. The answers were true, and the next beat was whole.
 The attacks showed the same for two beats after their hostile queries, in seeds 9200, 9204 and 9210.
 
-**The likely cause.** The whole cluster had four cores. The processes that hold the 300 agents set no value for up to 0.7 s then, so their reports missed the deadline.
+**The cause.** The whole cluster had four cores. The processes that hold the 300 agents set no value for up to 0.7 s then, so their reports missed the deadline.
 It is older than the recent fixes: the same drill at bbc28c73, on four cores, had a gap of 0.8 s and one such beat (seed 9211). At 5e2392cb, one run on four cores had such a beat too, and one on eight had none, with gaps of at most 0.13 s (seeds 9215 and 9216).
 
-**Open.** No fix has been tried, and there is no test, since the simulation does not share processors. Nobody has measured which processes take the time.
+Sampling each thread's time on three cores showed that the coordinators are not to blame. For the three seconds in which servers were silent, the agents took three seconds of processor, or 10 ms each, and the coordinators no more than they did afterwards, when none was.
+The nests are expressions that every agent evaluates once, at the same beat. On a server of its own, 10 ms does no harm.
+
+**Fix.** A quarter of the agents' time went on filling in replacements, for which `LabelReplace` used the JDK's patterns, at many times the steps that it was charged. It now takes one pass (`LabelReplaceTest` holds it to the old grammar).
+A costlier burst could silence a server that had a core of its own. That is [bug 1040](bug-1040-expressions-hold-up-reports.md), and is mended.
+
+**What is left.** Each agent may still spend a million steps on new expressions before a report, and 300 of them cannot do that on four cores in time (`ReportingThreadTest.threeHundredAgentsOnFourCoresMeetABurstWithinAReportsDeadline`).
+An agent cannot know how many others share its cores. An allowance that fitted 75 to a core would be under 200,000 steps, which is less than the 2,000 each that 128 cheap expressions are sure of, so honest queries would start later everywhere. That has not been tried.

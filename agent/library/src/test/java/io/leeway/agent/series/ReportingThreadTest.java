@@ -11,14 +11,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gauges are evaluated by the thread that reports, so new expressions may not hold it for long. */
 class ReportingThreadTest extends StoreFixture {
   private static final String LONG_LABEL = "a".repeat(400);
   private static final String COSTLY_PATTERN = "(?:.*){150}z";
 
-  /** At some tens of nanoseconds each, these take a tenth of the time that a report has. */
-  private static final long MOST_STEPS = 1_500_000;
+  /** At some tens of nanoseconds each, a core takes so many in the time that a report has. */
+  private static final long STEPS_BEFORE_THE_DEADLINE = 15_000_000;
+
+  private static final long MOST_STEPS = STEPS_BEFORE_THE_DEADLINE / 10;
 
   private final Feed gauges = store.addFeedOfGauges(EXPORTER);
 
@@ -43,6 +46,21 @@ class ReportingThreadTest extends StoreFixture {
     }
 
     assertThat(known).isEqualTo(costly.size());
+  }
+
+  @Test
+  @ExpectedToFail("Bug 977: agents that share cores each spend a whole allowance at the same beat")
+  void threeHundredAgentsOnFourCoresMeetABurstWithinAReportsDeadline() {
+    String pattern = "(?:.*){10}z";
+    List<ServerExpression> burst = matches(80, pattern);
+    store.setExpressions(burst);
+    AtomicLong stepsOfOne = new AtomicLong();
+    Regex.compile(pattern).groups(LONG_LABEL, stepsOfOne::addAndGet);
+
+    sampleGauges();
+
+    long known = burst.stream().map(this::read).filter("1.0"::equals).count();
+    assertThat(300 * known * stepsOfOne.get()).isLessThan(4 * STEPS_BEFORE_THE_DEADLINE);
   }
 
   @Test
