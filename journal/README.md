@@ -344,3 +344,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1008](bug-1008-promql-read-otherwise.md) | `Inf`, `NaN`, escapes and octal numbers were read otherwise than in PromQL. |
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
 | [1040](bug-1040-expressions-hold-up-reports.md) | One token's new expressions held up a server's report. |
+| [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. |
+| [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
+| [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
+| [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. |
+| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |

@@ -9,6 +9,7 @@ import io.leeway.agent.SamplingScheduler;
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.time.Clock;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Tags;
@@ -65,6 +66,11 @@ public final class LeewayMeterRegistry extends SimpleMeterRegistry {
     sampler.interrupt();
     agent.close();
     super.close();
+  }
+
+  @Override
+  protected Counter newCounter(Meter.Id id) {
+    return new MeterSeries.RisingCounter(id);
   }
 
   @Override

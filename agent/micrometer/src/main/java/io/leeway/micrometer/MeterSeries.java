@@ -8,12 +8,13 @@ import io.leeway.agent.instrument.Instrument;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
+import io.leeway.protocol.expression.Unknown;
 import io.micrometer.core.instrument.Clock;
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Statistic;
 import io.micrometer.core.instrument.Tag;
+import io.micrometer.core.instrument.cumulative.CumulativeCounter;
 import io.micrometer.core.instrument.cumulative.CumulativeDistributionSummary;
 import io.micrometer.core.instrument.cumulative.CumulativeTimer;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A registry's meters as series, with the names that Micrometer gives them for Prometheus. */
 final class MeterSeries implements Instrument {
@@ -55,9 +57,7 @@ final class MeterSeries implements Instrument {
       String metric = nameOf(meter.getId(), measurement.getStatistic());
       parts.add(
           scrape -> {
-            if (meter instanceof Counter) {
-              scrape.add(metric, labels, measurement.getValue());
-            } else if (scrape.accepts(metric)) {
+            if (scrape.accepts(metric)) {
               scrape.addReading(metric, labels, measurement.getValue());
             }
           });
@@ -103,6 +103,39 @@ final class MeterSeries implements Instrument {
     double[] bounds =
         config.getHistogramBuckets(true).stream().mapToDouble(it -> it / boundsPerUnit).toArray();
     return new Histogram(nameOf(id), labelsOf(id), bounds);
+  }
+
+  /**
+   * A counter that never falls, since a fall is read as a reset. An amount that it cannot count
+   * starts its metric's windows again, as with the library's own counter.
+   */
+  static final class RisingCounter extends CumulativeCounter implements Instrument {
+    private final AtomicBoolean hasLostAnAmount = new AtomicBoolean();
+    private final String metric;
+    private final Labels labels;
+
+    RisingCounter(Id id) {
+      super(id);
+      this.metric = nameOf(id, Statistic.COUNT);
+      this.labels = labelsOf(id);
+    }
+
+    @Override
+    public void increment(double amount) {
+      if (amount >= 0 && Double.isFinite(amount)) {
+        super.increment(amount);
+      } else {
+        hasLostAnAmount.set(true);
+      }
+    }
+
+    @Override
+    public void collect(Scrape.Builder scrape) {
+      scrape.add(metric, labels, count());
+      if (hasLostAnAmount.getAndSet(false)) {
+        scrape.unknown(metric, Unknown.MALFORMED);
+      }
+    }
   }
 
   /** A timer that also fills a histogram. */

@@ -1,5 +1,7 @@
 package io.leeway.micrometer;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.agent.FakeRelay;
 import io.leeway.agent.SourceConfig;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -34,6 +36,23 @@ class LeewayMeterRegistryTest {
         relay.awaitReading(SeriesSelector.of("jobs_sent_bytes_total"), "[queue_name, a]=5.0");
         relay.awaitReading(
             SeriesSelector.of("http_requests_seconds_bucket"), "[le, 0.25]=0.0 [le, +Inf]=1.0");
+      } finally {
+        registry.close();
+      }
+    }
+  }
+
+  @Test
+  void aCounterDoesNotFallByANegativeAmount() throws IOException {
+    try (FakeRelay relay = new FakeRelay()) {
+      MeterRegistry registry =
+          LeewayMeterRegistry.builder().start(SourceConfig.builder("s1").relay(relay.address()));
+      try {
+        registry.counter("sold").increment(1_000);
+        registry.counter("sold").increment(-50);
+
+        assertThat(registry.counter("sold").count()).isEqualTo(1_000);
+        relay.awaitReading(SeriesSelector.of("sold_total"), "1000.0");
       } finally {
         registry.close();
       }

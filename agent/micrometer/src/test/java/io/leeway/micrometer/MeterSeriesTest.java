@@ -54,6 +54,28 @@ class MeterSeriesTest {
     assertThat(probe.read(rate)).isEqualTo("200.0");
   }
 
+  @Test
+  void aNegativeAmountStartsACountersWindowsAgainAndIsNoReset() {
+    ServerExpression rate =
+        WindowCall.of(
+            WindowCall.Function.RATE, SeriesSelector.of("sold_total"), Duration.ofSeconds(1));
+    MeterSeries.RisingCounter sold =
+        new MeterSeries.RisingCounter(registry.counter("sold").getId());
+    series.add(sold);
+    probe.want(rate);
+    sold.increment(1_000_000);
+    sample();
+
+    sold.increment(-50);
+    sample();
+    assertThat(probe.read(rate)).isEqualTo("MALFORMED");
+
+    sample();
+    sold.increment(10);
+    sample();
+    assertThat(probe.read(rate)).isEqualTo("10.0");
+  }
+
   private void sample() {
     probe.nowUs += 1_000_000;
     Scrape.Builder scrape = new Scrape.Builder(feed::wants);

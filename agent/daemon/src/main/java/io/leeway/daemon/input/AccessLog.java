@@ -14,6 +14,7 @@ final class AccessLog implements AutoCloseable {
   private final Rate responseRate;
   private final Rate recentResponseRate;
   private final Rate unreadableRate;
+  private final Rate truncationRate;
   private long unreadable;
   private long failures;
   private long responses;
@@ -24,6 +25,7 @@ final class AccessLog implements AutoCloseable {
     this.tail = new LogTail(path);
     this.ownRequest = "\"GET " + requestTarget(statusUrl) + " ";
     this.unreadableRate = sampling.newRate();
+    this.truncationRate = sampling.newRate();
     this.failureRate = sampling.newRate();
     this.responseRate = sampling.newRate();
     this.recentResponseRate = sampling.newRecentRate();
@@ -40,7 +42,11 @@ final class AccessLog implements AutoCloseable {
     double failed = failureRate.update(nowUs, failures);
     double all = responseRate.update(nowUs, responses);
     boolean lacksSome = unreadableRate.update(nowUs, unreadable) > 0;
-    if ((recentResponseRate.update(nowUs, responses) == 0 && serving) || lacksSome) {
+    boolean hasStopped = recentResponseRate.update(nowUs, responses) == 0 && serving;
+    if (truncationRate.update(nowUs, (double) tail.truncations()) > 0) {
+      throw new IOException(
+          path + " was truncated, and may have lost lines: rotate it by renaming");
+    } else if (hasStopped || lacksSome) {
       throw new IOException(
           "some requests are not showing in "
               + path

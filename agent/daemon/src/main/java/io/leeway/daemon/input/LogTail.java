@@ -21,10 +21,14 @@ final class LogTail implements AutoCloseable {
   /** After this long a renamed file is closed, so that deleting it frees its space. */
   private static final long ABANDONED_AFTER_US = 60_000_000;
 
+  /** So many bytes are compared with what was read. They hold lines, and so their times. */
+  private static final int REMEMBERED_BYTES = 4 << 10;
+
   private final Path path;
   private final ByteBuffer buffer = ByteBuffer.allocate(64 << 10);
   private @Nullable OpenFile current;
   private @Nullable OpenFile renamed;
+  private long truncations;
 
   LogTail(Path path) {
     this.path = path;
@@ -52,6 +56,11 @@ final class LogTail implements AutoCloseable {
     } catch (AccessDeniedException e) {
       throw new IOException("cannot read " + path + ": put the agent's user in its group", e);
     }
+  }
+
+  /** Counts the truncations so far. Each may have removed lines that had not been read. */
+  long truncations() {
+    return truncations;
   }
 
   @Override
@@ -94,16 +103,22 @@ final class LogTail implements AutoCloseable {
     long position;
     long grewAtUs;
 
+    /** What came just before the position when it was reached. */
+    ByteBuffer lastRead;
+
     OpenFile(@Nullable Object key, long position, long nowUs) throws IOException {
       this.key = key;
       this.channel = FileChannel.open(path);
       this.position = position;
       this.grewAtUs = nowUs;
+      this.lastRead = bytesBeforePosition();
     }
 
     void read(long nowUs, Consumer<String> lines) throws IOException {
       long size = channel.size();
-      if (size < position) {
+      // A file that was truncated may have grown past the position again.
+      if (size < position || !bytesBeforePosition().equals(lastRead)) {
+        truncations++;
         position = 0;
         splitter = new LineSplitter();
       }
@@ -112,6 +127,13 @@ final class LogTail implements AutoCloseable {
         grewAtUs = nowUs;
         splitter.feed(buffer.array(), buffer.position(), lines);
       }
+      lastRead = bytesBeforePosition();
+    }
+
+    private ByteBuffer bytesBeforePosition() throws IOException {
+      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(position, REMEMBERED_BYTES));
+      channel.read(bytes, position - bytes.capacity());
+      return bytes.flip();
     }
   }
 }

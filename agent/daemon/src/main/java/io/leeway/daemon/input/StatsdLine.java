@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param tags as they were written, each with an equals sign or a colon before its value
+ * @param origin DogStatsD's fields that name the sender's container, which make no label
  * @param sampleRate NaN if it is out of range
  */
-record StatsdLine(String name, String tags, Type type, List<String> values, double sampleRate) {
+record StatsdLine(
+    String name, String tags, String origin, Type type, List<String> values, double sampleRate) {
   enum Type {
     GAUGE,
     COUNTER,
@@ -47,9 +49,6 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
           "h", Type.DISTRIBUTION,
           "d", Type.DISTRIBUTION);
 
-  /** The fields that DogStatsD adds to say where a line is from, which do not affect its value. */
-  private static final Pattern ORIGIN = Pattern.compile("((c|e|card):.*)?");
-
   /** Returns null if it names no metric, as DogStatsD's events and service checks do not. */
   static @Nullable StatsdLine parse(String text) {
     String line = text.strip();
@@ -70,7 +69,7 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
   }
 
   private static StatsdLine unreadable(String name) {
-    return new StatsdLine(name, "", Type.UNREADABLE, List.of(), 1);
+    return new StatsdLine(name, "", "", Type.UNREADABLE, List.of(), 1);
   }
 
   /** Returns null unless every part of the line is understood, and can be in only one way. */
@@ -87,6 +86,7 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
     if (hasInfluxTags) {
       tags.add(head.get(0).substring(1));
     }
+    StringBuilder origin = new StringBuilder();
     double sampleRate = 1;
     for (int i = 2; i < fields.length; i++) {
       if (fields[i].startsWith("#")) {
@@ -94,12 +94,19 @@ record StatsdLine(String name, String tags, Type type, List<String> values, doub
       } else if (fields[i].startsWith("@")) {
         double rate = number(fields[i].substring(1));
         sampleRate = rate > 0 && rate <= 1 ? rate : Double.NaN;
-      } else if (!ORIGIN.matcher(fields[i]).matches()) {
+      } else if (fields[i].startsWith("c:") || fields[i].startsWith("e:")) {
+        origin.append('|').append(fields[i]);
+      } else if (!fields[i].isEmpty() && !fields[i].startsWith("card:")) {
         return null;
       }
     }
     return new StatsdLine(
-        name, String.join(",", tags), type, head.subList(1, head.size()), sampleRate);
+        name,
+        String.join(",", tags),
+        origin.toString(),
+        type,
+        head.subList(1, head.size()),
+        sampleRate);
   }
 
   /** Returns its labels, or null if two tags make one label. A tag without a value is left out. */

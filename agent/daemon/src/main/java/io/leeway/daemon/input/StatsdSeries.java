@@ -12,8 +12,12 @@ import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.input.StatsdLine.Type;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +35,8 @@ final class StatsdSeries {
   /**
    * What tells a metric's entries apart.
    *
-   * @param spelling a gauge's name and tags as they were sent, so that two gauges which come out
-   *     with equal labels do not overwrite each other. Totals can be added, and have none.
+   * @param spelling a gauge's name, tags and origin as they were sent, so that two gauges which
+   *     come out with equal labels do not overwrite each other. Totals can be added, and have none.
    */
   private record Id(Type type, Labels labels, List<?> spelling) {}
 
@@ -58,13 +62,14 @@ final class StatsdSeries {
     if (labels == null || !makesSense(line)) {
       table.refuse(metric, Unknown.MALFORMED);
       return;
-    } else if (labels.areTooLong() || line.tags().length() > LONGEST_TAGS) {
+    } else if (labels.areTooLong()
+        || line.tags().length() + line.origin().length() > LONGEST_TAGS) {
       table.refuse(metric, Unknown.TOO_MANY_SERIES);
       return;
     }
     List<?> spelling =
         line.type() == Type.GAUGE
-            ? List.of(line.name(), line.tagSet().stream().sorted().toList())
+            ? List.of(line.name(), line.tagSet().stream().sorted().toList(), line.origin())
             : List.of();
     Id id = new Id(line.type(), labels, spelling);
     Entry entry = table.find(metric, id, 1, () -> new Entry(metric, id, line));
@@ -97,11 +102,32 @@ final class StatsdSeries {
     if (rounds.isFirst()) {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     } else {
-      table.entries().forEach(entry -> entry.collect(scrape, nowUs));
+      List<Entry> entries = table.entries();
+      entries.forEach(entry -> entry.collect(scrape, nowUs));
+      sharedNames(entries).forEach(name -> scrape.unknown(name, Unknown.AMBIGUOUS));
     }
     List<String> refusals = table.reportRefused(scrape);
     awaited.report(scrape, nowUs);
     return refusals;
+  }
+
+  /**
+   * Returns the names under which different metrics have series. StatsD keeps each type's names
+   * apart, so a counter and a timer may have the same, and a timer also takes those of its count
+   * and its sum.
+   */
+  private static Set<String> sharedNames(List<Entry> entries) {
+    Map<String, Entry> firsts = new HashMap<>();
+    Set<String> shared = new HashSet<>();
+    for (Entry entry : entries) {
+      for (String name : entry.names()) {
+        Entry first = firsts.computeIfAbsent(name, unused -> entry);
+        if (first.id.type() != entry.id.type() || !first.metric.equals(entry.metric)) {
+          shared.add(name);
+        }
+      }
+    }
+    return shared;
   }
 
   /** Silence adds nothing to a total, so only a gauge is awaited. */
@@ -137,7 +163,7 @@ final class StatsdSeries {
       int spellingBytes =
           id.spelling().isEmpty()
               ? 0
-              : 2 * (first.name().length() + first.tags().length())
+              : 2 * (first.name().length() + first.tags().length() + first.origin().length())
                   + BYTES_PER_TAG * first.tagSet().size();
       this.fixedBytes = BYTES_PER_ENTRY + 2 * metric.length() + id.labels().bytes() + spellingBytes;
       this.metric = metric;
@@ -146,6 +172,12 @@ final class StatsdSeries {
       this.histogram = distributed ? new Histogram(metric, id.labels()) : null;
       this.gauge = id.type() == Type.GAUGE ? new StatsdGauge() : null;
       this.total = id.type() == Type.COUNTER ? new ExactSum() : null;
+    }
+
+    List<String> names() {
+      return histogram == null
+          ? List.of(metric)
+          : List.of(metric, metric + "_count", metric + "_sum");
     }
 
     int bytes() {

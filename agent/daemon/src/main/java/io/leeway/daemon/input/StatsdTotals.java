@@ -3,6 +3,7 @@ package io.leeway.daemon.input;
 import io.leeway.agent.instrument.ExactSum;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,11 @@ final class StatsdTotals {
 
   private record Heard(@Nullable ExactSum value, long atUs) {}
 
-  /** Lines with different tags are of several gauges, so none is known while another is sent. */
-  private record HeardGauge(StatsdGauge gauge, long atUs, Set<String> tags, long isSharedUntilUs) {}
+  /**
+   * Lines with different tags or origins are of several gauges, so none is known while another is
+   * sent.
+   */
+  private record HeardGauge(StatsdGauge gauge, long atUs, List<?> sender, long isSharedUntilUs) {}
 
   private final Set<String> chosen;
   private final long maxSilenceUs;
@@ -67,14 +71,15 @@ final class StatsdTotals {
     HeardGauge before = gauges.get(line.name());
     StatsdGauge gauge = new StatsdGauge();
     long isSharedUntilUs = Long.MIN_VALUE;
-    if (before != null && !before.tags().equals(line.tagSet())) {
+    List<?> sender = List.of(line.tagSet(), line.origin());
+    if (before != null && !before.sender().equals(sender)) {
       isSharedUntilUs = before.atUs() + maxSilenceUs;
     } else if (before != null && !isOld(before.atUs(), nowUs)) {
       gauge = before.gauge();
       isSharedUntilUs = before.isSharedUntilUs();
     }
     gauge.take(line);
-    gauges.put(line.name(), new HeardGauge(gauge, nowUs, line.tagSet(), isSharedUntilUs));
+    gauges.put(line.name(), new HeardGauge(gauge, nowUs, sender, isSharedUntilUs));
   }
 
   /**

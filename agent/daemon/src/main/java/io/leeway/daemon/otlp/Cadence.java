@@ -3,6 +3,7 @@ package io.leeway.daemon.otlp;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * When one metric's collections are taken, on its sender's clock. One resource may have several
@@ -13,8 +14,12 @@ final class Cadence {
   /** So many collections are remembered, to tell a late request from a clock that went back. */
   private static final int REMEMBERED = 32;
 
+  /** A collection that comes so many periods after the last leaves room for another between. */
+  private static final double PERIODS_WITH_ROOM = 1.7;
+
   private final Deque<Long> timesNs = new ArrayDeque<>();
   private long periodNs;
+  private long longestDeltaNs;
 
   /** The latest time of any metric in the request that began the latest collection. */
   private long companyNs;
@@ -32,7 +37,39 @@ final class Cadence {
   void onDelta(DataPoint delta) {
     if (delta.hasStart()) {
       periodNs = delta.timeNs() - delta.startNs();
+      longestDeltaNs = Math.max(longestDeltaNs, periodNs);
     }
+  }
+
+  /**
+   * Whether a collection that is yet to be taken may follow one that has not arrived. Some senders
+   * date a delta from its first event, so a gap shows that only if the collection is overdue too.
+   *
+   * @param deltas those of its first request, which has none if it is of other metrics
+   */
+  boolean mayFollowAMissingOne(long timeNs, List<DataPoint> deltas) {
+    if (timesNs.isEmpty()) {
+      return false;
+    }
+    long lastNs = timesNs.getLast();
+    boolean leavesNoGap =
+        !deltas.isEmpty()
+            && deltas.stream()
+                .allMatch(
+                    delta -> delta.hasStart() && delta.startNs() - lastNs <= MetricStream.SKEW_NS);
+    return !leavesNoGap && timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs();
+  }
+
+  /** Returns the median time between collections, or the longest delta's length if that is less. */
+  private long usualPeriodNs() {
+    List<Long> times = List.copyOf(timesNs);
+    long[] stepsNs =
+        IntStream.range(1, times.size())
+            .mapToLong(index -> times.get(index) - times.get(index - 1))
+            .sorted()
+            .toArray();
+    long medianNs = stepsNs.length == 0 ? Long.MAX_VALUE : stepsNs[stepsNs.length / 2];
+    return longestDeltaNs == 0 ? medianNs : Math.min(medianNs, longestDeltaNs);
   }
 
   boolean hasCollectedAt(long timeNs) {

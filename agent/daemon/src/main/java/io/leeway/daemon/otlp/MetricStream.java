@@ -30,6 +30,7 @@ import java.util.function.Supplier;
  * open    its requests stop, and none is awaited  it closes, and is published at the next sample
  * open    it has been open too long               the metric is unknown until one closes whole
  * closed  more of it comes                        the windows start again
+ * any     one of deltas seems to be missing       the windows start again
  * </pre>
  *
  * <p>A series that a collection leaves out is awaited until the sender has gone on without it for
@@ -187,7 +188,7 @@ final class MetricStream {
   }
 
   /** Notes a request that has this metric, before its data points are taken. */
-  void onRequest(long requestTimeNs, long latestInRequestNs, long nowUs) {
+  void onRequest(List<DataPoint> data, long requestTimeNs, long latestInRequestNs, long nowUs) {
     isInFirstRequest = beginsACollection(requestTimeNs);
     heardAtUs = nowUs;
     firstHeardAtUs = Math.min(firstHeardAtUs, nowUs);
@@ -195,17 +196,17 @@ final class MetricStream {
       // The sender's clock may have gone back, which makes this its newest value.
       outdatedSinceUs = Math.min(outdatedSinceUs, nowUs);
     }
-    advanceTo(requestTimeNs, latestInRequestNs, nowUs);
+    advanceTo(data, requestTimeNs, latestInRequestNs, nowUs);
   }
 
   /** Notes a request of the same sender that has only other metrics, before those take it. */
   void onOtherRequest(long requestTimeNs, List<MetricStream> present, long nowUs) {
     if (!beginsACollection(requestTimeNs)) {
-      advanceTo(requestTimeNs, requestTimeNs, nowUs);
+      advanceTo(List.of(), requestTimeNs, requestTimeNs, nowUs);
     } else if (cadence.isDueIn(
         requestTimeNs, present.stream().map(other -> other.cadence).toList())) {
       if (kind() == Kind.DELTA) {
-        advanceTo(requestTimeNs, requestTimeNs, nowUs);
+        advanceTo(List.of(), requestTimeNs, requestTimeNs, nowUs);
       } else {
         outdatedSinceUs = Math.min(outdatedSinceUs, nowUs);
       }
@@ -338,9 +339,16 @@ final class MetricStream {
         && (mayHaveRestarted || sinceNs - point.arrivals.requestTimeNs() > SKEW_NS);
   }
 
-  private void advanceTo(long requestTimeNs, long latestInRequestNs, long nowUs) {
+  private void advanceTo(
+      List<DataPoint> data, long requestTimeNs, long latestInRequestNs, long nowUs) {
     if (beginsACollection(requestTimeNs)) {
       closeOnBeingReplaced(nowUs);
+      if (kind() == Kind.DELTA && cadence.mayFollowAMissingOne(requestTimeNs, data)) {
+        restartWindows();
+        if (data.stream().anyMatch(DataPoint::hasStart)) {
+          mayLackDeltasUntilUs = nowUs + staleness.maxSilenceUs();
+        }
+      }
       open(nowUs);
       if (silenceUs(nowUs) > staleness.maxSilenceUs()) {
         resumedAtUs = nowUs;

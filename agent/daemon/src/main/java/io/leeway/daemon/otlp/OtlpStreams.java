@@ -233,7 +233,7 @@ final class OtlpStreams {
     }
     MetricStream stream = streams.computeIfAbsent(id, first -> newStream(id, origin));
     long requestTimeNs = latestTimeNs(data);
-    stream.onRequest(requestTimeNs, latestNs, arrival.atUs());
+    stream.onRequest(data, requestTimeNs, latestNs, arrival.atUs());
     for (DataPoint one : data) {
       Unknown problem = take(stream, one, requestTimeNs, arrival);
       if (problem != null) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostInputTest {
   @TempDir Path proc;
@@ -31,6 +32,18 @@ class HostInputTest {
     assertThat(sample.get("ingress_mbps")).isCloseTo(8, within(1e-9));
     assertThat(sample.get("connections")).isEqualTo(42);
     assertThat(sample.get("cpu_pct")).isEqualTo(25);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1045: the kernel's count includes connections that their peers have closed")
+  void aConnectionThatItsPeerHasClosedIsNotEstablished() throws IOException {
+    Files.writeString(
+        Files.createDirectories(proc.resolve("net")).resolve("tcp"),
+        "  sl  local_address rem_address   st\n"
+            + "   0: 0100007F:0050 0100007F:9C40 01\n".repeat(2)
+            + "   0: 0100007F:0050 0100007F:9C41 08\n".repeat(40));
+
+    assertThat(secondSample(List.of("eth0")).get("connections")).isEqualTo(2);
   }
 
   @Test

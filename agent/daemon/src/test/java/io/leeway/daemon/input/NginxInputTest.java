@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NginxInputTest {
   @TempDir Path folder;
@@ -130,6 +132,29 @@ class NginxInputTest {
       sampleAfter(0);
     }
     assertThat(sampleAfter(0).get("error_rate")).isZero();
+  }
+
+  /** The log may have grown to any length again by the next sample. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aTruncationLeavesTheErrorRateUnknownForAWindow(int linesSince) throws IOException {
+    log("/a", 200);
+    log("/b", 200);
+    assertThat(sampleAfter(2).get("error_rate")).isZero();
+    log("/lost", 500);
+    Files.writeString(log, "");
+    for (int line = 0; line < linesSince; line++) {
+      log("/c", 200);
+    }
+
+    assertThat(sampleAfter(1 + linesSince).get("error_rate")).isNaN();
+    assertThat(reader.problem()).contains("truncated");
+    for (int second = 0; second < 4; second++) {
+      log("/d", 500);
+      assertThat(sampleAfter(1).get("error_rate")).isNaN();
+    }
+    log("/d", 500);
+    assertThat(sampleAfter(1).get("error_rate")).isEqualTo(100);
   }
 
   private InputSample sampleAfter(int clientRequests) {

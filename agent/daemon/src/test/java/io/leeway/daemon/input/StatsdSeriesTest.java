@@ -7,6 +7,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatsdSeriesTest {
@@ -78,6 +80,45 @@ class StatsdSeriesTest {
     readAfter(0, "queue_depth");
     send("queue.depth:1|g", "queue_depth:2|g");
     assertThat(readAfter(10, "queue_depth")).isEqualTo("AMBIGUOUS");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hits:1|c, hits:35|ms, hits",
+    "hits:1|c, hits:35|g|#k:v, hits",
+    "hits:35|h, hits:35|ms, hits_sum",
+    "hits.count:1|c, hits:35|ms, hits_count",
+    "hits.sum:1|ms, hits:35|ms, hits_sum"
+  })
+  void metricsOfTwoKindsThatShareANameAreNotAdded(String first, String second, String name) {
+    ServerExpression sum = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of(name));
+    readAfter(0, sum);
+    send(first, second);
+    assertThat(readAfter(10, sum)).isEqualTo("AMBIGUOUS");
+
+    readAfter(280, sum);
+    send(second);
+    readAfter(11, sum);
+    send(second);
+    assertThat(readAfter(0, sum)).matches("[0-9.]+");
+  }
+
+  @Test
+  void aTimerKeepsItsCountBesideACounterOfItsName() {
+    readAfter(0, "hits_count");
+    send("hits:5|c", "hits:35|ms");
+    assertThat(readAfter(10, "hits_count")).isEqualTo("1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"c", "e"})
+  void gaugesOfTwoContainersDoNotOverwriteEachOther(String field) {
+    ServerExpression sum = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+    readAfter(0, sum);
+    send("depth:1|g|" + field + ":a", "depth:5000|g|" + field + ":a");
+    assertThat(readAfter(10, sum)).isEqualTo("5000.0");
+    send("depth:5000|g|" + field + ":a", "depth:3|g|" + field + ":b");
+    assertThat(readAfter(0, sum)).isEqualTo("AMBIGUOUS");
   }
 
   @Test

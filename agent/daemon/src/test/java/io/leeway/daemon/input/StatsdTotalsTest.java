@@ -87,6 +87,14 @@ class StatsdTotalsTest {
     assertThat(totals.gauge("depth", 0)).isEqualTo(20);
   }
 
+  @Test
+  void aGaugeIsUnknownWhileTwoContainersSendIt() {
+    send("depth:5000|g|c:a");
+    assertThat(totals.gauge("depth", 0)).isEqualTo(5000);
+    send("depth:3|g|c:b");
+    assertThat(totals.gauge("depth", 0)).isNaN();
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
       Optional.ofNullable(StatsdLine.parse(line)).ifPresent(parsed -> totals.onLine(parsed, 0));
