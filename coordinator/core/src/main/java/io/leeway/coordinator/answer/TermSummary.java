@@ -9,7 +9,9 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.HistogramSum;
 import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -23,6 +25,8 @@ import java.util.List;
  * @param values their values, as the combination has made them one
  * @param peak for a max or a min, a value that a member held since the last beat, or NaN
  * @param isSharp whether no probe could narrow the values
+ * @param sharpWidth of a sum without keys that is not sharp, a width that no probe could remove, or
+ *     zero
  * @param absences the other members in the same zones
  */
 public record TermSummary(
@@ -31,6 +35,7 @@ public record TermSummary(
     KeyedSummary values,
     double peak,
     boolean isSharp,
+    float sharpWidth,
     List<Absence> absences) {
   public static final TermSummary NOTHING = ofAbsent(List.of());
 
@@ -41,6 +46,23 @@ public record TermSummary(
   private static final int HAS_PEAK = 2;
   private static final int FLAG_BITS = 2;
 
+  /** It is above the bits of the combination, and is set only from version 6. */
+  private static final int HAS_SHARP_WIDTH = 0x80;
+
+  /** A sharp width is not worth sending if it is a smaller share of the whole width than this. */
+  private static final double LEAST_SHARP_SHARE = 0.25;
+
+  /** Makes a summary that does not say how much of its width is sharp. */
+  public TermSummary(
+      int reporting,
+      Combination combination,
+      KeyedSummary values,
+      double peak,
+      boolean isSharp,
+      List<Absence> absences) {
+    this(reporting, combination, values, peak, isSharp, 0, absences);
+  }
+
   /** Adds up the summaries of different members. */
   public static final class Builder {
     private final Combination combination;
@@ -49,6 +71,7 @@ public record TermSummary(
     private int reporting;
     private double peak = Double.NaN;
     private boolean isSharp = true;
+    private double sharpWidth;
 
     public Builder(Combination combination) {
       this.combination = combination;
@@ -64,6 +87,7 @@ public record TermSummary(
         combiner.add(part.values);
         peak = combination.further(peak, part.peak);
         isSharp &= part.isSharp;
+        sharpWidth += part.leastWidth();
       }
     }
 
@@ -80,7 +104,9 @@ public record TermSummary(
             HistogramCells.fit(combiner.uncut(), term.keys(), sum.q(), listing.wanted())
                 .cut(Listing.ALL, combination);
       }
-      return new TermSummary(reporting, combination, values, peak, isSharp, List.copyOf(absences));
+      boolean isWorthSending =
+          !isSharp && !term.hasKeys() && sharpWidth >= LEAST_SHARP_SHARE * widthOf(values);
+      return new TermSummary(reporting, combination, values, peak, isSharp, isWorthSending ? (float) sharpWidth : 0, List.copyOf(absences));
     }
   }
 
@@ -91,6 +117,16 @@ public record TermSummary(
   /** Returns how many keys a summary lists beyond the ordinary. */
   public static int extraKeysOf(KeyedSummary summary) {
     return Math.max(0, summary.listed().size() - ORDINARY_KEYS);
+  }
+
+  /** Returns a width below which no probe can bring a sum without keys, and zero for the rest. */
+  public double leastWidth() {
+    return isSharp && combination.adds() ? widthOf(values) : sharpWidth;
+  }
+
+  private static double widthOf(KeyedSummary values) {
+    List<KeyedValue> listed = values.listed();
+    return listed.size() == 1 ? listed.get(0).hi() - listed.get(0).lo() : 0;
   }
 
   /** Returns how many members it counts, or lists as absent. */
@@ -108,7 +144,7 @@ public record TermSummary(
   }
 
   public TermSummary withAbsences(List<Absence> others) {
-    return new TermSummary(reporting, combination, values, peak, isSharp, others);
+    return new TermSummary(reporting, combination, values, peak, isSharp, sharpWidth, others);
   }
 
   public TermSummary withValues(KeyedSummary others) {
@@ -122,20 +158,27 @@ public record TermSummary(
     // Only one end of a max may matter, however wide the value is, so both are kept as they are.
     int leastBits = combination.adds() ? KeyedValueCodec.COARSEST_BITS : KeyedValueCodec.MOST_BITS;
     values.write(leastBits, KeyedValueCodec.MOST_BITS, keys, encoded);
+    boolean hasSharpWidth = sharpWidth > 0 && out.version() >= Versions.V6;
     out.octet(
             (isSharp ? IS_SHARP : 0)
                 | (Double.isNaN(peak) ? 0 : HAS_PEAK)
+                | (hasSharpWidth ? HAS_SHARP_WIDTH : 0)
                 | combination.ordinal() << FLAG_BITS)
         .unsigned(reporting);
     out.list(keys.from(1), Key::writeShared).append(encoded);
     if (!Double.isNaN(peak)) {
       out.float64(peak);
     }
+    if (hasSharpWidth) {
+      out.float32(sharpWidth);
+    }
     out.list(absences, Absence::write);
   }
 
   public static TermSummary read(WireReader in) {
-    int flags = in.octet();
+    int octet = in.octet();
+    boolean hasSharpWidth = (octet & HAS_SHARP_WIDTH) != 0 && in.version() >= Versions.V6;
+    int flags = hasSharpWidth ? octet - HAS_SHARP_WIDTH : octet;
     WireReader.require(flags >> FLAG_BITS < Combination.values().length, "an unknown combination");
     int reporting = in.index();
     List<Key> keys = new ArrayList<>(List.of(Key.NONE));
@@ -146,6 +189,13 @@ public record TermSummary(
         KeyedSummary.read(in, keys),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         (flags & IS_SHARP) != 0,
+        hasSharpWidth ? readSharpWidth(in) : 0,
         List.copyOf(in.list(Absence::read)));
+  }
+
+  private static float readSharpWidth(WireReader in) {
+    float width = in.float32();
+    WireReader.require(width > 0, "a sharp width that is not positive");
+    return width;
   }
 }

@@ -93,14 +93,17 @@ final class AnswerBuilder {
   }
 
   private void note(Shortfall shortfall, LiveGroup group) {
+    if (shortfall.kind() == Shortfall.Kind.TOO_WIDE) {
+      tooWide.addAll(group.terms());
+    }
+    if (shortfall.isFutile()) {
+      return;
+    }
     group
         .terms()
         .forEach(term -> targets.merge(term, shortfall.target(term, find(term)), ProbeTarget::and));
     if (shortfall.kind() != Shortfall.Kind.UNDECIDED) {
       beyondBound.addAll(group.terms());
-    }
-    if (shortfall.kind() == Shortfall.Kind.TOO_WIDE) {
-      tooWide.addAll(group.terms());
     }
   }
 }

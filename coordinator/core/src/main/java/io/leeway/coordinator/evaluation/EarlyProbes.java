@@ -116,7 +116,7 @@ final class EarlyProbes {
         meters.computeIfAbsent(group.query(), query -> time.meterFor(query.standing()));
     try {
       Shortfall shortfall = Shortfall.of(group, batch, meter);
-      if (shortfall != null) {
+      if (shortfall != null && !shortfall.isFutile()) {
         group
             .terms()
             .forEach(

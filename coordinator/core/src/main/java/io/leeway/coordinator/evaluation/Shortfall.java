@@ -10,6 +10,7 @@ import io.leeway.coordinator.terms.Allowance;
 import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.QuantileWindows;
+import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Bound;
 import io.leeway.model.query.Query;
 import io.leeway.model.reduction.Quantile;
@@ -24,8 +25,13 @@ import org.jspecify.annotations.Nullable;
  * How a group's values are worse than probes could make them.
  *
  * @param share the share of their width that the group's terms may keep
+ * @param isFutile whether values that are already sharp keep the group beyond its bound
  */
-record Shortfall(Kind kind, double share) {
+record Shortfall(Kind kind, double share, boolean isFutile) {
+  private Shortfall(Kind kind, double share) {
+    this(kind, share, /* isFutile= */ false);
+  }
+
   /** The kinds of shortfall, the gravest first. */
   enum Kind {
     /** No member is missing, and a value still misses its bound. */
@@ -101,9 +107,28 @@ record Shortfall(Kind kind, double share) {
     }
     double room = value.allowedWidth() - (whole.width() - reported.width());
     if (room >= 0 || isInWideBin) {
-      return new Shortfall(kind, shareOf(reported, room));
+      return new Shortfall(kind, shareOf(reported, room), isFutile(value, reported, group, batch));
     }
     return isWanted ? new Shortfall(kind, shareOf(reported, bound.allowedWidth(reported))) : null;
+  }
+
+  /** Only a sum or a mean of all its members is known to narrow in proportion to its term. */
+  private static boolean isFutile(
+      Result value, Range range, LiveGroup group, Certifier.Batch batch) {
+    Query query = group.query().standing().query();
+    boolean isProportional =
+        (query.aggregate() == Aggregate.SUM || query.aggregate() == Aggregate.AVG)
+            && group.terms().size() == 1;
+    if (!isProportional || value.missing() > 0) {
+      return false;
+    }
+    TermResult result = batch.resultOf(group.terms().get(0));
+    Range sum = result.wholeValue();
+    double mostAllowed =
+        Math.max(
+            query.bound().allowedWidth(Range.exactly(range.lo())),
+            query.bound().allowedWidth(Range.exactly(range.hi())));
+    return sum != null && range.width() * result.summary().leastWidth() / sum.width() > mostAllowed;
   }
 
   private static double shareOf(Range range, double width) {
@@ -140,6 +165,7 @@ record Shortfall(Kind kind, double share) {
     }
     return new Shortfall(
         one.kind.compareTo(other.kind) <= 0 ? one.kind : other.kind,
-        Math.min(one.share, other.share));
+        Math.min(one.share, other.share),
+ one.isFutile && other.isFutile);
   }
 }

@@ -12,7 +12,6 @@ import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
 class FutileProbesTest {
@@ -20,7 +19,6 @@ class FutileProbesTest {
   private final List<Probe> probes = new ArrayList<>();
 
   @Test
-  @ExpectedToFail("Bug 606: an answer that cannot be narrowed is still probed")
   void aSumThatOneReadingKeepsTooWideIsNotProbed() {
     cluster.world.network().tap(new ProbeRecorder());
     cluster.runPastBeat(0);
