@@ -25,11 +25,17 @@ import org.jspecify.annotations.Nullable;
  * nearest that is not overdue with an earlier one, and if it takes much longer than writes through
  * that member do, to the next as well. Every request must therefore be safe to repeat.
  *
+ * <p>Over long links that wait would outlast a beat's deadline, which the newest entries must meet.
+ * So such an entry is soon asked of every member that has it.
+ *
  * <p>All state belongs to the log's thread, on which replies complete too.
  */
 final class Ensemble {
   /** A member counts as much nearer than another if it saves at least this much. */
   private static final long MUCH_NEARER_US = 20_000;
+
+  /** A reader that is further behind is catching up, and copies of entries would only slow it. */
+  private static final int NEWEST_ENTRIES = 16;
 
   /** Keeps a request from being sent long after its caller has given up on it. */
   private static final long GIVE_UP_US = CatalogTimes.giveUpUs(Timetable.LONGEST_ROUND_TRIP_US);
@@ -90,6 +96,7 @@ final class Ensemble {
     private final Set<Session> asked = new HashSet<>();
     private Future<?> hedge = CompletableFuture.completedFuture(null);
     private Future<?> deadline = CompletableFuture.completedFuture(null);
+    private boolean isUrgent;
 
     Call(long neededIndex, Request<T> request) {
       this.neededIndex = neededIndex;
@@ -128,13 +135,14 @@ final class Ensemble {
 
     private void ask(Session session) {
       asked.add(session);
+      isUrgent |= neededIndex > 0 && neededIndex > lastIndex() - NEWEST_ENTRIES && session.isFarFromQuorum();
       hedgeAfter(session.hedgeUs());
       session.send(request).whenComplete(this::onReply);
     }
 
     private void hedgeAfter(long waitUs) {
       hedge.cancel(false);
-      hedge = loop.schedule(this::askNext, waitUs, MICROSECONDS);
+      hedge = loop.schedule(this::askNext, isUrgent ? CatalogTimes.URGENT_HEDGE_US : waitUs, MICROSECONDS);
     }
 
     private void onReply(T value, @Nullable Throwable failure) {

@@ -80,6 +80,11 @@ final class Session {
     return toMember.leastUs();
   }
 
+  /** Whether writes through the member have been found to cross a long link. */
+  boolean isFarFromQuorum() {
+    return throughQuorum.samples() > 0 && throughQuorum.leastUs() > CatalogTimes.FAR_LEADER_US;
+  }
+
   /** How long a request may be unanswered here before another member is asked as well. */
   long hedgeUs() {
     return CatalogTimes.hedgeUs(throughQuorum.leastUs());

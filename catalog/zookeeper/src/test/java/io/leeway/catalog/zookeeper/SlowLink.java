@@ -12,12 +12,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A port on loopback that leads to a member, and delays what passes each way. */
 final class SlowLink implements AutoCloseable {
   private final ServerSocket port = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ScheduledExecutorService delayLine = Threads.loop("slow-link");
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final AtomicLong bytesCarried = new AtomicLong();
   private final InetSocketAddress member;
   private final long oneWayMs;
   private volatile long bytesPerMs = Long.MAX_VALUE;
@@ -35,6 +37,10 @@ final class SlowLink implements AutoCloseable {
   /** From now on each connection carries no more than this, as TCP does when packets are lost. */
   void limitTo(long bytesPerSecond) {
     bytesPerMs = bytesPerSecond / 1_000;
+  }
+
+  long bytesCarried() {
+    return bytesCarried.get();
   }
 
   @Override
@@ -67,6 +73,7 @@ final class SlowLink implements AutoCloseable {
       to.setTcpNoDelay(true);
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
         byte[] bytes = Arrays.copyOf(buffer, length);
+        bytesCarried.addAndGet(length);
         MILLISECONDS.sleep(length / bytesPerMs);
         later(() -> to.getOutputStream().write(bytes));
       }

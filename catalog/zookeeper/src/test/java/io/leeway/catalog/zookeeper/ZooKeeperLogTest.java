@@ -96,6 +96,36 @@ class ZooKeeperLogTest {
     }
   }
 
+  /** A packet that is lost on one of the connections then holds up no confirmation. */
+  @Test
+  void aDistantReaderAsksForANewEntryOverEveryConnection() throws IOException {
+    List<InetSocketAddress> addresses = Ports.forMembers(1);
+    startMembers(addresses, "data");
+    Client writer = newClient();
+    writer.read();
+    Duration roundTrip = Duration.ofMillis(300);
+    try (SlowLink a = new SlowLink(addresses.get(0), roundTrip);
+        SlowLink b = new SlowLink(addresses.get(0), roundTrip);
+        Client distant = new Client(a.address() + "," + b.address())) {
+      distant.awaitSessions(2);
+      distant.read();
+      distant.read();
+
+      // A stall of this machine can keep one entry from being announced on both in time.
+      String entry = "x".repeat(20_000);
+      long overBoth = 0;
+      for (int round = 0; round < 5; round++) {
+        long[] before = {a.bytesCarried(), b.bytesCarried()};
+        writer.write(entry + round);
+        distant.read();
+        long least = Math.min(a.bytesCarried() - before[0], b.bytesCarried() - before[1]);
+        overBoth += least > entry.length() ? 1 : 0;
+      }
+
+      assertThat(overBoth).isPositive();
+    }
+  }
+
   /** A log may have five times as many entries, and all is to be bounded again within 18 s. */
   @Test
   void aDistantReaderCatchesUpInTime() throws IOException {

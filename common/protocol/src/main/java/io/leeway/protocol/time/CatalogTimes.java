@@ -34,6 +34,9 @@ public final class CatalogTimes {
   /** While a confirmation is on its way, callers that need a later one share one this often. */
   public static final long CONFIRMATION_GAP_US = 25_000;
 
+  /** Over long links, a new entry that has not come after this is asked of another member too. */
+  public static final long URGENT_HEDGE_US = 20_000;
+
   /**
    * A change of the roster counts from the first beat that is this long after its proposal: long
    * enough to commit it and tell the relay. Every replica must compute the same beat, so this
