@@ -135,14 +135,19 @@ final class Ensemble {
 
     private void ask(Session session) {
       asked.add(session);
-      isUrgent |= neededIndex > 0 && neededIndex > lastIndex() - NEWEST_ENTRIES && session.isFarFromQuorum();
+      isUrgent |=
+          neededIndex > 0
+              && neededIndex > lastIndex() - NEWEST_ENTRIES
+              && session.isFarFromQuorum();
       hedgeAfter(session.hedgeUs());
       session.send(request).whenComplete(this::onReply);
     }
 
     private void hedgeAfter(long waitUs) {
       hedge.cancel(false);
-      hedge = loop.schedule(this::askNext, isUrgent ? CatalogTimes.URGENT_HEDGE_US : waitUs, MICROSECONDS);
+      hedge =
+          loop.schedule(
+              this::askNext, isUrgent ? CatalogTimes.URGENT_HEDGE_US : waitUs, MICROSECONDS);
     }
 
     private void onReply(T value, @Nullable Throwable failure) {

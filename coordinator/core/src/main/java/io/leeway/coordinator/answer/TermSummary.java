@@ -106,7 +106,14 @@ public record TermSummary(
       }
       boolean isWorthSending =
           !isSharp && !term.hasKeys() && sharpWidth >= LEAST_SHARP_SHARE * widthOf(values);
-      return new TermSummary(reporting, combination, values, peak, isSharp, isWorthSending ? (float) sharpWidth : 0, List.copyOf(absences));
+      return new TermSummary(
+          reporting,
+          combination,
+          values,
+          peak,
+          isSharp,
+          isWorthSending ? (float) sharpWidth : 0,
+          List.copyOf(absences));
     }
   }
 

@@ -166,6 +166,6 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
     return new Shortfall(
         one.kind.compareTo(other.kind) <= 0 ? one.kind : other.kind,
         Math.min(one.share, other.share),
- one.isFutile && other.isFutile);
+        one.isFutile && other.isFutile);
   }
 }
