@@ -76,6 +76,9 @@ These are replays of 6,000 sources for 70 s, with seed 1. Each cell gives the fi
 | --- | --- | --- | --- |
 | `kestrel` | 99.97, 100 | 1.25, 1.23 | 11.60, 11.51 |
 | `noisy` | 99.90, 100 | 3.64, 3.85 | 12.73, 12.50 |
+| `--planet --profile white_noise`, for 60 s with clocks good to 1 ms | **65.5**, 85.7 | 5.81, 5.50 | 12.37, 12.32 |
+
+So data that jumps across its whole range five times a second pays dearly.
 
 **The other way** was to have each report say how long its values had been steady, and to confirm by a round trip those that were later than that. It would keep readings sharp, but a busy relay would make more round trips,
 as in [bug 930](bug-930-dating-outlasts-the-wait.md). It was not built.

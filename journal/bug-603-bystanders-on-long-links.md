@@ -17,5 +17,18 @@ In the one other breach, a far zone was unheard at one coordinator at the deadli
 No answer may be bounded without the confirmation, and clients must be told by the deadline. A peer could lend its own confirmation, with the revision that it saw. That has not been built: it changes the rule on which every answer's roster rests,
 and it would not help while writes are held up behind the same lost packet, as they are in the audit. `LostPacketsTest.aConfirmationThatIsHeldUpAtOneCoordinatorWidensNothing` is expected to fail.
 
-**A ranking that needs two probes.** Seed 9110020 of `simulate --series --hardship MOVED_SERVERS,ALERTS_AND_RATIOS` failed to recover at 11d6c345. It took eight of the ten beats that are allowed for a stand-in to go.
+**Entries that held a confirmation up.** A confirmation goes through every member, but it counts only once the entries before it have been read, and each of those was asked of one member. A member answers in order,
+so the read also waited behind the coordinator's own writes. One lost packet was then enough, since a second member was asked only after 550 ms. Over long links the newest entries are now asked of another member every 20 ms
+(`ZooKeeperLogTest.aDistantReaderAsksForANewEntryOverEveryConnection`). That costs up to two more copies of each such entry, and nothing in one region.
+
+We ran real members and readers across a link of 300 ms with 3% loss each way, under seven writes a second. Of 1,524 confirmations, 52 took over 950 ms before, and 13 of 1,543 after.
+Extra reads to make TCP notice a loss sooner gained nothing. The audit has not been run on lossy links since. A second session with each member, only for reads, might gain more.
+
+**A ranking that needs two probes.** Found by the simulation. Seed 9110020 of `simulate --series --hardship MOVED_SERVERS,ALERTS_AND_RATIOS` failed to recover at 11d6c345. It took eight of the ten beats that are allowed for a stand-in to go.
 Two beats later an unwatched key's filter overlapped the second leader. The first answers came 0.6 s after the beat, so there was time for one probe, which did not settle that key. The answer was true and `too_wide`, and a second probe bounded it 0.26 s later.
+It still fails. The catalog's confirmation takes that 0.6 s, and no early probe is sent for a key that is not listed. One would have come 0.3 s sooner, which leaves a second pass about 50 ms, so that has not been built.
+
+## Why the rest cannot be mended
+
+This is about lost packets, and not about the ranking. If each packet may be lost, then now and then all that are sent across a link before the deadline are, however many copies there are. To the coordinator that is the same as a cut,
+behind which the roster or a value has changed. It must tell its clients by the deadline, so it must widen. More paths make that rarer, and none makes it impossible.

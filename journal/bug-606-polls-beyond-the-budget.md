@@ -14,9 +14,14 @@ A slowed query is still answered at every beat, the status names it in a warning
 **Attack.** A review found two faults, which `QueryLimitsTest` now shows. Sites that grew slowed a small, newer query of another site, so queries that want no more than an equal share now come first.
 And the budget counted a query's members as it was put, although one that has come to be read as series polls every server that lacks its label. It now counts the corrected query.
 
-**Still open.** An answer that a sharp reading keeps too wide is still probed, as `FutileProbesTest` shows. A replay of `--planet --profile white_noise` with 60,000 sources, 70 s and `--clock-error 1ms` had reports of 10.00%, and was 84.3% bounded.
+**Futile probes.** Found by a review of what the documents admitted. An answer that a sharp reading kept too wide was still probed. A replay of `--planet --profile white_noise` with 60,000 sources, 70 s and `--clock-error 1ms` had reports of 10.00%, and was 84.3% bounded.
 We tried to stop whenever `ProbePlanner.isBeyondProbes` holds. With 12,000 sources that took reports from 5.95% to 5.85%, and the bounded share from 88.78% to 88.76%. We did not keep it: a term's target is that of its strictest query,
 so a hopeless query would stop the probes that a looser one needs. The target must carry the loosest width too, and only the owner of the reading's zone knows that probes are futile.
 
 A second attempt gave each target the loosest width that any of its queries could use, and a coordinator whose own sharp readings passed that width sent no probe. The test still failed, with three probes:
 a coordinator sees only its own zones' readings, and the term's home sees only the width of each partial. So every partial would have to say how much of its width is sharp, which each owner would work out for each term at each beat.
+
+The third attempt does that, for sums and means of gauges. A summary says how much of its width is sharp, if that is a quarter or more (`TermSummary.sharpWidth`, four bytes in protocol version 6). A query whose bound that width already breaks
+asks for no probe, and a looser query of the same term still does (`FutileProbesTest`). With 6,000 sources for 60 s, reports fell from 5.81% to 5.53%, and the bounded share from 65.5% to 65.3%. Those runs include [bug 210's 15 ms](bug-210-slewed-and-paused-clocks.md#a-lag-of-under-15-ms), which had raised reports by as much.
+
+**Still open.** A formula is still probed in vain (`aRatioThatOneReadingKeepsTooWideIsNotProbed`, expected to fail), and so can a max or a min be. The replay of 60,000 sources has not been repeated.

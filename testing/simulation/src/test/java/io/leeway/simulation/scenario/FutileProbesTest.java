@@ -12,6 +12,7 @@ import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A value that jumps at the very beat is reported as both values, and no probe can narrow that. */
 class FutileProbesTest {
@@ -20,18 +21,40 @@ class FutileProbesTest {
 
   @Test
   void aSumThatOneReadingKeepsTooWideIsNotProbed() {
+    assertIsNotProbedAfterAJump("all");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 606: a formula that cannot be narrowed is still probed")
+  void aRatioThatOneReadingKeepsTooWideIsNotProbed() {
+    cluster.put("ratio", "sum(load) / sum(load{site=\"b\"}) within 5%");
+    cluster.run(8 * BEAT_US);
+
+    assertIsNotProbedAfterAJump("ratio");
+  }
+
+  @Test
+  void aLooserQueryOfTheSameSumIsStillBounded() {
+    cluster.put("loose", "sum(load) within 420");
+    cluster.run(8 * BEAT_US);
+
+    assertThat(answersAtAJump("loose")).extracting(Answer::status).containsOnly(Status.BOUNDED);
+  }
+
+  private void assertIsNotProbedAfterAJump(String query) {
+    assertThat(answersAtAJump(query)).extracting(Answer::status).doesNotContain(Status.BOUNDED);
+    assertThat(probes).isEmpty();
+  }
+
+  private List<Answer> answersAtAJump(String query) {
     cluster.world.network().tap(new ProbeRecorder());
     cluster.runPastBeat(0);
     long beatUs = cluster.nowUs();
 
     cluster.set("a1", 900);
-    List<Answer> answers = ScenarioCluster.answersTo("all", cluster.run(BEAT_US));
-
-    assertThat(answers)
-        .filteredOn(answer -> answer.timestampUs() == beatUs)
-        .extracting(Answer::status)
-        .doesNotContain(Status.BOUNDED);
-    assertThat(probes).isEmpty();
+    return ScenarioCluster.answersTo(query, cluster.run(BEAT_US)).stream()
+        .filter(answer -> answer.timestampUs() == beatUs)
+        .toList();
   }
 
   private final class ProbeRecorder implements Wiretap {
