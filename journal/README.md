@@ -349,3 +349,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
 | [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. |
 | [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |
+| [1060](bug-1060-excused-forgotten.md) | A correction of its query made a long-dead server hold a page. |
+| [1061](bug-1061-sum-of-no-members.md) | A group vanished when its query came to be read as series. |
+| [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
+| [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
+| [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |

@@ -10,4 +10,6 @@ Found by a tester of queries and alerts, with real processes.
 
 **Test.** `ActiveAlertsTest.eachBeginningOfAFiringIsToldAtOnce`.
 
+**The first case again.** Alertmanager received 15 of 15 starts, against 8 before. It told its receiver of only 9, since its own `group_interval` of a second passes over so short an alert.
+
 **Cost.** While groups keep beginning to fire, a notifier takes up to ten times as many snapshots of the alerts.

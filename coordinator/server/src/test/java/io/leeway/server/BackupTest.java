@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.leeway.agent.Agent;
 import io.leeway.client.Answer;
 import io.leeway.client.Inventory;
 import io.leeway.client.LeewayClient;
@@ -44,6 +45,25 @@ class BackupTest {
       client.putQuery("servers-of:mine", "sum(load) within 2");
 
       assertThat(client.getQuery("servers-of:mine").query()).endsWith("within 2");
+    }
+  }
+
+  @Test
+  void aServerThatHasEnrolledSinceKeepsItsNewerLabels() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      client.putMetric(Cluster.LOAD);
+      Agent moved = cluster.agent("moved", cluster.relay("ams", host).address(), 1);
+      String backup = await(client::backup, text -> text.contains("moved"));
+      moved.close();
+      String older =
+          backup.replaceFirst("\"labels\":\\{[^}]*}", "\"labels\":{\"team\":\"former\"}");
+      assertThat(older).contains("former");
+
+      client.restore(older);
+
+      assertThat(client.backup()).contains("moved").doesNotContain("former");
     }
   }
 

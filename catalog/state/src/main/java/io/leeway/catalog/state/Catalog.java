@@ -337,7 +337,7 @@ public final class Catalog {
   }
 
   private Outcome deleteMetric(String name, Effect effect) {
-    List<String> users = queries.idsThatUse(name);
+    List<String> users = queries.idsThatUse(name, version);
     return users.isEmpty()
         ? rosters.deleteMetric(name, effect)
         : Outcome.failed(

@@ -8,6 +8,7 @@ import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreRetired;
+import io.leeway.catalog.state.FleetChange.RestoreSources;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
@@ -61,6 +62,8 @@ public interface Command extends MessageCodec.Message {
           .with(16, DeclareHeap.class, in -> new DeclareHeap(in.text(), in.unsigned()))
           .with(90, BeginWrite.class, in -> new BeginWrite(in.choice(BeginWrite.Scope.values())))
           .with(91, RestoreRetired.class, in -> new RestoreRetired(in.list(Member::read)))
+          .with(
+              120, RestoreSources.class, in -> new RestoreSources(in.text(), in.list(Member::read)))
           .with(92, RecordRead.class, RecordRead::read)
           .with(93, RestoreOutliers.class, RestoreOutliers::read)
           .with(60, RecordRelays.class, in -> new RecordRelays(KnownRelays.readByZone(in)))

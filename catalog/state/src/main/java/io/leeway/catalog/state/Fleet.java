@@ -7,6 +7,7 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
@@ -238,6 +239,26 @@ public final class Fleet {
     }
     Outcome outcome = commit(edit, effect);
     return fitting.size() == expected.size() ? outcome : FULL;
+  }
+
+  Outcome restoreSources(String zone, List<Member> saved, Effect effect) {
+    return enrol(new Enrol(zone, saved.stream().map(this::restored).toList()), effect);
+  }
+
+  /**
+   * A source that has enrolled already stays as it is, and regains the metrics that it has lost.
+   * One that did so with another key may be an impostor, so the backup's replaces it.
+   */
+  private Member restored(Member saved) {
+    Member live = rosters.isEnrolled(saved.id()) ? rosters.member(saved.id()) : null;
+    if (live == null || live.salt() != saved.salt()) {
+      return saved;
+    }
+    MemberMetrics had = saved.metrics();
+    boolean hasLostNone =
+        had.names().stream().allMatch(live.metrics()::includes)
+            && live.metrics().series().containsAll(had.series());
+    return hasLostNone ? live : live.withMetrics(had);
   }
 
   Outcome restoreRetired(List<Member> saved, Effect effect) {

@@ -100,6 +100,23 @@ public sealed interface FleetChange extends Command {
     }
   }
 
+  /** Enrols a backup's sources, without undoing what their agents have told this catalog since. */
+  record RestoreSources(String zone, List<Member> sources) implements FleetChange {
+    public RestoreSources {
+      Names.checkText("zone name", zone);
+    }
+
+    @Override
+    public int minVersion() {
+      return Versions.V6;
+    }
+
+    @Override
+    public void write(WireWriter out) {
+      out.text(zone).list(sources, Member::write);
+    }
+  }
+
   /** Gives expected sources that are not enrolled what a backup has kept from their agents. */
   record RestoreRetired(List<Member> sources) implements FleetChange {
     @Override

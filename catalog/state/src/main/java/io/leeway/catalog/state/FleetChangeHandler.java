@@ -8,6 +8,7 @@ import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreMaintenance;
 import io.leeway.catalog.state.FleetChange.RestoreOutliers;
 import io.leeway.catalog.state.FleetChange.RestoreRetired;
+import io.leeway.catalog.state.FleetChange.RestoreSources;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
@@ -50,6 +51,8 @@ final class FleetChangeHandler {
       return fleet.retireSilent(retire.sources(), effect);
     } else if (command instanceof Expect expect) {
       return fleet.expect(expect.sources(), effect);
+    } else if (command instanceof RestoreSources restore) {
+      return fleet.restoreSources(restore.zone(), restore.sources(), effect);
     } else if (command instanceof RestoreRetired restore) {
       return fleet.restoreRetired(restore.sources(), effect);
     } else if (command instanceof StopExpecting stop) {

@@ -143,6 +143,8 @@ public final class WriteOrder {
       return List.of("settings");
     } else if (command instanceof Command.Enrol enrol) {
       return enrol.members().stream().map(member -> "source " + member.id()).toList();
+    } else if (command instanceof FleetChange.RestoreSources restore) {
+      return restore.sources().stream().map(member -> "source " + member.id()).toList();
     } else if (command instanceof Command.Retire retire) {
       return retire.sources().stream().map(id -> "source " + id).toList();
     } else if (command instanceof Command.Drain drain) {

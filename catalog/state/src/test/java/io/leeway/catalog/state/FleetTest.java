@@ -56,6 +56,25 @@ class FleetTest {
   }
 
   @Test
+  void aMetricThatOnlyAQueryOfSeriesUsesCannotBeDeleted() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    apply(new Command.PutQuery("bits", Query.parse("sum(load * 8) within 1")));
+
+    assertThat(apply(new Command.DeleteMetric("load")).kind()).isEqualTo(Outcome.Kind.CONFLICT);
+    assertThat(apply(new Command.DeleteMetric("gpu")).kind()).isEqualTo(Outcome.Kind.DONE);
+  }
+
+  @Test
+  void aRestoreLeavesAnEnrolledServerItsLabelsButMissesTheGaugeThatItHasLost() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+
+    apply(new FleetChange.RestoreSources("z0", List.of(agent("z0-0", "former", "gpu"))));
+
+    assertThat(members("sum(gpu{site='z0'})")).isEqualTo(1);
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
+  }
+
+  @Test
   void onlyTheWindowsThatAClockHasCutShortArePutBack() {
     apply(new Command.Announce("c1", "c:1", "c:2"));
     apply(start("cut short", ADMIN, "z0-0"));

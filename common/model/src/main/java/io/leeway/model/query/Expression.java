@@ -34,6 +34,11 @@ public record Expression(
     return terms.get(0).isOfGauge();
   }
 
+  /** Whether it is of gauges, or is read as series only because some server makes that wrong. */
+  public boolean wasPutAsGauges() {
+    return terms.get(0).metricOfMembers() != null;
+  }
+
   /** Whether it would be a query of gauges if every server had its metrics as gauges. */
   public boolean isPlain() {
     try {

@@ -87,11 +87,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
    * none.
    */
   public Optional<SeriesSelector> withAnyValueOfWithdrawn() {
-    List<String> withdrawn =
-        matchers.stream()
-            .filter(matcher -> matcher.label().equals(WITHDRAWN))
-            .flatMap(matcher -> Stream.of(matcher.value().split(" ", -1)))
-            .toList();
+    List<String> withdrawn = withdrawnLabels();
     List<LabelMatcher> wider =
         matchers.stream()
             .filter(it -> withdrawn.contains(it.label()) && !it.compile(steps -> {}).test(""))
@@ -102,6 +98,21 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
         ? Optional.empty()
         : Optional.of(
             new SeriesSelector(metric, Stream.concat(wider.stream(), ofGauge).toList(), offset));
+  }
+
+  /** The selector without the tests that a correction has added. */
+  public SeriesSelector uncorrected() {
+    List<String> added =
+        Stream.concat(Stream.of(GAUGE, WITHDRAWN), withdrawnLabels().stream()).toList();
+    return new SeriesSelector(
+        metric, matchers.stream().filter(it -> !added.contains(it.label())).toList(), offset);
+  }
+
+  private List<String> withdrawnLabels() {
+    return matchers.stream()
+        .filter(matcher -> matcher.label().equals(WITHDRAWN))
+        .flatMap(matcher -> Stream.of(matcher.value().split(" ", -1)))
+        .toList();
   }
 
   @Override

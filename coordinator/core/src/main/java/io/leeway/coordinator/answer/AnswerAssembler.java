@@ -51,7 +51,7 @@ public final class AnswerAssembler {
       return assemble(
           parts,
           part -> part.deciders().get().decide(query, part.evaluation(), instantUs, timetable));
-    } else if (expression.isOfGauges()) {
+    } else if (expression.wasPutAsGauges() && expression.formula().labels().isEmpty()) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       return assemble(parts, part -> undecided(part.evaluation()));
     }

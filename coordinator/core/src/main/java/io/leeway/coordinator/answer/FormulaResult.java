@@ -97,7 +97,8 @@ final class FormulaResult {
     for (int term = 0; term < operands.size(); term++) {
       Operand operand = operands.get(term);
       withData.set(
-          term, expression.isOfGauges() ? operand.members() > 0 : operand.overAll().hasSeries());
+          term,
+          operand.members() > 0 && (expression.isOfGauges() || operand.overAll().hasSeries()));
     }
     if (expression.isOfGauges() || !expression.hasLabels()) {
       return new Evaluation(List.of(valueOf(Labels.NONE)), null, withData);

@@ -124,7 +124,7 @@ public final class MissingMembers {
       known = new HashMap<>();
       for (Part part : parts()) {
         for (String id : part.ids().toList()) {
-          known.computeIfAbsent(part.assumed().name(), unused -> new HashSet<>()).add(id);
+          known.computeIfAbsent(part.assumed().subject(), unused -> new HashSet<>()).add(id);
         }
       }
       byValue = known;
@@ -138,7 +138,7 @@ public final class MissingMembers {
         .get()
         .flatMap(
             part -> {
-              Set<String> ids = excused.getOrDefault(part.assumed().name(), Set.of());
+              Set<String> ids = excused.getOrDefault(part.assumed().subject(), Set.of());
               return part.ids().filter(id -> !ids.contains(id));
             })
         .distinct();
@@ -202,7 +202,7 @@ public final class MissingMembers {
       known = new HashMap<>();
       for (Part part : parts()) {
         for (String id : part.ids().toList()) {
-          known.computeIfAbsent(id, unused -> new HashSet<>()).add(part.assumed().name());
+          known.computeIfAbsent(id, unused -> new HashSet<>()).add(part.assumed().subject());
         }
       }
       lacking = known;

@@ -7,6 +7,7 @@ import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Need;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -20,8 +21,13 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   /** Reads the result of the expression's term with this index. */
   public static Operand of(TermResult result, Expression expression, int index) {
     Term term = expression.terms().get(index);
-    Aggregate aggregate = expression.uses().get(index).aggregate();
-    if (result.members() == 0 && term.isOfGauge() && aggregate.isZeroWhenEmpty()) {
+    Expression.Use use = expression.uses().get(index);
+    Aggregate aggregate = use.aggregate();
+    if (result.members() == 0
+        && term.metricOfMembers() != null
+        && !term.hasKeys()
+        && aggregate.isZeroWhenEmpty()
+        && use.need() == Need.REQUIRED) {
       Vector zero = Vector.of(Sample.certain(Range.exactly(0)));
       return new Operand(zero, zero, result);
     }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.Assumption;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
@@ -36,6 +38,7 @@ public class ResolvedTerm {
   private final MemberSetCache membership;
 
   private final String name;
+  private final String subject;
   private final Question question;
   private final KeyValidator keys;
   private final List<String> metricNames;
@@ -70,6 +73,7 @@ public class ResolvedTerm {
             reduction instanceof HistogramSum sum ? sum.q() : null);
     this.keys = new KeyValidator(contribution);
     this.name = term.metric();
+    this.subject = term.subject();
     this.metricNames = contribution.metrics();
     this.gaugeReading = GaugeReading.of(term.expression());
   }
@@ -145,9 +149,9 @@ public class ResolvedTerm {
     return assumedRange(declaredIn(in), declaredIn(in).stream().map(Metric::range).toList());
   }
 
-  /** Returns the name of its gauge, or else the text of its expression. */
-  final String name() {
-    return name;
+  /** Takes the range of each of some missing members, by its place among them. */
+  final Assumption assuming(IntFunction<Range> ranges) {
+    return new Assumption(name, subject, ranges);
   }
 
   /** Returns those of the metrics in its expression that are declared. */

@@ -127,8 +127,7 @@ final class TermResults {
       IntFunction<Range> ranges = assumed.of(term, zone, absence.sources());
       IntStream.range(0, absence.sources().size())
           .forEach(member -> values.add(ranges.apply(member), 1));
-      parts.add(
-          new Part(zone, absence.sources(), absence.reason(), new Assumption(term.name(), ranges)));
+      parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
     }
@@ -141,7 +140,7 @@ final class TermResults {
     }
     for (Part part : guests.parts()) {
       values.add(Range.ALL, part.sources().size());
-      Assumption none = new Assumption(term.name(), member -> Range.ALL);
+      Assumption none = term.assuming(member -> Range.ALL);
       parts.add(new Part(part.zone(), part.sources(), part.reason(), none));
     }
     MissingMembers all =
@@ -168,8 +167,7 @@ final class TermResults {
     IntStream.range(0, pending.size())
         .forEach(one -> counts.merge(ranges.apply(one), 1, Integer::sum));
     counts.forEach(values::addApplicants);
-    return new Part(
-        applicants.zone(), pending, Reason.NOT_ENROLLED, new Assumption(term.name(), ranges));
+    return new Part(applicants.zone(), pending, Reason.NOT_ENROLLED, term.assuming(ranges));
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */
@@ -200,8 +198,7 @@ final class TermResults {
     List<Member> all = slice.zone().members();
     IntFunction<Range> ranges =
         member -> term.isReadAsGauge(all.get(slice.positions().get(member))) ? ofGauge : ofSeries;
-    return new Part(
-        slice.zone(), slice.positions(), Reason.ZONE_SILENT, new Assumption(term.name(), ranges));
+    return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 
   /**

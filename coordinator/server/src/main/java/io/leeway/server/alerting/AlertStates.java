@@ -247,6 +247,12 @@ final class AlertStates {
     return deleted == null ? null : new Verdict(AlertState.CLEAR, deleted);
   }
 
+  /** Whether this copy of the catalog has lost an alert's query. A later entry may put it again. */
+  boolean seemsDeleted(AlertmanagerAlert alert) {
+    String id = alert.labels().get(AlertmanagerAlert.QUERY_LABEL);
+    return deletedAt.containsKey(id) && !byQuery.containsKey(id);
+  }
+
   /** Whether one of {@link #firing} has fired without a break since before an instant. */
   boolean hasFiredSince(AlertmanagerAlert alert, Instant instant) {
     QueryAlerts alerts = byQuery.get(alert.labels().get(AlertmanagerAlert.QUERY_LABEL));

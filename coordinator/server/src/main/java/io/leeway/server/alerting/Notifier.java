@@ -193,7 +193,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
       // What is firing or open can still be posted. Only the ends must wait.
       unread = e;
     }
-    boolean isConfirmed = lacksAnUndecidedPage(active) && coordinator.confirmCatalog();
+    boolean isConfirmed = needsConfirmation(active) && coordinator.confirmCatalog();
 
     long askedAtNs = System.nanoTime();
     AlertSnapshot snapshot = coordinator.snapshot();
@@ -214,7 +214,7 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     if (sentAll) {
       states.onDelivered(changes);
     }
-    sent = sentAll && (isConfirmed || !lacksAnUndecidedPage(active)) ? Summary.of(states) : null;
+    sent = sentAll && (isConfirmed || !needsConfirmation(active)) ? Summary.of(states) : null;
     resendAt = snapshot.now().plus(RESEND_INTERVAL);
     if (failing) {
       failing = false;
@@ -222,10 +222,12 @@ public final class Notifier implements MeterBinder, AutoCloseable {
     }
   }
 
-  private boolean lacksAnUndecidedPage(List<AlertmanagerAlert> active) {
+  /** Whether a page would be ended for a deletion, or sent again although it is not firing. */
+  private boolean needsConfirmation(List<AlertmanagerAlert> active) {
     Map<Map<String, String>, AlertmanagerAlert> byLabels = LabelOrder.newMap();
     active.forEach(alert -> byLabels.put(alert.labels(), alert));
-    return states.undecidedPages().stream().anyMatch(page -> !byLabels.containsKey(page.labels()));
+    return active.stream().anyMatch(states::seemsDeleted)
+        || states.undecidedPages().stream().anyMatch(page -> !byLabels.containsKey(page.labels()));
   }
 
   private void onFailure(Exception failure) {

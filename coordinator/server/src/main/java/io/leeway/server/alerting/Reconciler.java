@@ -48,7 +48,8 @@ final class Reconciler {
    * Returns the most urgent first, since an answer may expire before all are posted.
    *
    * @param isConfirmed whether the catalog was confirmed after the active alerts were read. If not,
-   *     a page that is absent may be one that another coordinator has just ended
+   *     a page that is absent may be one that another coordinator has just ended, and a query that
+   *     is gone may have been put again
    */
   static List<AlertmanagerAlert> changes(
       AlertStates known, List<AlertmanagerAlert> active, boolean isConfirmed, Instant now) {
@@ -63,7 +64,7 @@ final class Reconciler {
         continue;
       }
       AlertStates.Verdict verdict = known.verdictOn(alert);
-      if (verdict == null) {
+      if (verdict == null || (!isConfirmed && known.seemsDeleted(alert))) {
         continue;
       }
       if (verdict.state() != AlertState.CLEAR) {

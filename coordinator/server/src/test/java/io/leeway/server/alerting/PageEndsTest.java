@@ -240,6 +240,19 @@ class PageEndsTest {
     assertThat(changes(page)).isEmpty();
   }
 
+  /** A coordinator that is catching up on the log may not have read the put that followed. */
+  @Test
+  void aDeletionEndsAPageOnlyOnceTheCatalogIsConfirmed() {
+    StandingQuery query = query("max(load) > 1", Map.of());
+    AlertmanagerAlert page = page(query, Map.of(), Map.of());
+    see(query, result(UNKNOWN), List.of(), List.of());
+
+    states.update(new AlertSnapshot("c1", null, at(now), Map.of(), Map.of(), roster));
+
+    assertThat(Reconciler.changes(states, List.of(page), false, at(now))).isEmpty();
+    assertThat(changes(page)).containsExactly(page.endingAt(at(now)));
+  }
+
   @Test
   void aFloodOfUndecidedPagesOnlyDelaysAGroupThatGoesOnFiring() {
     StandingQuery query = ofSeries("max by (db) (lag) > 30");
