@@ -52,6 +52,13 @@ final class DeclaredMetrics {
     }
   }
 
+  /** Takes any message of a source's present run. */
+  void onHeard(SourceState source) {
+    if (areRecorded) {
+      source.telling().onRecordable();
+    }
+  }
+
   void onNotice(SourceState source, SeriesNotice notice, long nowUs) {
     if (source.isCurrent(notice.incarnation())) {
       source.onHeard(notice.sentAtUs(), nowUs);
@@ -59,13 +66,12 @@ final class DeclaredMetrics {
     }
   }
 
-  /** Takes a report of a source's present run. Only those of version 5 have no dating. */
+  /** Takes a report of a source's present run. Only those in version 5 have no dating. */
   void onReport(SourceState source, Report report, long nowUs) {
     HeldSeries held = report.held();
     onHeld(source, held, nowUs);
-    if (areRecorded && report.dating() == null) {
-      source.telling().onOldReport();
-    } else if (areRecorded) {
+    onHeard(source);
+    if (areRecorded && report.dating() != null) {
       source.telling().onReport(held == null || (held.listId() == listId && !held.awaitsAnInput()));
     }
   }

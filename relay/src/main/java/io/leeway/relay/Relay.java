@@ -249,6 +249,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from);
     source.onHeard(hello.sentAtUs(), nowUs);
+    declared.onHeard(source);
     source.noteLeaving(hello.leaving());
     source.await(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());

@@ -60,7 +60,7 @@ final class SourceState {
           member.fingerprint(),
           gauges,
           new AgentExpressions(),
-          new SeriesTelling());
+          new SeriesTelling(hello.isOfVersion5()));
     }
 
     Incarnation withSeries(List<String> series) {

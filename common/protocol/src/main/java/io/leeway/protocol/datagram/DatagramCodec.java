@@ -1,6 +1,7 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -47,6 +48,8 @@ public final class DatagramCodec {
       }
       sharedVersions.put(from, version);
     }
-    return received.message();
+    return received.message() instanceof Hello hello && received.sendersNewest() < Versions.V6
+        ? hello.ofVersion5()
+        : received.message();
   }
 }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * An agent writes version 5 between its hello and the reply, which the simulated network leaves
@@ -24,7 +23,6 @@ class RestartedRelayMembersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 975: an agent whose reply is late is taken for one of version 5")
   void threeEarlyReportsMakeNoMember() {
     assertNoMemberAfterEarlyReports(3);
   }

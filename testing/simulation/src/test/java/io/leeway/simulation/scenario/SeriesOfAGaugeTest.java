@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.SeriesNotice;
@@ -137,6 +138,16 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
+  void aNewAgentOfVersion5IsAMemberFromItsHello() {
+    putSum();
+    SourceHost old = fleet.addServer("c", "fra");
+    downgrade(old);
+    fleet.show(old, "gpu", "card", Map.of("0", 150.0));
+
+    assertOnlyEverBoundedWithTheSeries();
+  }
+
+  @Test
   void anUpgradedAgentIsExcludedOnlyOnceItHasReadItsInputs() {
     downgrade(withSeries);
     putSum();
@@ -255,6 +266,8 @@ class SeriesOfAGaugeTest {
             sent -> {
               if (sent instanceof Report report) {
                 return List.of(report.withDating(null).withHeld(null));
+              } else if (sent instanceof Hello hello) {
+                return List.of(hello.ofVersion5());
               }
               return sent instanceof SeriesNotice ? List.of() : List.of(sent);
             });
