@@ -179,8 +179,9 @@ public final class Relay implements StateMachine, Link.Listener {
             ? standbyCheck.hearingWhileActive(sourceTable.roster().size())
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
-    if (now != null && isActive()) {
-      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
+    if (now != null && assignment != null && assignment.active()) {
+      nextUs =
+          Math.min(nextUs, collectors.poll(now, rosterBatcher.digestSender(assignment, nowUs)));
     }
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));

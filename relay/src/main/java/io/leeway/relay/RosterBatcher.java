@@ -4,6 +4,7 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.RosterRequests;
+import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockSync;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Tells the zone's owner, in batches, who wants to join or leave, and where the agents are. */
 final class RosterBatcher {
@@ -25,6 +27,9 @@ final class RosterBatcher {
   private long sentAtUs = Long.MIN_VALUE;
   private long repeatAtUs = Long.MAX_VALUE;
   private long activeSinceUs;
+
+  /** Whether a server has applied since requests were last sent. */
+  private boolean hasApplication;
 
   /** The batch is of the agents that were heard since it was begun. */
   private long begunAtUs;
@@ -60,15 +65,29 @@ final class RosterBatcher {
     }
     // Answers leave a new or relabelled server out until the catalog has its application.
     if (source.isJoining() || source.wantsRelabelling(assignment.sources())) {
+      hasApplication = true;
       dueAtUs = Math.min(dueAtUs, Math.max(nowUs, sentAtUs + ReportTimes.ROSTER_BATCH_US));
       repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
     }
   }
 
+  /**
+   * Returns what sends a digest after the applications that were heard before it, so that no
+   * coordinator has an instant's evidence and lacks the news of a server that had applied by then.
+   */
+  Consumer<Digest> digestSender(Assignment assignment, long nowUs) {
+    return digest -> {
+      if (hasApplication) {
+        sendRequests(assignment, nowUs);
+      }
+      uplink.send(digest);
+    };
+  }
+
   /** Sends the batch if it is due, and returns when to be called again. */
   long poll(Assignment assignment, long nowUs) {
     if (nowUs >= dueAtUs) {
-      send(sourceTable.rosterRequests(assignment.sources(), begunAtUs, nowUs));
+      sendRequests(assignment, nowUs);
       List<Listing> listings = sourceTable.takeUnsentAddresses();
       if (!listings.isEmpty()) {
         uplink.send(new AgentAddresses(listings));
@@ -107,6 +126,11 @@ final class RosterBatcher {
     return !applicants.isEmpty();
   }
 
+  private void sendRequests(Assignment assignment, long nowUs) {
+    send(sourceTable.rosterRequests(assignment.sources(), begunAtUs, nowUs));
+    hasApplication = false;
+  }
+
   /** Says when each applicant was last heard, so that no request undoes a later retirement. */
   private void send(RosterRequests requests) {
     TimeFix now = time.read();
@@ -117,7 +141,8 @@ final class RosterBatcher {
         heardByUs.put(member.id(), now.at(source.heardAtUs()).latestUs());
       }
     }
-    new RosterRequests(requests.joining(), requests.leaving(), heardByUs)
+    long doubtUs = now == null ? 0 : now.time().latestUs() - now.time().earliestUs();
+    new RosterRequests(requests.joining(), requests.leaving(), heardByUs, doubtUs)
         .split()
         .forEach(uplink::send);
   }

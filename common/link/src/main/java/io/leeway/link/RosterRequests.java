@@ -15,6 +15,7 @@ import java.util.Set;
  *
  * @param heardByUs by id, the time by which the relay last heard each applicant, if it knows. A
  *     request may be repeated, or wait on its link, long after that
+ * @param doubtUs how much earlier than those times it may have been, by the relay's clock
  * @param pins the values that the relay's certificate allows each pinned label. They are never
  *     sent: the receiving end of the link adds them
  * @param refused the applicants that it took out for their labels, each with allowed values in
@@ -24,6 +25,7 @@ public record RosterRequests(
     List<Member> joining,
     List<String> leaving,
     Map<String, Long> heardByUs,
+    long doubtUs,
     Map<String, Set<String>> pins,
     List<Member> refused)
     implements Frame {
@@ -31,11 +33,18 @@ public record RosterRequests(
   public static final int MAX_JOINING = 600;
 
   public RosterRequests(List<Member> joining, List<String> leaving) {
-    this(joining, leaving, Map.of());
+    this(joining, leaving, Map.of(), 0);
   }
 
-  public RosterRequests(List<Member> joining, List<String> leaving, Map<String, Long> heardByUs) {
-    this(joining, leaving, heardByUs, Map.of(), List.of());
+  public RosterRequests(
+      List<Member> joining, List<String> leaving, Map<String, Long> heardByUs, long doubtUs) {
+    this(joining, leaving, heardByUs, doubtUs, Map.of(), List.of());
+  }
+
+  /** Returns the earliest that an applicant can have last been heard, or the end of time. */
+  public long heardFromUs(String id) {
+    Long byUs = heardByUs.get(id);
+    return byUs == null ? Long.MAX_VALUE : byUs - doubtUs;
   }
 
   /** The same requests in frames that a coordinator accepts; none if there are no requests. */
@@ -43,7 +52,7 @@ public record RosterRequests(
     List<RosterRequests> frames = new ArrayList<>();
     for (int from = 0; from < joining.size(); from += MAX_JOINING) {
       int to = Math.min(joining.size(), from + MAX_JOINING);
-      frames.add(new RosterRequests(joining.subList(from, to), List.of(), heardByUs));
+      frames.add(new RosterRequests(joining.subList(from, to), List.of(), heardByUs, doubtUs));
     }
     if (!leaving.isEmpty()) {
       frames.add(new RosterRequests(List.of(), leaving));
@@ -56,6 +65,7 @@ public record RosterRequests(
     out.list(joining, Member::write).texts(leaving);
     if (out.version() >= Versions.V6) {
       joining.forEach(member -> out.signed(heardByUs.getOrDefault(member.id(), Long.MAX_VALUE)));
+      out.unsigned(doubtUs);
     }
   }
 
@@ -69,6 +79,7 @@ public record RosterRequests(
         heardByUs.put(member.id(), byUs);
       }
     }
-    return new RosterRequests(joining, leaving, heardByUs);
+    long doubtUs = in.version() >= Versions.V6 ? in.unsigned() : 0;
+    return new RosterRequests(joining, leaving, heardByUs, doubtUs);
   }
 }

@@ -125,6 +125,7 @@ final class LinkAuthorization {
           permitted(requests.joining(), sender),
           requests.leaving(),
           requests.heardByUs(),
+          requests.doubtUs(),
           pins,
           refused(requests.joining(), sender));
     }

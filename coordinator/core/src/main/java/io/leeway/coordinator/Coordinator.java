@@ -27,6 +27,7 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
+import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
@@ -182,6 +183,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             replica,
             peers,
             rounds,
+            relayManager.pendingApplications(),
             sharing,
             estimator,
             spikeGate,
@@ -257,6 +259,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
+    relayManager.pendingApplications().poll(replica.catalog(), now);
     nextUs = Math.min(nextUs, rounds.poll(now));
     nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
@@ -416,6 +419,11 @@ public final class Coordinator implements StateMachine, Link.Listener {
     @Override
     public long latestTimeUs() {
       return wallClock.read().time().latestUs();
+    }
+
+    @Override
+    public PendingApplications pendingApplications() {
+      return relayManager.pendingApplications();
     }
 
     @Override

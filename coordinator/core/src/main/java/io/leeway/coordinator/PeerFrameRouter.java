@@ -3,7 +3,9 @@ package io.leeway.coordinator;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
+import io.leeway.coordinator.evidence.Applications;
 import io.leeway.coordinator.evidence.Partial;
+import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.DarkZones;
@@ -29,6 +31,7 @@ record PeerFrameRouter(
     CatalogReplica replica,
     Peers peers,
     Rounds rounds,
+    PendingApplications pendingApplications,
     Sharing sharing,
     Estimator estimator,
     SpikeGate spikeGate,
@@ -44,6 +47,8 @@ record PeerFrameRouter(
       // In another history the same roster version is another roster.
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);
+    } else if (frame instanceof Applications applications) {
+      pendingApplications.add(applications, now.monotonicUs());
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);
     } else if (frame instanceof Subscription subscription) {

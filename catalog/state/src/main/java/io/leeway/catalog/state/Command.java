@@ -187,7 +187,7 @@ public interface Command extends MessageCodec.Message {
   /**
    * Adds sources to a zone, or changes their labels. Opens the zone if it is new.
    *
-   * @param receivedUs when their owner had the applications. If it is later than the entry's stamp,
+   * @param receivedUs when their relay had the applications. If it is later than the entry's stamp,
    *     that counts
    */
   record Enrol(String zone, List<Member> members, long receivedUs) implements Command {

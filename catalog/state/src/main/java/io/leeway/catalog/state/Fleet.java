@@ -53,7 +53,7 @@ public final class Fleet {
     return outliers;
   }
 
-  /** When each source's owner received the first of its applications that may not count yet. */
+  /** When each source's relay received the first of its applications that may not count yet. */
   public SourceTimes applicationTimes() {
     return applicationTimes;
   }

@@ -1,6 +1,8 @@
 package io.leeway.model.roster;
 
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import java.util.ArrayList;
@@ -13,7 +15,9 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The servers whose enrolment or new description is in the catalog, and does not count yet. Each is
@@ -94,6 +98,57 @@ public final class Applicants {
   }
 
   /**
+   * Takes some servers as applicants to the latest roster, which does not have them so.
+   *
+   * @param zoneOf gives a source's zone in that roster, or null if it has none
+   */
+  public static Applicants beyond(
+      Roster latest, List<Member> applying, Function<String, @Nullable Zone> zoneOf) {
+    Map<String, Member> known = new HashMap<>();
+    Map<String, Long> maintenance = new HashMap<>();
+    for (Member member : applying) {
+      Zone home = zoneOf.apply(member.id());
+      if (home != null) {
+        known.put(member.id(), home.members().get(home.positionOf(member.id())));
+        if (home.maintenance().containsKey(member.id())) {
+          maintenance.put(member.id(), home.maintenance().get(member.id()));
+        }
+      }
+    }
+    return applying.isEmpty() ? NONE : new Applicants(latest, latest, applying, known, maintenance);
+  }
+
+  /** Returns the same applicants, of which a term misses only those whose ids pass a test. */
+  public Applicants only(Predicate<String> ids) {
+    BitSet others = new BitSet();
+    for (int position = 0; position < zone.size(); position++) {
+      others.set(position, !ids.test(zone.members().get(position).id()));
+    }
+    return others.cardinality() == zone.size() ? NONE : besides(others);
+  }
+
+  /** Whether one of an expression's terms misses any of them. */
+  public boolean areMissedBy(Expression expression) {
+    return this != NONE && !missedBy(expression.terms()).isEmpty();
+  }
+
+  /** The same, or would miss one if its series had the labels that the server lacks. */
+  public boolean mayBeMissedBy(Expression expression) {
+    return areMissedBy(expression)
+        || (this != NONE && expression.terms().stream().anyMatch(this::maySelectSeries));
+  }
+
+  /** Whether an expression would gain a server that still counts under other labels. */
+  public boolean areRelabelledInto(Expression expression) {
+    if (newcomers.cardinality() == zone.size()) {
+      return false;
+    }
+    BitSet added = asApplied(expression.terms());
+    added.andNot(countedBy(expression.terms()));
+    return added.stream().anyMatch(this::isRelabelled);
+  }
+
+  /**
    * Returns the positions of those that one of an expression's groups counts already, and that are
    * moving to another.
    */
@@ -160,6 +215,34 @@ public final class Applicants {
     SortedSet<SortedMap<String, String>> groups = new TreeSet<>(Grouping.BY_VALUES);
     groups.addAll(Grouping.groupsIn(joiningGroupsOf(expression), expression));
     return groups;
+  }
+
+  private boolean isRelabelled(int position) {
+    return !zone.members().get(position).labels().equals(former.members().get(position).labels());
+  }
+
+  private boolean maySelectSeries(Term term) {
+    BitSet added = withSeriesFor(term, zone);
+    BitSet counted = withSeriesFor(term, former);
+    counted.andNot(newcomers);
+    added.andNot(counted);
+    added.andNot(countedBy(List.of(term)));
+    return !added.isEmpty();
+  }
+
+  private static BitSet withSeriesFor(Term term, Zone among) {
+    String metric = term.metricOfMembers();
+    Selector selector =
+        new Selector(term.selector().matchers().stream().map(Matcher::orAbsent).toList());
+    BitSet found = new BitSet();
+    Positions some = among.select(selector);
+    if (some != null) {
+      some.within(among.countingFor(MemberSet.metricOf(term)))
+          .where(
+              at -> metric == null || among.members().get(at).metrics().series().contains(metric))
+          .addTo(found);
+    }
+    return found;
   }
 
   private boolean changes(int position, String label) {

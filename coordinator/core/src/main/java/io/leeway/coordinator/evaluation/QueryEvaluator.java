@@ -18,6 +18,7 @@ import io.leeway.coordinator.terms.LiveGroup;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
+import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.time.AnswerTimes;
@@ -46,6 +47,7 @@ public final class QueryEvaluator {
   private final LatestAnswers latestAnswers;
   private final QueryQueue queue = new QueryQueue();
   private final AwaitedMembers members;
+  private final AwaitedNews news = new AwaitedNews();
   private final EarlyProbes earlyProbes;
   private final TermTuner tuner;
   private final List<Feedback> feedback = new ArrayList<>();
@@ -126,6 +128,11 @@ public final class QueryEvaluator {
     }
   }
 
+  /** A partial has come, which may speak for further zones. */
+  public void onPartial() {
+    news.onNews();
+  }
+
   public void onFeedback(Feedback received) {
     feedback.add(received);
   }
@@ -139,6 +146,7 @@ public final class QueryEvaluator {
   /** Their owner has stopped waiting for these zones. */
   public void onDark(BitSet zones) {
     members.onDark(zones);
+    news.onNews();
     if (deadline.isOverdue()) {
       onWaitEnded();
     }
@@ -186,6 +194,11 @@ public final class QueryEvaluator {
       narrowAgainAtUs = Long.MAX_VALUE;
       queue.addTooWide();
     }
+    if (certifier.followApplications()) {
+      news.onNews();
+    }
+    long dueUs = instantUs + times.dueUs();
+    reconsider(news.takeReleased(now, dueUs));
     boolean mayAnswer =
         context.trustsClock()
             && now.time().latestUs() < certifier.expiresUs()
@@ -207,7 +220,7 @@ public final class QueryEvaluator {
     }
     hasBacklog = hasTurn && !queue.isEmpty();
     long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
-    return hasBacklog ? nowUs + 1 : nextUs;
+    return hasBacklog ? nowUs + 1 : Math.min(nextUs, news.endsAtUs(now, dueUs));
   }
 
   private void reconsider(LiveQuery query) {
@@ -312,6 +325,16 @@ public final class QueryEvaluator {
     }
 
     StandingQuery standing = query.standing();
+    Expression expression = standing.query().expression();
+    if (certifier.gainsAMemberBetweenBeats(expression)) {
+      // Members change only at a beat, so the query's next answer is that beat's.
+      return;
+    } else if (certifier.awaitsAnApplication(expression)) {
+      news.await(query.number());
+      if (!deadline.isEvidenceDue()) {
+        return;
+      }
+    }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
       Reason reason = isConfirmed() ? whyNoGroups(query) : Reason.CATALOG_UNCONFIRMED;
@@ -319,7 +342,10 @@ public final class QueryEvaluator {
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
+      boolean awaitsAZone = awaitsAZone(query);
+      if (awaitsAZone) {
+        news.await(query.number());
+      } else if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
       } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
@@ -329,13 +355,20 @@ public final class QueryEvaluator {
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
-      } else if (bounded) {
+      } else if (bounded && !awaitsAZone) {
         queue.markFinished(query.number());
       } else if (draft.settled() && isConfirmed()) {
         // No probe can be on its way, so the end of a wait would give the same answer again.
         queue.markSettled(query.number());
       }
     }
+  }
+
+  /** A zone that stays silent only delays the answer, since none of its servers is a member. */
+  private boolean awaitsAZone(LiveQuery query) {
+    return !news.isOverdue()
+        && !deadline.isEvidenceDue()
+        && members.isAnyCandidateUnheard(query, roster);
   }
 
   /**

@@ -3,7 +3,6 @@ package io.leeway.coordinator.evidence;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
-import io.leeway.catalog.state.SourceTimes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.Answer;
@@ -55,6 +54,8 @@ public final class Certifier {
 
     /** The latest that the time can be now. */
     long latestTimeUs();
+
+    PendingApplications pendingApplications();
   }
 
   /** One value that a query asks for: a group of its members, or all of them. */
@@ -90,8 +91,12 @@ public final class Certifier {
 
   private Timetable timetable;
 
-  /** As the catalog had them when it was confirmed, so that all the instant's answers agree. */
-  private Applicants applicants = Applicants.NONE;
+  private Arrivals arrivals = Arrivals.NONE;
+
+  /** What the arrivals were found in. */
+  private @Nullable Roster latestSeen;
+
+  private long changesSeen;
 
   public Certifier(
       long instantUs,
@@ -129,7 +134,36 @@ public final class Certifier {
    * @param lastKnown the roster to go by until the catalog has been confirmed
    */
   public Batch batch(Roster lastKnown, AbsentZones absentZones) {
-    return new Batch(roster == null ? lastKnown : roster, applicants, absentZones);
+    return new Batch(roster == null ? lastKnown : roster, arrivals.applicants(), absentZones);
+  }
+
+  /**
+   * Takes in the applications that have been told of or committed since the confirmation, and
+   * returns whether there were any. Those from after the instant change nothing.
+   */
+  public boolean followApplications() {
+    Roster latest = view.catalog().rosters().latest();
+    long changes = view.pendingApplications().changes();
+    if (roster == null || (latest == latestSeen && changes == changesSeen)) {
+      return false;
+    }
+    latestSeen = latest;
+    changesSeen = changes;
+    arrivals = Arrivals.at(instantUs, roster, view);
+    return true;
+  }
+
+  /**
+   * Whether it may include a server whose application the catalog lacks, or dates after the
+   * instant.
+   */
+  public boolean awaitsAnApplication(Expression expression) {
+    return arrivals.areUncountedIn(expression);
+  }
+
+  /** Whether it would have a member at this instant that it did not have at the last beat. */
+  public boolean gainsAMemberBetweenBeats(Expression expression) {
+    return arrivals.sinceBeat().areMissedBy(expression);
   }
 
   private void onReply(boolean current, Consumer<Roster> done) {
@@ -137,14 +171,8 @@ public final class Certifier {
     boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
     if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
-      SourceTimes applications = view.catalog().fleet().applicationTimes();
-      long nowUs = view.latestTimeUs();
-      applicants =
-          Applicants.between(
-              confirmed,
-              view.catalog().rosters().latest(),
-              id -> applications.isAfter(id, instantUs, nowUs));
       timetable = view.catalog().settings().timetable();
+      followApplications();
       done.accept(confirmed);
     }
   }
@@ -240,7 +268,7 @@ public final class Certifier {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.WARMING_UP);
       }
       Collection<? extends Group> all = withGroupsOfApplicants(expression, groups);
-      if (all == null) {
+      if (all == null || awaitsAnApplication(expression) || pending.areRelabelledInto(expression)) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
       }
       Guards guards = new Guards(expression, all, this::resultOf);

@@ -186,7 +186,7 @@ public final class PartialMerger {
   }
 
   /** The zones for which somebody has spoken. */
-  BitSet coveredZones() {
+  public BitSet coveredZones() {
     return (BitSet) countedZones.clone();
   }
 

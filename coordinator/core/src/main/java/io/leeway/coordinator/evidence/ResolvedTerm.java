@@ -129,6 +129,16 @@ public class ResolvedTerm {
   }
 
   /**
+   * Returns the sources that its selector picks, if some of them could become members by having
+   * series of its gauge's name. Otherwise it returns its members.
+   */
+  public final MemberSet resolveCandidates(Roster in) {
+    return countExcluded(in) == 0 || term.metricOfMembers() == null
+        ? resolveMembers(in)
+        : membership.resolve(in);
+  }
+
+  /**
    * Whether it has no members because no source at all has its gauge, or a label that it asks for.
    * The metric may then come from exporters, so its sum is not known to be zero.
    */

@@ -18,6 +18,7 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -152,6 +153,7 @@ final class Round {
     if (merger.counts(sender) && partial.rosterVersion() == roster().version()) {
       context.outliers().learn(partial, roster());
     }
+    evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
 
@@ -315,10 +317,7 @@ final class Round {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
           Positions members = relaySession.positionsOf(slice);
-          Poll poll =
-              polls.computeIfAbsent(
-                  relaySession,
-                  absent -> new Poll(new BitSet(), new Probe(instantUs, new ArrayList<>())));
+          Poll poll = polls.computeIfAbsent(relaySession, absent -> emptyPoll());
           members.addTo(poll.sources());
           int number = context.subjectNumbers().require(relaySession, term, members);
           if (number >= 0) {
@@ -327,10 +326,22 @@ final class Round {
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
       }
+      // A zone whose selected servers are all excluded is asked whether any has gained series.
+      MemberSet candidates = term.resolveCandidates(roster());
+      if (candidates != term.resolveMembers(roster())) {
+        candidates.slicesIn(zones).stream()
+            .map(slice -> relaySessions.get(slice.zone().number()))
+            .filter(relaySession -> relaySession != null && accepts(relaySession))
+            .forEach(relaySession -> polls.computeIfAbsent(relaySession, absent -> emptyPoll()));
+      }
     }
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));
     context.subjectNumbers().send();
     polls.forEach(context::sendToRelay);
+  }
+
+  private Poll emptyPoll() {
+    return new Poll(new BitSet(), new Probe(instantUs, new ArrayList<>()));
   }
 
   /**

@@ -9,7 +9,9 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
+import io.leeway.coordinator.evidence.Applications;
 import io.leeway.coordinator.evidence.Claims;
+import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
@@ -66,12 +68,13 @@ public final class RelayManager {
   private final String self;
   private final long spreadUs;
   private final CatalogReplica replica;
-
+  private final Peers peers;
   private final Health health;
   private final Decisions decisions;
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final RelayConnections connections = new RelayConnections();
+  private final PendingApplications pendingApplications = new PendingApplications();
   private final ZoneMover mover;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
@@ -96,7 +99,7 @@ public final class RelayManager {
     this.self = self;
     this.spreadUs = spreadUs;
     this.replica = replica;
-
+    this.peers = peers;
     this.health = health;
     this.decisions = decisions;
     this.rosterUpdater = rosterUpdater;
@@ -106,6 +109,11 @@ public final class RelayManager {
 
   public Collection<OwnedZone> ownedZones() {
     return ownedZones.values();
+  }
+
+  /** Of every zone, whoever owns it. */
+  public PendingApplications pendingApplications() {
+    return pendingApplications;
   }
 
   /** Of a zone that it owns. */
@@ -300,12 +308,17 @@ public final class RelayManager {
       OwnedZone ownedZone, RelayConnection connection, RosterRequests applications, TimeFix now) {
     String zone = connection.hello().zone();
     Catalog catalog = replica.catalog();
+    Applications news = rosterUpdater.newsIn(zone, applications, now);
+    if (!news.all().isEmpty()) {
+      pendingApplications.add(news, now.monotonicUs());
+      peers.broadcast(news);
+    }
     long servedForUs =
         now.monotonicUs() - Math.max(ownedZone.ownedSinceUs(), connection.arrivedAtUs());
     if (!health.isHealthy() || servedForUs < catalog.settings().timetable().beatUs()) {
       List<Member> standing =
           applications.joining().stream()
-              .filter(member -> !rosterUpdater.isOutdated(member.id(), zone, applications, now))
+              .filter(member -> rosterUpdater.canRecord(member, zone, applications, now))
               .toList();
       ownedZone.overdue().add(standing, zone, catalog, now.monotonicUs());
     }

@@ -10,6 +10,8 @@ import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.SourceTimes;
+import io.leeway.coordinator.evidence.Applications;
+import io.leeway.coordinator.evidence.Applications.Application;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -18,6 +20,7 @@ import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
@@ -26,8 +29,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +67,9 @@ public final class RosterUpdater {
    * and again every second, which is far more than the coordinators can apply.
    */
   private static final int MAX_PROPOSED_MEMBERS = 1_000;
+
+  /** So many, five times a second, leave room within the commands that a zone may propose. */
+  private static final int MOST_DATED_APART = 3;
 
   private record Allowance(TokenBucket commands, TokenBucket bytes) {
     Allowance(long nowUs) {
@@ -102,37 +109,19 @@ public final class RosterUpdater {
   void onApplications(String zone, RosterRequests applications, TimeFix now) {
     long nowUs = now.monotonicUs();
     Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
-    Predicate<Member> stands =
-        member ->
-            RosterLimits.fitsAHello(member) && !isOutdated(member.id(), zone, applications, now);
-    Stream<Member> permitted =
-        applications.joining().stream()
-            .map(this::withSeriesThatCount)
-            .filter(stands)
-            .flatMap(
-                member -> Stream.ofNullable(toEnrol(member, zone, applications.pins(), nowUs)));
-    Stream<Member> forRefused =
-        applications.refused().stream()
-            .map(this::withSeriesThatCount)
-            .filter(member -> !isIn(member.id(), zone))
-            .filter(stands)
-            .flatMap(member -> Stream.ofNullable(standInFor(member, zone, Cause.LABELS)));
-    Map<Boolean, List<Member>> byRoom =
-        Stream.concat(permitted, forRefused)
-            .filter(member -> !proposed.contains(member.id()))
+    Map<Boolean, List<Application>> byRoom =
+        lackingFromCatalog(zone, applications, now)
+            .filter(one -> !proposed.contains(one.member().id()))
             .limit(Math.max(0, MAX_PROPOSED_MEMBERS - proposed.size()))
-            .collect(Collectors.partitioningBy(member -> hasRoomFor(member, zone, nowUs)));
-    List<Member> joining = byRoom.getOrDefault(true, List.of());
-    long receivedUs = now.time().earliestUs();
-    for (Enrol enrol :
-        inBatches(
-            joining, membersPerCommand(joining), members -> new Enrol(zone, members, receivedUs))) {
+            .collect(Collectors.partitioningBy(one -> hasRoomFor(one.member(), zone, nowUs)));
+    for (Enrol enrol : enrolments(zone, byRoom.getOrDefault(true, List.of()), now)) {
       if (allowance.tryTake(enrol, nowUs)) {
         propose(enrol, enrol.members());
       }
     }
     List<Member> turnedAway =
         byRoom.getOrDefault(false, List.of()).stream()
+            .map(Application::member)
             .filter(member -> replica.catalog().fleet().isNewsToAnnex(member, zone))
             .toList();
     for (TurnAway full :
@@ -152,8 +141,93 @@ public final class RosterUpdater {
     }
   }
 
+  /** Returns the first of the applications that the catalog lacks, for the other coordinators. */
+  Applications newsIn(String zone, RosterRequests applications, TimeFix now) {
+    return new Applications(
+        zone, lackingFromCatalog(zone, applications, now).limit(Applications.MAX_IN_ZONE).toList());
+  }
+
+  /** Whether the catalog lacks an application, and can take the server or its stand-in. */
+  boolean canRecord(Member applicant, String zone, RosterRequests applications, TimeFix now) {
+    Member member =
+        stands(applicant, zone, applications, now)
+            ? toEnrol(withSeriesThatCount(applicant), zone, applications.pins(), now.monotonicUs())
+            : null;
+    return member != null
+        && (hasRoomFor(member, zone, now.monotonicUs())
+            || (replica.catalog().version() >= Versions.V6
+                && replica.catalog().fleet().isNewsToAnnex(member, zone)
+                && !limits.fittingAnnexOf(zone, List.of(member)).isEmpty()));
+  }
+
+  /** Each has the server, or its stand-in if it is refused. */
+  private Stream<Application> lackingFromCatalog(
+      String zone, RosterRequests applications, TimeFix now) {
+    return Stream.concat(
+        lackingAmong(
+            applications.joining().stream(),
+            member -> toEnrol(member, zone, applications.pins(), now.monotonicUs()),
+            zone,
+            applications,
+            now),
+        lackingAmong(
+            applications.refused().stream().filter(member -> !isIn(member.id(), zone)),
+            member -> standInFor(member, zone, Cause.LABELS),
+            zone,
+            applications,
+            now));
+  }
+
+  private Stream<Application> lackingAmong(
+      Stream<Member> applicants,
+      Function<Member, @Nullable Member> toRecord,
+      String zone,
+      RosterRequests applications,
+      TimeFix now) {
+    return applicants
+        .map(this::withSeriesThatCount)
+        .filter(applicant -> stands(applicant, zone, applications, now))
+        .flatMap(
+            applicant ->
+                Stream.ofNullable(toRecord.apply(applicant))
+                    .map(member -> new Application(member, dateOf(applicant, applications, now))));
+  }
+
+  private boolean stands(Member applicant, String zone, RosterRequests applications, TimeFix now) {
+    return RosterLimits.fitsAHello(applicant)
+        && !isOutdated(applicant.id(), zone, applications, now);
+  }
+
+  /** Returns the earliest that its relay can have heard it. */
+  private static long dateOf(Member applicant, RosterRequests applications, TimeFix now) {
+    return Math.min(now.time().earliestUs(), applications.heardFromUs(applicant.id()));
+  }
+
+  /**
+   * A command has one date. A few servers keep their own, and a crowd has its earliest. No date is
+   * before an instant that may have been answered without them, whose members must not change.
+   */
+  private static List<Enrol> enrolments(String zone, List<Application> joining, TimeFix now) {
+    long oldestUs = now.time().earliestUs() - Timetable.LONGEST_ROUND_TRIP_US;
+    SortedMap<Long, List<Member>> byDate = new TreeMap<>();
+    long earliestUs = joining.stream().mapToLong(Application::appliedUs).min().orElse(0);
+    for (Application one : joining) {
+      long dateUs = joining.size() <= MOST_DATED_APART ? one.appliedUs() : earliestUs;
+      byDate
+          .computeIfAbsent(Math.max(oldestUs, dateUs), first -> new ArrayList<>())
+          .add(one.member());
+    }
+    List<Enrol> all = new ArrayList<>();
+    byDate.forEach(
+        (dateUs, members) ->
+            all.addAll(
+                inBatches(
+                    members, membersPerCommand(members), some -> new Enrol(zone, some, dateUs))));
+    return all;
+  }
+
   /** Whether a server or its stand-in has been retired since its relay last heard it. */
-  boolean isOutdated(String id, String zone, RosterRequests applications, TimeFix now) {
+  private boolean isOutdated(String id, String zone, RosterRequests applications, TimeFix now) {
     long heardByUs = applications.heardByUs().getOrDefault(id, Long.MAX_VALUE);
     SourceTimes retirements = replica.catalog().fleet().retirementTimes();
     return Stream.concat(Stream.of(id), StandIns.idsOf(id, zone).stream())
@@ -210,10 +284,7 @@ public final class RosterUpdater {
     Catalog catalog = replica.catalog();
     String elsewhere = placeElsewhere(applicant.id(), zone, pins);
     if (elsewhere == null) {
-      boolean isNews =
-          !proposed.contains(applicant.id())
-              && catalog.fleet().afterEnrolment(applicant, zone) != null;
-      return isNews ? applicant : null;
+      return catalog.fleet().afterEnrolment(applicant, zone) != null ? applicant : null;
     }
     if (warnings.tryTake(nowUs)) {
       LOG.warn(

@@ -13,6 +13,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.evidence.Applications;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
@@ -327,7 +328,6 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: the room for a full zone's stand-ins has an end too")
   void aServerIsMissedThoughItsZoneAndItsAnnexAreFull() {
     ExporterFleet fleet = withFullZone();
     fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
@@ -337,7 +337,6 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: an answer can be confirmed before the catalog has an application")
   void aServerIsMissedWhileItsApplicationIsOnItsWay() {
     ScenarioCluster scene = new ScenarioCluster(world -> world.network().lengthenUplinks(300_000));
     scene.run(4 * BEAT_US);
@@ -348,8 +347,6 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 811: an application can be committed between two coordinators' confirmations")
   void coordinatorsAgreeOnAServerWhoseApplicationIsBeingCommittedAtTheInstant() {
     ScenarioCluster scene = new ScenarioCluster();
     Host owner = scene.ownerOf("a");
@@ -359,6 +356,34 @@ class ApplicantsTest {
 
     List<Answer> answers = answersTo("all", scene.run(BEAT_US));
     assertThat(answers.stream().map(Answer::members).distinct()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: the room for applications that the catalog cannot take has an end too")
+  void aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex() {
+    ExporterFleet fleet = withFullZone();
+    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
+    for (int index = 0; index < Applications.MAX_IN_ZONE; index++) {
+      fleet.addServer("without" + index, "a", config -> config.gauges("other"));
+    }
+    fleet.runBeats(1);
+    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
+
+    assertThat(fleet.answers("site", 3).get(2).reason()).isEqualTo(Reason.NOT_ENROLLED);
+  }
+
+  @Test
+  void anApplicationThatTheCatalogCannotTakeDoesNotSilenceItsZone() {
+    ExporterFleet fleet = withFullZone();
+    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
+    fleet.addServer("late", "a", config -> config.gauges("other"));
+    fleet.runBeats(4);
+
+    fleet.world.coordinators().forEach(Host::kill);
+    fleet.world.coordinators().forEach(Host::start);
+    fleet.runBeats(2);
+
+    assertThat(fleet.answers("site", 3)).allMatch(ApplicantsTest::isBounded);
   }
 
   /** The query "site" selects one server of the zone, and any that is added. */

@@ -17,6 +17,7 @@ import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.number.Range;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
@@ -101,7 +102,6 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 900: a query does not wait for a zone in which it has no member")
   void seriesInAFarZoneWithoutMembersAreMissed() {
     putSum();
     Host relay = fleet.world.relaysOf("fra").get(0);
@@ -114,6 +114,31 @@ class SeriesOfAGaugeTest {
     showSeries();
 
     assertThat(fleet.answers("q", 3)).noneMatch(answer -> answer.status() == Status.BOUNDED);
+  }
+
+  @Test
+  void seriesInAZoneWithoutMembersAreMissedBetweenBeatsToo() {
+    fleet.declare(GPU);
+    fleet.put("q", "sum(gpu) within 1 every 450ms");
+    fleet.runBeats(4);
+    assertThat(fleet.latest("q").timestampUs() % Timetable.DEFAULT.beatUs()).isNotZero();
+    loseApplications();
+    showSeries();
+    fleet.runBeats(1);
+
+    for (int look = 0; look < 20; look++) {
+      fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
+      assertThat(fleet.latest("q").reason()).isEqualTo(Reason.WARMING_UP);
+    }
+  }
+
+  @Test
+  void aDeadZoneWithoutMembersWidensNothing() {
+    putSum();
+    fleet.runBeats(3);
+    fleet.world.relaysOf("fra").forEach(Host::kill);
+
+    assertThat(fleet.answers("q", 5)).allMatch(answer -> answer.status() == Status.BOUNDED);
   }
 
   @Test

@@ -1,0 +1,104 @@
+package io.leeway.coordinator.evidence;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.evidence.Applications.Application;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.StandIns;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.TimeFix;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applications that the zones' owners have lately received, and whether this coordinator's
+ * replica of the catalog has each. Until then a query that would include its server has no
+ * interval.
+ */
+public final class PendingApplications {
+  /** A relay repeats an application once a lease, for as long as its server means to join. */
+  private static final int LEASES_KEPT = 2;
+
+  /** Its expiry is on the monotonic clock, so that a wrong wall clock cannot prolong it. */
+  record Pending(Member member, long appliedUs, long toldAtUs, boolean isRecorded) {}
+
+  private final Map<String, Map<String, Pending>> byZone = new TreeMap<>();
+  private long changes;
+
+  /* A coordinator polls very often, and a whole fleet may apply at once. */
+  private @Nullable Roster checkedIn;
+  private long changesChecked;
+  private long checkAtUs = Long.MIN_VALUE;
+
+  /** A later application of a server replaces one that the catalog lacks, and keeps its time. */
+  public void add(Applications applications, long nowUs) {
+    Map<String, Pending> byId =
+        byZone.computeIfAbsent(applications.zone(), first -> new LinkedHashMap<>());
+    if (byId.size() + applications.all().size() > Applications.MAX_IN_ZONE) {
+      byId.values().removeIf(Pending::isRecorded);
+    }
+    for (Application one : applications.all()) {
+      Pending earlier = byId.get(one.member().id());
+      if (earlier != null || byId.size() < Applications.MAX_IN_ZONE) {
+        long appliedUs =
+            earlier == null || earlier.isRecorded()
+                ? one.appliedUs()
+                : Math.min(one.appliedUs(), earlier.appliedUs());
+        byId.put(one.member().id(), new Pending(one.member(), appliedUs, nowUs, false));
+      }
+    }
+    changes++;
+  }
+
+  /** Notes those that the catalog has, and forgets those that are no longer repeated. */
+  public void poll(Catalog catalog, TimeFix now) {
+    long oldestUs = now.monotonicUs() - LEASES_KEPT * catalog.settings().timetable().leaseUs();
+    if (catalog.rosters().latest() == checkedIn
+        && changes == changesChecked
+        && now.monotonicUs() < checkAtUs) {
+      return;
+    }
+    byZone.forEach(
+        (zone, byId) -> {
+          if (byId.values().removeIf(one -> one.toldAtUs() < oldestUs)) {
+            changes++;
+          }
+          byId.replaceAll((id, one) -> checked(one, zone, catalog));
+        });
+    byZone.values().removeIf(Map::isEmpty);
+    checkedIn = catalog.rosters().latest();
+    changesChecked = changes;
+    checkAtUs = now.monotonicUs() + ReportTimes.ROSTER_BATCH_US;
+  }
+
+  /** Grows whenever one is added, recorded or forgotten. */
+  long changes() {
+    return changes;
+  }
+
+  /** Returns those that were made by an instant, by their ids. */
+  Map<String, Pending> madeBy(long instantUs) {
+    Map<String, Pending> byId = new TreeMap<>();
+    byZone.values().stream()
+        .flatMap(ofZone -> ofZone.values().stream())
+        .filter(one -> one.appliedUs() <= instantUs)
+        .forEach(one -> byId.putIfAbsent(one.member().id(), one));
+    return byId;
+  }
+
+  private Pending checked(Pending one, String zone, Catalog catalog) {
+    if (one.isRecorded() || !isRecorded(one.member(), zone, catalog)) {
+      return one;
+    }
+    changes++;
+    return new Pending(one.member(), one.appliedUs(), one.toldAtUs(), true);
+  }
+
+  private static boolean isRecorded(Member member, String zone, Catalog catalog) {
+    Member inAnnex = StandIns.inAnnex(member, zone);
+    return catalog.fleet().afterEnrolment(member, zone) == null
+        || inAnnex.equals(catalog.rosters().member(inAnnex.id()));
+  }
+}
