@@ -328,6 +328,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link is a member of queries of gauges that it lacks. *Open.*. |
 | [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.* |
 | [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
+| [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
+| [976](bug-976-late-withdrawals.md) | A Python watch that is short of a processor withdraws answers late. *Open.*. |
+| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where agents share the coordinators' cores. *Open.*. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
 | [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |
@@ -354,3 +357,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
 | [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
 | [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |
+| [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |

@@ -40,22 +40,33 @@ that its server could have claimed, and goes when the server stops. A hostile zo
   That costs the zone's other queries a beat or two more of the outage, and only if a server joined or was relabelled during it. A sweep of 64 such recoveries found no bounded answer without the server.
 - *A server whose zone was full* left no trace. It now gets a stand-in in the zone's annex, a zone without relays that holds 1,000. No relay watches that, so it stays until its server enrols or an operator retires it.
 
+**Applications on their way.** An answer could still be confirmed before the catalog had an application. That took a trip and a commit, and after an outage up to two beats for the queries with no other member in the zone.
+
+- A relay sends the applications that it has heard before its next digest, and says when it heard each. The catalog dates an application by the earliest that this can have been, but at most 0.4 s before its owner had it.
+- The owner tells every coordinator at once (`Applications`), even while it cannot commit. That is on the same link as its partials, so whoever has a zone's evidence of an instant has heard of those that had applied by then.
+- A query that may include such a server waits for the catalog to have it, and then misses it as any applicant. If it is not there when the beat's evidence is due, or is dated after the instant, the query is unavailable (`Arrivals`).
+  That also covers 100 servers beyond a full annex.
+
+`ArrivalsTest` has a slow commit, an outage and a slow link, and `ApplicantsTest.aServerIsMissedWhileItsApplicationIsOnItsWay` has long links.
+It costs a frame to each coordinator for each batch of applications, and a commit's delay to the queries that select them. While applications cannot be committed, those queries are unavailable whatever they tolerate.
+A relay without a declared clock knows the time only to within its round trip, so a server that started that much after a beat can be a missing member at it. The interval allows for it to have no value.
+
 **Still open.** Each has a test that is expected to fail.
 
-- *A server is unknown until the catalog has its application* (`aServerIsMissedWhileItsApplicationIsOnItsWay`). That takes a trip from its relay and a commit. After an outage it can take two beats, for the queries that have no other member in its zone.
-  If the zone's owner listed its uncommitted applications in its partials, the queries that have other members in that zone would miss the server sooner. That has not been tried.
-- *It is forgotten if it is cut off and its relay restarts before then* (`aServerThatOnlyItsRelayHasHeardIsMissed`), and so are new labels if the other relay takes over.
-- *A full zone's annex can fill too* (`aServerIsMissedThoughItsZoneAndItsAnnexAreFull`), as can the whole roster. The status has warned of the first stand-ins by then.
+- *A query with no member in a zone knows of a server there only once its application has come from the relay* (`ArrivalsTest.itIsMissedWhileItsApplicationIsOnItsWayToItsOwner`). That takes one trip, or as long as the zone is cut off.
+- *A server is forgotten if it is cut off and its relay restarts before the catalog has it* (`aServerThatOnlyItsRelayHasHeardIsMissed`), and so are new labels if the other relay takes over.
+- *The room beyond a full annex can fill too* (`aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex`). The status has warned of the first stand-ins by then.
 
 **Why the rest cannot be mended.**
 
-- A query that has no member in a zone cannot tell a quiet zone from one whose first word of a new server is still on its way. To wait for every zone would let any zone widen every query. So some delay remains, however short.
+- A query that has no member in a zone cannot tell a quiet zone from one whose first word of a new server is still on its way. To be sure it would have to be widened by every silent zone.
+  Only to wait for them all would shorten the delay without ending it, and would let any zone slow every query, where a fault may cost only the queries that include it.
 - Take two histories in which every coordinator is down and a zone's relays are replaced. In one, a server ran and was then cut off. No process that is left differs between them, and the only cautious answer is never to be bounded again.
   A disk at the relay would cover a restart on the same host, but relays have none, and it would not cover a server that is cut off from the start. Only an inventory does.
 - Any room for stand-ins ends. Beyond it a server's labels are not kept, so only the widening of every query of the zone or fleet would be safe, and [one server's key may not cost that](../SECURITY.md#the-threat-model).
 
 A review agreed with all three, as far as they go. The first needs news to travel faster than a message, the second has two histories that no process can tell apart, and the third only moves with more room.
-But the first covers only the queries without a member in the server's zone. For the others a fix is left to try: since [915](bug-915-joins-open-every-sum.md) a zone's partial names its joining servers, and could hold those queries back while the catalog lacks one.
+It pointed out that the first covers only the queries without a member in the server's zone, and the others have since been mended as above.
 That review also found 915 and [916](bug-916-old-application-silences-a-zone.md).
 
 **A further attack.** Scripts against the repeated applications found [880](bug-880-new-server-at-a-replaced-relay.md) and [881](bug-881-repeated-application-of-a-retired-server.md). A server that is retired a second after it joined stays retired. One that changes its zone during an outage may be a duplicate afterwards, as it would be without the outage.

@@ -1,6 +1,7 @@
 # Bug 811: an answer counted a server that applied after its instant
 
-The untrue interval and the later member are mended. Coordinators can still disagree while an application is being committed.
+The untrue interval and the later member are mended. So are the members that changed between beats, and those on which coordinators disagreed during a commit. What is left is the open part of 212.
+Found by the recorder, with real processes.
 
 ## How it showed
 
@@ -28,11 +29,21 @@ It is the time of receipt, since a write that waits through an outage is stamped
 While a server joins, such a count is wider by the least that the server could add. `Enrol` and snapshots carry the times. A server whose application was still on its way to the owner at an instant is now never missed at it,
 where a slow coordinator sometimes missed it by chance.
 
+## Members that changed between beats
+
+The members are promised to change only at a beat, and to be the same at every coordinator. The recorder found three breaches of that in nearly every run.
+
+- **An applicant became a member between beats.** To leave it out there would bring back the bounded answers of 212. So a query that it joins now gives no answer until the next beat, at which the server is missing.
+  Its clients keep the last beat's answer, which is true and current. An unavailable answer would have taken that from them, and made alerts unknown.
+- **Coordinators disagreed while an application was being committed.** Each now hears of it from the zone's owner, and [waits for the commit](bug-212-pending-and-refused-servers.md). The date in the catalog then decides, and is the same for all.
+- **A relabelled server was a member under both its labels,** in different queries. Those that only its new labels select are now unavailable until they count.
+
+`ArrivalsTest` has the first and the last, and `ApplicantsTest.coordinatorsAgreeOnAServerWhoseApplicationIsBeingCommittedAtTheInstant` the second.
+
+After a join, `every` pauses and a fresh read waits for up to a beat, in the queries that select the server. With a join in every beat they are answered only at beats. With a lease of over 3 s such a read can get a 503.
+A query into which a server is relabelled has no `reported` for a beat or two, whatever it tolerates. Its whole interval was open before.
+
 ## Still open
 
-The members were promised to change only at a beat, and to be the same at every coordinator. An applicant counts as missing between beats too, which [212](bug-212-pending-and-refused-servers.md) demands.
-And if its application was received before an instant and committed after it, only the coordinators that confirm later have it.
-`ApplicantsTest.coordinatorsAgreeOnAServerWhoseApplicationIsBeingCommittedAtTheInstant` shows that, and is expected to fail.
-
-A coordinator that sees such an application cannot know whether another has answered without it. To leave the server out would bring back the bounded answers of 212, which is worse.
-To answer unavailable would end the disagreement, but would take the answer from queries that tolerate the server, which `steadyJoinsCostOnlyTheQueriesThatSelectThemAndDoNotTolerateThem` forbids. Neither has been tried.
+A query with no other member in the zone does not wait for it, so one coordinator may answer before the news comes and another afterwards. The same holds if one has given up on a silent zone.
+That is the first open part of [212](bug-212-pending-and-refused-servers.md), with the same test and the same argument.

@@ -21,7 +21,7 @@ One that is outside its range and has not reported yet, as between beats, breaks
 **Still open.** No range is assumed in these cases, which is true but wider than promised.
 
 - A stand-in. `aRefusedServerThatIsInsideItsRangeCostsNoMore` is expected to fail. The relay could compare the refused server at the stand-in's position, which has not been tried.
-- A relabelled server, in the queries that only its new labels select.
+- A relabelled server, in a term that only its new labels select, if another term of the query counts it. Otherwise the query is unavailable meanwhile ([811](bug-811-later-applicants.md)).
 - An applicant whose zone's evidence has not come. A query does not wait for a zone in which it has no member, and to wait would let any zone delay every query.
 - More than 100 applicants in one zone, those of a relay's first two leases as the active one, and those of a relay or an owner of version 5.
 

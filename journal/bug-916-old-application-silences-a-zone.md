@@ -9,4 +9,4 @@ That of [881](bug-881-repeated-application-of-a-retired-server.md) drops such an
 
 **Test.** `ReplacedRelayTest.aRelayThatReturnsWithARetiredServersApplicationWidensNothing`.
 
-**Cost.** None. By reading, an application that the catalog cannot record still holds its zone back for two leases after a change of owner: one beyond a full annex, or a duplicate id while the catalog is at version 5.
+**Cost.** None. An application that the catalog cannot record still held its zone back, which was [bug 1020](bug-1020-unrecordable-application-silences-a-zone.md).
