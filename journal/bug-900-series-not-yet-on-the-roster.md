@@ -21,24 +21,21 @@ A query of gauges takes its members from the roster, and the roster was taken to
   A query that those series would count in is unavailable as `warming_up` until the catalog has them (`SeriesOnTheirWay`). A query that cannot select the server, or takes its gauge, is answered as before.
 - **A query waits for each zone in which it selects a server,** though it may have no member there, and polls it between beats. It waits until the instant's evidence is due, and a zone that is silent then widens nothing.
 - **Twins may add to their id's series,** though they may still not relabel it.
-- **A server that has been heard only in version 5 may have any series** (`MemberMetrics.UNTOLD`), so it is a member, as it was before the fix of 810. That holds for each server in a catalog or a backup of version 5,
-  for each application from such a relay, and for an agent whose hello shows that version ([975](bug-975-late-reply-makes-a-member.md)). The mark goes once a newer agent has read all its inputs and told of their series, so an upgrade cannot shrink a sum.
 
 ## The test
 
-`SeriesOfAGaugeTest` loses the applications, delays and kills a zone without members, adds a twin, and downgrades and upgrades an agent. `FleetTest.aSourceOfAnOlderCatalogMayHaveAnySeriesUntilItSays` has the catalog.
+`SeriesOfAGaugeTest` loses the applications, delays and kills a zone without members, adds a twin, and upgrades an agent.
 
 ## What it cost
 
-- Version 6 has a list in digests and partials, which takes one byte while it is empty, and a flag in the reports of agents with inputs. A relay looks at each source for each digest.
+- Version 6 has a list in digests and partials, which takes one byte while it is empty. A relay looks at each source for each digest.
 - A query of gauges that excludes servers is as slow as the slowest of their zones, and up to about a second old while one of those is dead.
 - A query is unavailable, whatever it tolerates, while a relay has such news for it.
-- During an upgrade from version 5, a query of a gauge that some selected server lacks is read as series, and that server's silence widens it. So bug 810 is back until the server has been upgraded or retired.
-  Coordinators of the two versions plan such a query differently, so it may be widened until all are upgraded. Each server enrols once more after its upgrade.
 
 ## What is left
 
-- A relay of version 5 that takes over from a newer one passes on no news of the servers that are enrolled already.
+- **Version 5 tells of no series,** so a server's count only once its agent, its relay and the catalog are upgraded (`theSeriesOfAnAgentOfVersion5Count`). Until then the query is read as version 5 reads it.
+  To take each such server to have series of any metric was tried, and undone, since it caused the worse bugs [975](bug-975-late-reply-makes-a-member.md) and [1021](bug-1021-upgrade-reads-gauges-as-series.md).
 - An exporter that has never been read has had no series.
 - **A server that is cut off,** alone or with its zone, from before its first such series, or from before the declaration (`seriesThatAppearWhileTheirServerIsCutOffAreMissed`).
 

@@ -8,9 +8,8 @@ Found by the recorder, with real processes.
 **Cause.** An agent writes version 5 between its hello and the reply. Since the fix of [900](bug-900-series-not-yet-on-the-roster.md), `SeriesTelling` took two such reports for an agent of version 5, which may have series of any metric, and the relay applied for it as one.
 The record has no datagrams, but the simulation gives the same answers when it makes such reports.
 
-**Fix.** Every datagram's header names its sender's newest version, whichever version it is written in. A relay now goes by that of the hello, and counts no reports.
-So a real agent of version 5 is also a member from its hello on, and not only from its second report.
+**Fix.** No server is taken to have untold series any longer, since that also caused [1021](bug-1021-upgrade-reads-gauges-as-series.md). So a relay need not guess an agent's version.
 
-**Tests.** `RestartedRelayMembersTest.threeEarlyReportsMakeNoMember`, `SeriesOfAGaugeTest.aNewAgentOfVersion5IsAMemberFromItsHello`, and `DatagramCodecTest` for the header.
+**Test.** `RestartedRelayMembersTest.threeEarlyReportsMakeNoMember`.
 
-**Cost.** None. No format has changed.
+**Cost.** That of 1021.

@@ -5,7 +5,6 @@ import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.MetricList;
-import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.SeriesNotice;
 import java.net.InetSocketAddress;
 import java.util.BitSet;
@@ -28,16 +27,12 @@ final class DeclaredMetrics {
   private List<String> names = List.of();
   private long listId = MetricList.idOf(names);
 
-  /** A catalog of version 5 keeps no series, so it is no use to say whether they are untold. */
-  private boolean areRecorded;
-
   DeclaredMetrics(DatagramPort port) {
     this.port = port;
   }
 
   /** Sends a new list at once, so that the roster has the replies before a new metric counts. */
   void follow(Assignment assignment, Collection<SourceState> sources, long nowUs) {
-    areRecorded = assignment.recordsSalts();
     List<String> next = assignment.metrics().stream().map(Metric::name).toList();
     if (!assignment.active() || next.equals(names)) {
       return;
@@ -52,13 +47,6 @@ final class DeclaredMetrics {
     }
   }
 
-  /** Takes any message of a source's present run. */
-  void onHeard(SourceState source) {
-    if (areRecorded) {
-      source.telling().onRecordable();
-    }
-  }
-
   void onNotice(SourceState source, SeriesNotice notice, long nowUs) {
     if (source.isCurrent(notice.incarnation())) {
       source.onHeard(notice.sentAtUs(), nowUs);
@@ -66,18 +54,8 @@ final class DeclaredMetrics {
     }
   }
 
-  /** Takes a report of a source's present run. Only those in version 5 have no dating. */
-  void onReport(SourceState source, Report report, long nowUs) {
-    HeldSeries held = report.held();
-    onHeld(source, held, nowUs);
-    onHeard(source);
-    if (areRecorded && report.dating() != null) {
-      source.telling().onReport(held == null || (held.listId() == listId && !held.awaitsAnInput()));
-    }
-  }
-
   /** Takes what a source's present run says. */
-  private void onHeld(SourceState source, @Nullable HeldSeries held, long nowUs) {
+  void onHeld(SourceState source, @Nullable HeldSeries held, long nowUs) {
     if (held != null && held.listId() != listId) {
       source.onHeld(held, null);
       send(source, nowUs);

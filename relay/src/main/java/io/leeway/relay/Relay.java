@@ -250,7 +250,6 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from);
     source.onHeard(hello.sentAtUs(), nowUs);
-    declared.onHeard(source);
     source.noteLeaving(hello.leaving());
     source.await(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
@@ -285,7 +284,7 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from);
     source.onHeard(report.sentAtUs(), nowUs);
-    declared.onReport(source, report, nowUs);
+    declared.onHeld(source, report.held(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     SourceReport said =
         new SourceReport(

@@ -1,5 +1,7 @@
 package io.leeway.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
@@ -120,7 +122,7 @@ final class RosterBatcher {
     List<Member> silent =
         applicants.stream()
             .filter(source -> source.heardAtUs() < heardBeforeUs)
-            .map(source -> source.application(assignment.sources()))
+            .map(source -> requireNonNull(source.incarnation()).member())
             .toList();
     send(new RosterRequests(silent, List.of()));
     return !applicants.isEmpty();

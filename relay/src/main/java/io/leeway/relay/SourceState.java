@@ -39,12 +39,7 @@ final class SourceState {
 
   /** One run of an agent. */
   record Incarnation(
-      long id,
-      Member member,
-      long fingerprint,
-      List<String> gauges,
-      AgentExpressions expressions,
-      SeriesTelling telling) {
+      long id, Member member, long fingerprint, List<String> gauges, AgentExpressions expressions) {
     /** Takes the hello's gauges as {@link SourceTable#intern} returned them. */
     static Incarnation of(Hello hello, List<String> gauges, long salt) {
       Member member =
@@ -55,29 +50,21 @@ final class SourceState {
               MemberMetrics.of(hello.gauges()),
               salt);
       return new Incarnation(
-          hello.incarnation(),
-          member,
-          member.fingerprint(),
-          gauges,
-          new AgentExpressions(),
-          new SeriesTelling(hello.isOfVersion5()));
+          hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
 
     Incarnation withSeries(List<String> series) {
-      return new Incarnation(
-          id, member.withSeries(series), fingerprint, gauges, expressions, telling);
+      return new Incarnation(id, member.withSeries(series), fingerprint, gauges, expressions);
     }
 
     /** Whether the roster has all that this run has said of itself. */
     boolean isAs(Assignment.Enrolled enrolled) {
-      boolean areUntold = enrolled.series().contains(MemberMetrics.UNTOLD);
       return enrolled.fingerprint() == fingerprint
-          && telling.leavesUntold(areUntold) == areUntold
           && enrolled.series().containsAll(member.metrics().series());
     }
 
     Incarnation withoutExpressions() {
-      return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions(), telling);
+      return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
     }
   }
 
@@ -219,20 +206,6 @@ final class SourceState {
     }
   }
 
-  SeriesTelling telling() {
-    return requireNonNull(current).telling();
-  }
-
-  /** Returns its present run as it is to be enrolled. */
-  Member application(List<Assignment.Enrolled> roster) {
-    Member member = requireNonNull(current).member();
-    boolean onRoster =
-        position >= 0 && roster.get(position).series().contains(MemberMetrics.UNTOLD);
-    return telling().leavesUntold(onRoster)
-        ? member.withMetrics(member.metrics().withUntoldSeries(true))
-        : member;
-  }
-
   boolean isTwinned(long nowUs) {
     return twins.isTwinned(nowUs);
   }
@@ -354,7 +327,6 @@ final class SourceState {
     if (current == null
         || leaving
         || current.isAs(enrolled)
-        || enrolled.series().contains(MemberMetrics.UNTOLD)
         || current.fingerprint() != enrolled.fingerprint()) {
       return List.of();
     }

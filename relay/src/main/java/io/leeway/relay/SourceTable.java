@@ -138,9 +138,9 @@ final class SourceTable {
           leaving.add(source.id());
         }
       } else if (position < 0 && source.isJoining()) {
-        joining.add(source.application(enrolled));
+        joining.add(incarnation.member());
       } else if (position >= 0 && !incarnation.isAs(enrolled.get(position))) {
-        joining.add(source.application(enrolled));
+        joining.add(incarnation.member());
       }
     }
     return new RosterRequests(joining, leaving);

@@ -46,12 +46,9 @@ final class DeclaredSeries {
     }
   }
 
-  /** Returns what the last poll found, which is null if the inputs have had no series. */
+  /** Returns what the last poll found, which is null until an input has had some series. */
   @Nullable HeldSeries held() {
-    boolean mayGrow = store.hasUnreadInput() || store.timesMetricsGrew() != timesMetricsGrew;
-    return mayGrow
-        ? new HeldSeries(listId, held == null ? new BitSet() : held.places(), true)
-        : held;
+    return held;
   }
 
   /** Returns what the relay must be told without waiting for a report, if anything. */

@@ -132,10 +132,6 @@ public final class Feed implements AutoCloseable {
         && (hasHadTooManyMetrics || hasLeftOutNames || hasHad(metric));
   }
 
-  boolean isUnread() {
-    return !listsAllItsMetrics && metrics.isEmpty();
-  }
-
   boolean hasHad(String metric) {
     return metrics.contains(metric);
   }

@@ -63,11 +63,6 @@ public final class SeriesStore {
         .anyMatch(feed -> !feed.isOfGauges() && feed.mayHaveHad(metric));
   }
 
-  /** Whether some input has shown nothing yet, and may have any metric. It never waits. */
-  public boolean hasUnreadInput() {
-    return evaluator.feeds().stream().anyMatch(feed -> !feed.isOfGauges() && feed.isUnread());
-  }
-
   /** Counts the times that an input has shown a metric which it had not had before. */
   public long timesMetricsGrew() {
     return timesMetricsGrew.get();

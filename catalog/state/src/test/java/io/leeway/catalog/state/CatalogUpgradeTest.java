@@ -121,11 +121,8 @@ class CatalogUpgradeTest {
     assertThat(upgraded.replica.catalog().queries()).containsOnlyKeys("accepted");
   }
 
-  /**
-   * Version 5 tells of no series, so until its agent is upgraded any server may have any metric.
-   */
   @Test
-  void serversThatOnlyMayHaveAGaugeDoNotCountAgainstTheGroupsOfAPut() {
+  void serversOfVersion5WithoutAGaugeDoNotCountAgainstTheGroupsOfAPut() {
     commit(new Announce("a", "a:1", "a:2", Versions.V6 - 1));
     commit(new DeclareMetric(new Metric("load", "", 0, 100, 1)));
     commit(new DeclareMetric(new Metric("gpu", "", 0, 100, 1)));
@@ -139,7 +136,7 @@ class CatalogUpgradeTest {
   }
 
   private static List<Member> withGauge(String gauge, List<Member> members) {
-    MemberMetrics asVersion5Tells = MemberMetrics.of(List.of(gauge)).withUntoldSeries(true);
+    MemberMetrics asVersion5Tells = MemberMetrics.of(List.of(gauge));
     return members.stream().map(one -> one.withMetrics(asVersion5Tells)).toList();
   }
 

@@ -294,14 +294,13 @@ class FleetTest {
   }
 
   @Test
-  void aSourceOfAnOlderCatalogMayHaveAnySeriesUntilItSays() {
+  void aSourceOfAnOlderCatalogIsNoMemberForAGaugeThatItLacks() {
     restart();
+    assertThat(members("sum(gpu)")).isZero();
+
     apply(new Command.Announce("c1", "c:1", "c:2"));
     restart();
-    assertThat(members("sum(gpu)")).isEqualTo(1_000);
-
-    apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load"))));
-    assertThat(members("sum(gpu)")).isEqualTo(999);
+    assertThat(members("sum(gpu)")).isZero();
   }
 
   @Test

@@ -52,11 +52,6 @@ final class CommonNames {
     return !Collections.disjoint(seriesOfAny, metrics);
   }
 
-  /** Whether some server may have series of these in place of the gauges, and has not said. */
-  boolean mayHaveUntoldSeries(Collection<String> metrics) {
-    return seriesOfAny.contains(MemberMetrics.UNTOLD) && !hasGauges(metrics);
-  }
-
   private void narrowTo(CommonNames other) {
     seriesOfAny.addAll(other.seriesOfAny);
     gaugesOfAny.addAll(other.gaugesOfAny);

@@ -67,27 +67,6 @@ public final class Grouping {
     return Optional.of(groups.stream().sorted(BY_VALUES).toList());
   }
 
-  /**
-   * Whether the members that are known to have its metrics make too many groups. Those that only
-   * may have them do not count, or a put that version 5 accepted would be refused in a replay.
-   */
-  public boolean hasTooManyKnownGroups(Roster roster) {
-    Set<SortedMap<String, String>> groups = new HashSet<>();
-    for (Term term : expression.terms()) {
-      String metric = MemberSet.metricOf(term);
-      for (Slice slice : scanner.scan(scanner.findMembers(term, roster).slices())) {
-        List<Member> members = slice.zone().members();
-        Positions known =
-            slice.positions().where(at -> members.get(at).metrics().isKnownToHave(metric));
-        groups.addAll(groupsIn(new Slice(slice.zone(), known), expression));
-        if (groups.size() > MAX_GROUPS) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
   static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {

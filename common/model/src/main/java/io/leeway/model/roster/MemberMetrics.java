@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * @param declared the gauges of its latest agent, sorted
  * @param former those that only its earlier agents had, sorted
  * @param series the declared metrics of which the inputs of any of its agents have had series,
- *     sorted, with {@link #UNTOLD} if it may have others
+ *     sorted
  */
 public record MemberMetrics(
     boolean open, List<String> declared, List<String> former, List<String> series) {
@@ -27,13 +27,10 @@ public record MemberMetrics(
   /** Stands for all series. Every source has it: that it has none is evidence, not membership. */
   static final String SERIES = "";
 
-  /** Among the series of a source that has been heard only in version 5, which tells of none. */
-  public static final String UNTOLD = "*";
-
   public MemberMetrics {
     declared = checked(declared);
     former = checked(former);
-    series = checkedSeries(series);
+    series = checked(series);
   }
 
   /** Of a source that has had no series of a declared metric. */
@@ -56,27 +53,8 @@ public record MemberMetrics(
     return new MemberMetrics(open, declared, former, others);
   }
 
-  /** Adds {@link #UNTOLD} to its series, or takes it out. */
-  public MemberMetrics withUntoldSeries(boolean areUntold) {
-    Stream<String> names = series.stream().filter(name -> !name.equals(UNTOLD));
-    return withSeries(
-        Stream.concat(names, areUntold && !open ? Stream.of(UNTOLD) : Stream.empty()).toList());
-  }
-
-  public boolean hasUntoldSeries() {
-    return series.contains(UNTOLD);
-  }
-
-  /**
-   * Whether the source has or may have the metric in either form, and so is a member of its
-   * queries.
-   */
+  /** Whether the source has the metric in either form, and so is a member of its queries. */
   public boolean hasGaugeOrSeries(String metric) {
-    return isKnownToHave(metric) || hasUntoldSeries();
-  }
-
-  /** The same, without the series of which it has not told. */
-  boolean isKnownToHave(String metric) {
     return includes(metric) || series.contains(metric);
   }
 
@@ -103,8 +81,7 @@ public record MemberMetrics(
             .map(Metric::name)
             .filter(name -> series.contains(name) || earlier.series.contains(name))
             .toList();
-    return new MemberMetrics(open, declared, dropped, allSeries)
-        .withUntoldSeries(hasUntoldSeries());
+    return new MemberMetrics(open, declared, dropped, allSeries);
   }
 
   void write(WireWriter out) {
@@ -115,18 +92,8 @@ public record MemberMetrics(
   }
 
   static MemberMetrics read(WireReader in) {
-    MemberMetrics gauges = new MemberMetrics(in.flag(), in.texts(), in.texts());
-    return in.version() >= Versions.V6
-        ? gauges.withSeries(in.texts())
-        : gauges.withUntoldSeries(true);
-  }
-
-  private static List<String> checkedSeries(List<String> all) {
-    if (!all.contains(UNTOLD)) {
-      return checked(all);
-    }
-    List<String> names = checked(all.stream().filter(name -> !name.equals(UNTOLD)).toList());
-    return Stream.concat(Stream.of(UNTOLD), names.stream()).toList();
+    return new MemberMetrics(
+        in.flag(), in.texts(), in.texts(), in.version() >= Versions.V6 ? in.texts() : List.of());
   }
 
   private static List<String> checked(List<String> names) {

@@ -218,10 +218,7 @@ public final class SchemaChecker {
             continue;
           } else if (takesGauges && metrics.stream().allMatch(member.metrics()::includes)) {
             objections.addLacked(hasSeries ? named : List.of(), member);
-          } else if (hasSeries
-              || member.metrics().hasUntoldSeries()
-              || term.metricOfMembers() == null
-              || !takesGauges) {
+          } else if (hasSeries || term.metricOfMembers() == null || !takesGauges) {
             objections.toGauges |= term.isOfGauge();
             objections.addLacked(labels, member);
           }
@@ -234,9 +231,7 @@ public final class SchemaChecker {
   private static boolean mayObject(
       CommonNames servers, Term term, Expression expression, boolean takesGauges) {
     List<String> metrics = term.expression().metrics();
-    if (servers.mayHaveUntoldSeries(metrics)) {
-      return true;
-    } else if (takesGauges && (servers.hasGauges(metrics) || term.metricOfMembers() != null)) {
+    if (takesGauges && (servers.hasGauges(metrics) || term.metricOfMembers() != null)) {
       return servers.hasSeriesOfAny(metrics)
           && !(servers.hasGauges(metrics)
               && expression.labels().stream().allMatch(servers::hasLabel));

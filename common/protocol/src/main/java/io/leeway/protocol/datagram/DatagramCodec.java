@@ -1,7 +1,6 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -48,8 +47,6 @@ public final class DatagramCodec {
       }
       sharedVersions.put(from, version);
     }
-    return received.message() instanceof Hello hello && received.sendersNewest() < Versions.V6
-        ? hello.ofVersion5()
-        : received.message();
+    return received.message();
   }
 }

@@ -11,20 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listId names the {@link MetricList} that the agent last had whole, or is 0 if none
  * @param places the places of those metrics in that list. Nobody may change the set
- * @param awaitsAnInput whether an input that has not been read yet may add to them
  */
-public record HeldSeries(long listId, BitSet places, boolean awaitsAnInput) {
-  /** Of an agent that has read all its inputs. */
-  public HeldSeries(long listId, BitSet places) {
-    this(listId, places, false);
-  }
-
+public record HeldSeries(long listId, BitSet places) {
   void write(WireWriter out) {
-    out.unsigned(listId).bits(places).flag(awaitsAnInput);
+    out.unsigned(listId).bits(places);
   }
 
   static HeldSeries read(WireReader in) {
-    return new HeldSeries(in.unsigned(), in.bits(), in.flag());
+    return new HeldSeries(in.unsigned(), in.bits());
   }
 
   static int bytesInReport(@Nullable HeldSeries held) {

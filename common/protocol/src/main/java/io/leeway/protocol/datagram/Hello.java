@@ -12,8 +12,6 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
- * @param isOfVersion5 whether its sender supports no later version. It is not written, since every
- *     datagram's header says so
  */
 public record Hello(
     String source,
@@ -22,21 +20,8 @@ public record Hello(
     boolean leaving,
     SortedMap<String, String> labels,
     List<String> gauges,
-    Limits limits,
-    boolean isOfVersion5)
+    Limits limits)
     implements Datagram {
-  /** Of an agent of this release. */
-  public Hello(
-      String source,
-      long incarnation,
-      long sentAtUs,
-      boolean leaving,
-      SortedMap<String, String> labels,
-      List<String> gauges,
-      Limits limits) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, false);
-  }
-
   /** Of a source that declares no limits. */
   public Hello(
       String source,
@@ -54,10 +39,6 @@ public record Hello(
       throw new IllegalArgumentException("a source can have at most " + MAX_GAUGES + " gauges");
     }
     gauges.forEach(gauge -> Names.checkIdentifier("metric name", gauge));
-  }
-
-  public Hello ofVersion5() {
-    return new Hello(source, incarnation, sentAtUs, leaving, labels, gauges, limits, true);
   }
 
   @Override

@@ -39,20 +39,6 @@ class DatagramCodecTest {
     assertThat(upTo(OLD).decode(PEER, ByteBuffer.wrap(hello))).isEqualTo(HELLO);
   }
 
-  @Test
-  void aHelloShowsWhetherItsAgentIsOfVersion5() {
-    for (int newest : List.of(Versions.BASELINE, Versions.V6)) {
-      DatagramCodec agent =
-          new DatagramCodec(
-              new MessageCodec<Datagram>(new Versions(Versions.BASELINE, newest))
-                  .with(1, Hello.class, Hello::read));
-      byte[] bytes = agent.encode(PEER, HELLO).orElseThrow();
-
-      Hello heard = (Hello) new DatagramCodec(Datagram.WIRE).decode(PEER, ByteBuffer.wrap(bytes));
-      assertThat(heard.isOfVersion5()).isEqualTo(newest == Versions.BASELINE);
-    }
-  }
-
   private void hearFrom(DatagramCodec peer) {
     upgraded.decode(PEER, ByteBuffer.wrap(peer.encode(PEER, REPLY).orElseThrow()));
   }

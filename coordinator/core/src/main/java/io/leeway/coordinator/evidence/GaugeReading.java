@@ -29,8 +29,7 @@ record GaugeReading(List<String> metrics, List<String> labels) {
     return !member.metrics().open()
         && metrics.stream().allMatch(member.metrics()::includes)
         && (member.labels().keySet().containsAll(labels)
-            || (!member.metrics().hasUntoldSeries()
-                && Collections.disjoint(member.metrics().series(), metrics)));
+            || Collections.disjoint(member.metrics().series(), metrics));
   }
 
   /** Adds the labels on which that depends to the list. */

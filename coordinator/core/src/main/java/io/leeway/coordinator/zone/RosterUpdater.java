@@ -14,7 +14,6 @@ import io.leeway.coordinator.evidence.Applications;
 import io.leeway.coordinator.evidence.Applications.Application;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
@@ -236,14 +235,10 @@ public final class RosterUpdater {
 
   /** An older catalog would drop the series, and be asked for them again and again. */
   private Member withSeriesThatCount(Member applicant) {
-    if (replica.catalog().version() < Versions.V6) {
-      return applicant.withSeries(List.of(MemberMetrics.UNTOLD));
-    }
+    boolean areKept = replica.catalog().version() >= Versions.V6;
     return applicant.withSeries(
         applicant.metrics().series().stream()
-            .filter(
-                name ->
-                    name.equals(MemberMetrics.UNTOLD) || rosters().latest().metricIndex(name) >= 0)
+            .filter(name -> areKept && rosters().latest().metricIndex(name) >= 0)
             .toList());
   }
 

@@ -1230,7 +1230,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         limits: {type: object, additionalProperties: {type: number}}
         metrics: {type: array, items: {type: string}}
-        series: {type: array, items: {type: string}, description: "The declared metrics that it has had as series. It may have any if this has `*`, or is absent."}
+        series: {type: array, items: {type: string}, description: The declared metrics that it has had as series.}
         salt: {type: integer, format: int64, description: Names the key that the source enrolled with. It is no secret.}
 
     Backup:

@@ -7,7 +7,6 @@ import io.leeway.link.Link;
 import io.leeway.link.transport.FrameEncoder;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
-import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.Versions;
 import java.net.InetAddress;
@@ -196,10 +195,7 @@ public final class Network {
     noteTransmitted(from, to.host(), datagram, bytes.length);
     Runnable receive =
         () -> {
-          Datagram received =
-              datagram instanceof Hello hello && hello.isOfVersion5()
-                  ? hello
-                  : Datagram.WIRE.decode(ByteBuffer.wrap(bytes));
+          Datagram received = Datagram.WIRE.decode(ByteBuffer.wrap(bytes));
           noteArrived(from, to.host(), received, bytes.length);
           noteReceived(from, to.host(), received);
           to.receiver().accept(fromAddress, received);

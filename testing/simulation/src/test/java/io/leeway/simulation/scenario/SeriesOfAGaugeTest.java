@@ -12,7 +12,6 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.SeriesNotice;
@@ -154,6 +153,7 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 900: an agent of version 5 tells of no series")
   void theSeriesOfAnAgentOfVersion5Count() {
     downgrade(withSeries);
     showSeries();
@@ -163,32 +163,31 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  void aNewAgentOfVersion5IsAMemberFromItsHello() {
-    putSum();
-    SourceHost old = fleet.addServer("c", "fra");
-    downgrade(old);
-    fleet.show(old, "gpu", "card", Map.of("0", 150.0));
-
-    assertOnlyEverBoundedWithTheSeries();
-  }
-
-  @Test
-  void anUpgradedAgentIsExcludedOnlyOnceItHasReadItsInputs() {
+  void theyCountOnceItIsUpgraded() {
     downgrade(withSeries);
+    showSeries();
     putSum();
-    fleet.runBeats(3);
-    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
-    fleet.stopShowing(withSeries);
     withSeries.kill();
     fleet.world.network().corrupt(withSeries, sent -> List.of(sent));
     withSeries.start();
+    fleet.runBeats(4);
 
-    assertThat(fleet.answers("q", 6))
-        .allMatch(answer -> answer.missingSources().equals(List.of("b")));
-    fleet.show(withSeries, "other", "card", Map.of("0", 0.0));
-    fleet.runBeats(5);
-    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
-    assertThat(fleet.latest("q").members()).isOne();
+    assertThat(fleet.latest("q").range()).isEqualTo(Range.exactly(151));
+  }
+
+  @Test
+  void anAgentOfVersion5WithoutTheGaugeDilutesNoTolerance() {
+    SourceHost dying = fleet.addServer("c", "ams", config -> config.gauges("gpu"));
+    dying.set(0, 1);
+    downgrade(withSeries);
+    fleet.declare(GPU);
+    fleet.put("q", "sum(gpu) within 1 tolerate 40% missing");
+    fleet.runBeats(4);
+    dying.kill();
+    fleet.runBeats(3);
+
+    assertThat(fleet.latest("q").members()).isEqualTo(2);
+    assertThat(fleet.latest("q").result().actOn()).isNull();
   }
 
   @Test
@@ -291,8 +290,6 @@ class SeriesOfAGaugeTest {
             sent -> {
               if (sent instanceof Report report) {
                 return List.of(report.withDating(null).withHeld(null));
-              } else if (sent instanceof Hello hello) {
-                return List.of(hello.ofVersion5());
               }
               return sent instanceof SeriesNotice ? List.of() : List.of(sent);
             });

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * <p>It is not a record, since every field of a record must be in the JSON and some here need not.
  */
 final class Backup {
-  private static final List<String> UNTOLD = List.of(MemberMetrics.UNTOLD);
-
   private static final int FORMAT = 1;
 
   private static final int QUERIES_PER_COMMAND = 10;
@@ -72,11 +70,10 @@ final class Backup {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     long salt;
 
-    /** Absent if the source has told of none, so that version 5 can read the backup. */
     @JsonProperty
-    @JsonInclude(JsonInclude.Include.NON_NULL)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     @JsonSetter(nulls = Nulls.FAIL)
-    @Nullable List<String> series;
+    List<String> series = List.of();
 
     @JsonCreator
     SavedSource(
@@ -91,10 +88,7 @@ final class Backup {
       this.labels = member.labels();
       this.limits = member.limits().byMetric();
       this.metrics = member.metrics().open() ? null : member.metrics().names();
-      this.series =
-          metrics == null || member.metrics().series().equals(UNTOLD)
-              ? null
-              : member.metrics().series();
+      this.series = member.metrics().series();
       this.salt = member.salt();
     }
 
@@ -103,9 +97,7 @@ final class Backup {
           id,
           labels,
           Limits.of(limits),
-          metrics == null
-              ? MemberMetrics.ANY
-              : MemberMetrics.ofNames(metrics).withSeries(series == null ? UNTOLD : series),
+          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics).withSeries(series),
           salt);
     }
   }
