@@ -7,7 +7,9 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,11 @@ public final class PendingApplications {
   /** A relay repeats an application once a lease, for as long as its server means to join. */
   private static final int LEASES_KEPT = 2;
 
+  /** Each query is matched with them all, so beyond this many a zone has room for only a few. */
+  private static final int MOST_IN_ALL = 1_000;
+
+  private static final int LEAST_IN_ZONE = 3;
+
   /** Its expiry is on the monotonic clock, so that a wrong wall clock cannot prolong it. */
   record Pending(Member member, long appliedUs, long toldAtUs, boolean isRecorded) {}
 
@@ -32,24 +39,32 @@ public final class PendingApplications {
   private long changesChecked;
   private long checkAtUs = Long.MIN_VALUE;
 
-  /** A later application of a server replaces one that the catalog lacks, and keeps its time. */
-  public void add(Applications applications, long nowUs) {
+  /**
+   * Returns those of the applications for which it has room. A later application of a server
+   * replaces one that the catalog lacks, and keeps its time.
+   */
+  public Applications add(Applications applications, long nowUs) {
     Map<String, Pending> byId =
         byZone.computeIfAbsent(applications.zone(), first -> new LinkedHashMap<>());
-    if (byId.size() + applications.all().size() > Applications.MAX_IN_ZONE) {
+    int elsewhere = byZone.values().stream().mapToInt(Map::size).sum() - byId.size();
+    int room = Math.max(LEAST_IN_ZONE, Math.min(Applications.MAX_IN_ZONE, MOST_IN_ALL - elsewhere));
+    if (byId.size() + applications.all().size() > room) {
       byId.values().removeIf(Pending::isRecorded);
     }
+    List<Application> taken = new ArrayList<>();
     for (Application one : applications.all()) {
       Pending earlier = byId.get(one.member().id());
-      if (earlier != null || byId.size() < Applications.MAX_IN_ZONE) {
+      if (earlier != null || byId.size() < room) {
         long appliedUs =
             earlier == null || earlier.isRecorded()
                 ? one.appliedUs()
                 : Math.min(one.appliedUs(), earlier.appliedUs());
         byId.put(one.member().id(), new Pending(one.member(), appliedUs, nowUs, false));
+        taken.add(one);
       }
     }
-    changes++;
+    changes += taken.size();
+    return new Applications(applications.zone(), taken);
   }
 
   /** Notes those that the catalog has, and forgets those that are no longer repeated. */

@@ -308,9 +308,9 @@ public final class RelayManager {
       OwnedZone ownedZone, RelayConnection connection, RosterRequests applications, TimeFix now) {
     String zone = connection.hello().zone();
     Catalog catalog = replica.catalog();
-    Applications news = rosterUpdater.newsIn(zone, applications, now);
+    Applications news =
+        pendingApplications.add(rosterUpdater.newsIn(zone, applications, now), now.monotonicUs());
     if (!news.all().isEmpty()) {
-      pendingApplications.add(news, now.monotonicUs());
       peers.broadcast(news);
     }
     long servedForUs =
