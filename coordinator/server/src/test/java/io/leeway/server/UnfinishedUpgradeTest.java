@@ -66,7 +66,9 @@ class UnfinishedUpgradeTest {
 
     assertThatExceptionOfType(LeewayException.class)
         .isThrownBy(() -> client.updateSettings(read -> changed))
-        .matches(refusal -> refusal.kind() == LeewayException.Kind.CONFLICT);
+        .matches(refusal -> refusal.kind() == LeewayException.Kind.UNAVAILABLE)
+        .matches(refusal -> refusal.code().equals("uncertain"))
+        .withMessageStartingWith("this try changed nothing");
     assertThat(client.getSettings()).isEqualTo(before);
 
     client.forgetCoordinator("old");
