@@ -65,7 +65,9 @@ final class Failures {
       return interpret(Objects.requireNonNull(cause));
     }
     if (thrown instanceof LeewayException refusal) {
-      return interpretRefusal(refusal.kind(), message);
+      return refusal.code().equals("uncertain")
+          ? new CommandFailure(Exit.UNAVAILABLE, message)
+          : interpretRefusal(refusal.kind(), message);
     }
     if (thrown instanceof IllegalArgumentException) {
       return new CommandFailure(Exit.BAD_INPUT, message);

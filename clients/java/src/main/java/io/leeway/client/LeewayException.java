@@ -15,7 +15,10 @@ public final class LeewayException extends RuntimeException {
     NOT_FOUND,
     /** The change conflicts with what is registered. Nothing was changed. */
     CONFLICT,
-    /** No coordinator served the request in time. A write may still have taken effect. */
+    /**
+     * No coordinator served the request in time, or could finish it. A write may still have taken
+     * effect.
+     */
     UNAVAILABLE
   }
 

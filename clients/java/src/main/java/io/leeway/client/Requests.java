@@ -218,7 +218,8 @@ final class Requests {
           new ServerTime(ended.sentUs(), serverUs));
     }
     LeewayException refusal = refusal(response.statusCode(), response.body());
-    if (refusal.kind() == Kind.UNAVAILABLE) {
+    // A 409 is final, even if it leaves open whether the write was made.
+    if (refusal.kind() == Kind.UNAVAILABLE && response.statusCode() != 409) {
       throw new IOException(refusal.getMessage());
     }
     throw refusal;
@@ -242,7 +243,7 @@ final class Requests {
         switch (httpStatus) {
           case 401, 403 -> Kind.DENIED;
           case 404 -> Kind.NOT_FOUND;
-          case 409 -> Kind.CONFLICT;
+          case 409 -> "uncertain".equals(error.code()) ? Kind.UNAVAILABLE : Kind.CONFLICT;
           default -> httpStatus / 100 == 4 ? Kind.BAD_REQUEST : Kind.UNAVAILABLE;
         };
     return new LeewayException(kind, error.code(), error.message(), error.column());
