@@ -306,8 +306,8 @@ public final class Catalog {
       queries.remove(delete.id());
       episodes.forget(delete.id());
       return Outcome.done(revision);
-    } else if (command instanceof RecordEpisodes changes) {
-      episodes.record(changes, queries.byId());
+    } else if (command instanceof RecordEpisodes || command instanceof RestoreEpisodes) {
+      episodes.apply(command, queries.byId());
       return Outcome.done(revision);
     } else if (command instanceof RecordRead read) {
       readInstants.record(read, stampUs, settings.timetable());

@@ -72,6 +72,7 @@ public interface Command extends MessageCodec.Message {
           .with(86, RescheduleRoster.class, in -> new RescheduleRoster(in.signed(), in.texts()))
           .with(87, RescheduleQueries.class, in -> new RescheduleQueries(in.unsigned()))
           .with(110, RecordEpisodes.class, RecordEpisodes::read)
+          .with(111, RestoreEpisodes.class, RestoreEpisodes::read)
           .with(30, StartMaintenance.class, StartMaintenance::read)
           .with(31, EndMaintenance.class, in -> new EndMaintenance(in.text(), in.text()))
           .with(32, ExpireMaintenance.class, in -> new ExpireMaintenance(in.signed()))

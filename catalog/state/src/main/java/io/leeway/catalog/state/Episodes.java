@@ -158,6 +158,21 @@ public final class Episodes {
         && openBytes + size <= MAX_OPEN_BYTES / shares;
   }
 
+  /** The token whose room a query's episodes take. */
+  public String ownerOf(StandingQuery query) {
+    Entry entry = byQuery.get(query.id());
+    return entry == null ? query.owner() : entry.owner;
+  }
+
+  void apply(Command command, Map<String, StandingQuery> queries) {
+    if (command instanceof RecordEpisodes changes) {
+      record(changes, queries);
+    } else if (command instanceof RestoreEpisodes saved
+        && !queries.containsKey(saved.query().id())) {
+      record(saved.episodes(), Map.of(saved.query().id(), saved.query()));
+    }
+  }
+
   void record(RecordEpisodes command, Map<String, StandingQuery> queries) {
     for (RecordEpisodes.Change change : command.changes()) {
       StandingQuery query = queries.get(change.query());

@@ -135,6 +135,8 @@ public final class WriteOrder {
       return List.of("query " + delete.id());
     } else if (command instanceof Command.RestoreQueries backup) {
       return backup.queries().stream().map(query -> "query " + query.id()).toList();
+    } else if (command instanceof RestoreEpisodes saved) {
+      return List.of("query " + saved.query().id());
     } else if (command instanceof Command.DeclareMetric declare) {
       return List.of("metric " + declare.metric().name());
     } else if (command instanceof Command.DeleteMetric delete) {

@@ -1233,6 +1233,15 @@ components:
         series: {type: array, items: {type: string}, description: The declared metrics that it has had as series.}
         salt: {type: integer, format: int64, description: Names the key that the source enrolled with. It is no secret.}
 
+    SavedEpisode:
+      type: object
+      required: [labels, fired_us, excused, omits_excused]
+      properties:
+        labels: {type: object, additionalProperties: {type: string}}
+        fired_us: {type: integer, format: int64}
+        excused: {type: object, additionalProperties: {type: array, items: {type: string}}}
+        omits_excused: {type: boolean}
+
     Backup:
       type: object
       required: [format, revision, settings, metrics, zones, queries]
@@ -1261,6 +1270,25 @@ components:
               metric: {type: string}
               mark: {type: string, enum: [above, below, was_above, was_below]}
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
+        episodes:
+          type: array
+          description: The open episodes of each alert that has any.
+          items:
+            type: object
+            required: [query, owner, groups, overflows]
+            properties:
+              query: {type: string}
+              owner: {type: string}
+              groups: {type: array, items: {$ref: "#/components/schemas/SavedEpisode"}}
+              overflows:
+                type: array
+                items:
+                  type: object
+                  required: [episode, by, slots]
+                  properties:
+                    episode: {$ref: "#/components/schemas/SavedEpisode"}
+                    by: {type: array, items: {type: string}}
+                    slots: {type: string, description: 'A set of bits, in Base64.'}
         queries:
           type: array
           items:

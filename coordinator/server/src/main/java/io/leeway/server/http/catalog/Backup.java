@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.OutlierMarks;
@@ -177,6 +178,11 @@ final class Backup {
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
   private List<OutlierMarks.Saved> outliers = List.of();
 
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  private List<SavedEpisodes> episodes = List.of();
+
   @JsonCreator
   Backup(
       @JsonProperty("format") int format,
@@ -210,6 +216,12 @@ final class Backup {
     List<Member> expected = List.copyOf(catalog.fleet().inventory().values());
     List<MaintenanceWindow> windows = List.copyOf(catalog.fleet().maintenance().windows().values());
     List<OutlierMarks.Saved> marks = catalog.fleet().outliers().save(catalog.rosters());
+    List<Supplier<SavedEpisodes>> open = new ArrayList<>();
+    for (StandingQuery query : queries) {
+      Episodes.OfQuery recorded = catalog.episodes().of(query.id());
+      String owner = catalog.episodes().ownerOf(query);
+      open.add(() -> SavedEpisodes.of(query.id(), owner, recorded));
+    }
     return () -> {
       Backup backup =
           new Backup(
@@ -229,6 +241,7 @@ final class Backup {
       backup.retired = saveRetired(expected, roster);
       backup.maintenance = windows;
       backup.outliers = marks;
+      backup.episodes = open.stream().map(Supplier::get).filter(some -> !some.isEmpty()).toList();
       return backup;
     };
   }
@@ -288,6 +301,13 @@ final class Backup {
               some -> new FleetChange.RestoreMaintenance(window.withSources(some))));
     }
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
+    Map<String, List<SavedEpisodes>> byQuery =
+        episodes.stream().collect(Collectors.groupingBy(SavedEpisodes::query));
+    for (StandingQuery query : standing) {
+      byQuery
+          .getOrDefault(query.id(), List.of())
+          .forEach(open -> commands.addAll(open.commands(query)));
+    }
     commands.addAll(
         Batches.of(
             standing, QUERIES_PER_COMMAND, some -> new Command.RestoreQueries(revision, some)));

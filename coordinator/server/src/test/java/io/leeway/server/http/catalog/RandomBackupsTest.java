@@ -1,18 +1,25 @@
 package io.leeway.server.http.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.OutlierMarks.Change;
 import io.leeway.catalog.state.OutlierMarks.Mark;
+import io.leeway.catalog.state.OverflowScope;
 import io.leeway.catalog.state.RandomCommands;
+import io.leeway.catalog.state.RecordEpisodes;
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Limits;
@@ -23,6 +30,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +110,61 @@ class RandomBackupsTest {
         .forEach(command -> commit(restored, command, NOW_US));
 
     assertThat(restored.replica.catalog().fleet().outliers().of("a")).isEqualTo(aboveIn(1));
+  }
+
+  @Test
+  void openEpisodesAreBackBeforeTheirQueryAndASecondRestoreReopensNone() throws IOException {
+    LoneReplica original = withEpisodes();
+    Episodes.OfQuery saved = episodesOf(original);
+    List<Command> commands =
+        Json.read(new ByteArrayInputStream(save(original)), Backup.class).commands();
+
+    LoneReplica restored = newCluster();
+    for (Command command : commands) {
+      assertThat(restored.replica.catalog().queries()).isEmpty();
+      assertThat(commit(restored, command, NOW_US).problem()).isEmpty();
+    }
+    assertThat(saved.open()).hasSize(300);
+    assertThat(episodesOf(restored)).isEqualTo(saved);
+
+    commit(restored, new Command.PutQuery("hot", Query.parse("max(load) > 2")), NOW_US);
+    commands.forEach(command -> commit(restored, command, NOW_US));
+    assertThat(episodesOf(restored)).isEqualTo(Episodes.OfQuery.NONE);
+  }
+
+  @Test
+  void theEpisodesOfARestoreThatBrokeOffPassToNoOtherQuery() throws IOException {
+    LoneReplica restored = newCluster();
+    Json.read(new ByteArrayInputStream(save(withEpisodes())), Backup.class).commands().stream()
+        .filter(command -> !(command instanceof Command.RestoreQueries))
+        .forEach(command -> commit(restored, command, NOW_US));
+
+    commit(restored, new Command.PutQuery("hot", Query.parse("max(load) > 2")), NOW_US);
+
+    assertThat(episodesOf(restored)).isEqualTo(Episodes.OfQuery.NONE);
+  }
+
+  private static LoneReplica withEpisodes() {
+    LoneReplica cluster = newCluster();
+    commit(cluster, new Command.DeclareMetric(new Metric("load", "", 0, 100, 1)), NOW_US);
+    Query alert = Query.parse("max(load) by (site) > 1 tolerate 2 missing");
+    commit(cluster, new Command.PutQuery("hot", alert), NOW_US);
+    StandingQuery query = requireNonNull(cluster.replica.catalog().queries().get("hot"));
+    Map<String, Set<String>> excused = Map.of("load", Set.of("dead"));
+    List<RecordEpisodes.Change> changes = new ArrayList<>();
+    for (int site = 0; site < 300; site++) {
+      Episode open = Episode.after(null, new TreeMap<>(Map.of("site", "s" + site)), 7, excused);
+      changes.add(RecordEpisodes.Change.of(query, site % 2 == 0 ? open : open.omittingExcused()));
+    }
+    OverflowScope scope = new OverflowScope(List.of("site"), aboveIn(3), new BitSet());
+    Episode overflow = Episode.after(null, new TreeMap<>(), 9, excused);
+    changes.add(RecordEpisodes.Change.ofOverflow(query, overflow, scope));
+    commit(cluster, new RecordEpisodes(changes), NOW_US);
+    return cluster;
+  }
+
+  private static Episodes.OfQuery episodesOf(LoneReplica cluster) {
+    return cluster.replica.catalog().episodes().of("hot");
   }
 
   private static BitSet aboveIn(int metric) {
