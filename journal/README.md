@@ -336,6 +336,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
 | [992](bug-992-tolerant-ratio-between-beats.md) | A tolerant ratio was not usable between beats. *Open.*. |
 | [1030](bug-1030-kernel-delivers-a-stale-post.md) | A post that a partition had held up was delivered when it healed. |
+| [1031](bug-1031-restore-ends-episodes.md) | A restore cleared an alert whose server was still silent. |
+| [1032](bug-1032-cut-off-coordinator-lists-sources.md) | A coordinator that was cut off called every server silent, or none missing. |
+| [1033](bug-1033-uncertain-given-as-unchanged.md) | A write that may have been made was reported as not made. |
 | [1000](bug-1000-upgrade-drops-a-grouped-query.md) | An upgrade from version 5 deleted a query that was grouped by server. |
 | [1001](bug-1001-put-again-forgets-episodes.md) | Putting an outdated alert again forgot its episodes. |
 | [1002](bug-1002-firing-without-members.md) | An alert that fired over no members had no page. |

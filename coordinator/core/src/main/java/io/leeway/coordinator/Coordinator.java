@@ -265,6 +265,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
     recordedOutliers.poll(now.monotonicUs());
+    coordinatorApi.noteTrouble(now);
     decisions.noteProblem(coordinatorApi.problem());
     Roster roster = rounds.rosterInFocus(now);
     nextUs = Math.min(nextUs, relayManager.poll(now, roster));

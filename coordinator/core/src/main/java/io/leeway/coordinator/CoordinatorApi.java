@@ -73,6 +73,7 @@ public final class CoordinatorApi {
   private final RefreshBudget refreshBudget;
   private final ReadOrder readOrder;
   private final SilenceRetirer silenceRetirer;
+  private long troubleAtUs = Long.MAX_VALUE;
 
   CoordinatorApi(
       String id,
@@ -185,6 +186,29 @@ public final class CoordinatorApi {
           + " restart it";
     }
     return entry.draining() ? "it is draining" : null;
+  }
+
+  /** Notes whether trouble among the coordinators may be keeping zones from being heard here. */
+  void noteTrouble(TimeFix now) {
+    Placement placement = catalog().placement();
+    if (!health.isHealthy()
+        || !placement.isActive(id)
+        || placement.coordinators().stream()
+            .anyMatch(entry -> entry.active() && !peers.isInTouch(entry.id(), now.monotonicUs()))) {
+      troubleAtUs = now.monotonicUs();
+    }
+  }
+
+  /**
+   * Whether the {@link #overview} says rightly who is silent. It does not if it lacks a zone that
+   * this coordinator may have been unable to hear.
+   */
+  public boolean knowsWhoIsSilent() {
+    SilentSources seen = rounds.lastObserved();
+    return (seen.beatUs() != Long.MIN_VALUE
+            && troubleAtUs < wallClock.read().monotonicBefore(seen.beatUs()))
+        || catalog().rosters().latest().zones().stream()
+            .allMatch(zone -> zone.size() == 0 || zone.isOfUnenrolled() || seen.wasHeard(zone));
   }
 
   /** Timestamps never go back, so it could give no answer until that time has come. */

@@ -85,9 +85,20 @@ public final class AnswerEndpoints {
             answer -> {
               if (!Snapshot.wasPublished(answer)) {
                 throw ApiException.unavailable("the query has no current answer");
+              } else if (!knowsItsMembers(answer)) {
+                throw ApiException.unavailable(
+                    "the query's answer does not say who is missing, since it is unavailable");
               }
               return routes.offLoop(request, () -> Reply.json(MissingJson.of(answer)));
             });
+  }
+
+  /** The answer of a coordinator that is cut off, or of a suspended query, counts nobody. */
+  private static boolean knowsItsMembers(Answer answer) {
+    return answer.status() != Status.UNAVAILABLE
+        || answer.members() > 0
+        || answer.reason() == Reason.NO_MEMBERS
+        || answer.reason() == Reason.NO_SERIES;
   }
 
   /** By this coordinator's copy of the catalog, which may be behind or not yet loaded. */

@@ -3,7 +3,6 @@ package io.leeway.server.http.console;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import io.leeway.catalog.state.Catalog;
-import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
@@ -22,7 +21,6 @@ import io.vertx.core.Future;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** What the console needs beyond answers and status. All of it is one coordinator's view. */
 public final class ConsoleEndpoints {
@@ -65,7 +63,8 @@ public final class ConsoleEndpoints {
     if (search.length() > MAX_SEARCH_LENGTH) {
       throw ApiException.badRequest("a search may have " + MAX_SEARCH_LENGTH + " characters");
     }
-    return confirmUnlessAny(query -> query.query().alert() != null)
+    return gateway
+        .confirmUnlessAny(query -> query.query().alert() != null)
         .compose(ready -> gateway.askCostly(request, AlertSnapshot::take))
         .compose(
             snapshot ->
@@ -74,19 +73,10 @@ public final class ConsoleEndpoints {
   }
 
   private Future<Reply> unbounded(ApiRequest request, Routes routes) {
-    return confirmUnlessAny(query -> true)
+    return gateway
+        .confirmUnlessAny(query -> true)
         .compose(ready -> gateway.snapshot(Set.of()))
         .compose(all -> routes.offLoop(request, () -> Reply.json(Unbounded.among(all.answers()))));
-  }
-
-  /**
-   * A copy of the catalog that is behind, or not loaded, and has none of the queries in question,
-   * would pass for one in which all is well. If it has any, their own answers show the trouble.
-   */
-  private Future<?> confirmUnlessAny(Predicate<StandingQuery> isInQuestion) {
-    return gateway
-        .ask(api -> api.catalog().queries().values().stream().anyMatch(isInQuestion))
-        .compose(hasAny -> hasAny ? Future.succeededFuture(0L) : gateway.read(Catalog::revision));
   }
 
   private static List<String> idsOf(List<Answer> answers, Status status) {
@@ -112,7 +102,8 @@ public final class ConsoleEndpoints {
   private Future<Reply> filters(ApiRequest request) {
     String id = request.id("query id");
     return gateway
-        .askCostly(request, coordinatorApi -> coordinatorApi.surveyFilters(id))
+        .confirmUnlessKnown(id)
+        .compose(ready -> gateway.askCostly(request, api -> api.surveyFilters(id)))
         .map(survey -> Reply.json(survey.orElseThrow(() -> ApiException.noSuchQuery(id))));
   }
 }

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The way from the API's loop to the coordinator's thread and back.
@@ -166,6 +167,21 @@ public final class CoordinatorGateway {
                 () ->
                     ApiException.unavailable(
                         "cannot reach the catalog; a watch, or a read with stale=true, gives what was last known")));
+  }
+
+  /**
+   * A copy of the catalog that is behind, or not loaded, and has none of the queries in question,
+   * would pass for one in which all is well. If it has any, their own answers show the trouble.
+   */
+  public Future<?> confirmUnlessAny(Predicate<StandingQuery> isInQuestion) {
+    return ask(api -> api.catalog().queries().values().stream().anyMatch(isInQuestion))
+        .compose(hasAny -> hasAny ? Future.succeededFuture(0L) : read(Catalog::revision));
+  }
+
+  /** The same for one query, without a search. */
+  public Future<?> confirmUnlessKnown(String id) {
+    return ask(api -> api.catalog().queries().containsKey(id))
+        .compose(isKnown -> isKnown ? Future.succeededFuture(0L) : read(Catalog::revision));
   }
 
   /** Fails unless the query exists. What is asked afterwards is of a catalog at least as new. */

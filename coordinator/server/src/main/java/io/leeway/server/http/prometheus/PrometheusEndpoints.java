@@ -72,7 +72,17 @@ public final class PrometheusEndpoints {
     String inUrl = request.encodedParameters();
     return request
         .text(MAX_BODY_BYTES)
-        .compose(body -> routes.offLoop(request, () -> envelop(body + "&" + inUrl, endpoint)));
+        .compose(
+            body ->
+                gateway
+                    .confirmUnlessAny(query -> true)
+                    .compose(
+                        ready ->
+                            routes.offLoop(request, () -> envelop(body + "&" + inUrl, endpoint)),
+                        failure ->
+                            Future.succeededFuture(
+                                refusal(
+                                    503, "unavailable", String.valueOf(failure.getMessage())))));
   }
 
   private static Reply envelop(String form, Function<PrometheusForm, Object> endpoint) {

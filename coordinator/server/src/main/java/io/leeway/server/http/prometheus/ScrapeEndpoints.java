@@ -62,7 +62,8 @@ public final class ScrapeEndpoints {
   private Future<Reply> answers(ApiRequest request, Routes routes) {
     Set<String> ids = new HashSet<>(request.allowing("query").parameters("query"));
     return gateway
-        .snapshot(ids)
+        .confirmUnlessAny(query -> true)
+        .compose(ready -> gateway.snapshot(ids))
         .compose(
             now ->
                 render(request, routes, () -> Exposition.of(now.answersByOwner(), clock.nowUs())));

@@ -1,0 +1,57 @@
+package io.leeway.server;
+
+import static io.leeway.server.Cluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.client.LeewayClient;
+import io.leeway.relay.host.RelayHost;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A coordinator that cannot know replies with a 503, so that its clients ask another. */
+@Timeout(120)
+class CutOffCoordinatorTest {
+  @TempDir Path dir;
+
+  @Test
+  void oneThatCannotLoadTheCatalogDoesNotSayThatThereIsNothing() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      Http http = new Http(cluster.coordinator("c1", "127.0.0.1:1").httpAddress());
+
+      for (String path :
+          List.of("/v1/sources", "/v1/queries/q/filters", "/metrics/queries", "/api/v1/labels")) {
+        assertThat(http.get(path).status()).as(path).isEqualTo(503);
+      }
+    }
+  }
+
+  @Test
+  void oneThatHearsNobodyDoesNotSayWhoIsSilentOrMissing() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      CoordinatorHost peer = cluster.coordinator("c2");
+      RelayHost relay = cluster.relay("ams", host);
+      LeewayClient client = cluster.client(host);
+      Http http = new Http(host.httpAddress());
+      client.putMetric(Cluster.LOAD);
+      cluster.agent("s1", relay.address(), 1);
+      client.putQuery("q", "sum(load) within 1");
+      await(() -> new Http(peer.httpAddress()).get("/readyz").status(), status -> status == 200);
+      await(() -> http.get("/v1/queries/q/missing").status(), status -> status == 200);
+      await(() -> http.get("/v1/sources").text(), sources -> sources.contains("s1"));
+
+      cluster.catalog.close();
+      peer.close();
+      relay.close();
+      await(
+          () -> http.get("/v1/queries/q/answer?stale=true").text(),
+          answer -> answer.contains("unavailable") && answer.contains("catalog_unconfirmed"));
+
+      assertThat(http.get("/v1/queries/q/missing").status()).isEqualTo(503);
+      assertThat(http.get("/v1/sources").status()).isEqualTo(503);
+    }
+  }
+}
