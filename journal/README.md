@@ -359,5 +359,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
 | [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
 | [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |
+| [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. *Open for labels that were changed back.* |
+| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a third.* |
+| [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
+| [992](bug-992-tolerant-ratio-between-beats.md) | A tolerant ratio was not usable between beats. *Open.*. |
 | [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
 | [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |

@@ -118,17 +118,17 @@ public final class Relay implements StateMachine, Link.Listener {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
     TimeFix now = time.read();
-    // A relay that has lost its owner may have been replaced, and cannot pass on an application.
-    boolean cannotEnrol = !assignedOnThisLink && sender != null && sender.position() < 0;
-    if (assignment != null && (!assignment.active() || cannotEnrol) && datagram.beginsReport()) {
-      // The active relay contacts only enrolled sources, so any other must be told to look for it.
+    // A relay that has lost its owner may have been replaced by one that will not find the agent.
+    boolean isStranded = !assignedOnThisLink && sender != null && sourceTable.isNews(sender);
+    if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
       port.send(from, new StandbyReply(datagram.source()));
     }
-    if (assignment == null && datagram instanceof Hello hello) {
-      // Its next hello may be a second away. Keep its address, to contact it on assignment.
-      SourceState early = sourceTable.admit(hello.source(), clock.monotonicUs());
+    if (!isActive() && datagram instanceof Hello hello) {
+      // It may say no other hello for long. Keep its address, to contact it on taking over.
+      SourceState early =
+          assignment == null ? sourceTable.admit(hello.source(), clock.monotonicUs()) : sender;
       if (early != null) {
-        sourceTable.locate(early, from);
+        sourceTable.locate(early, from, clock.monotonicUs());
       }
     }
     if (now == null || assignment == null || !assignment.active()) {
@@ -248,7 +248,7 @@ public final class Relay implements StateMachine, Link.Listener {
       Incarnation newcomer = Incarnation.of(hello, sourceTable.intern(hello.gauges()), salt);
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
     }
-    sourceTable.locate(source, from);
+    sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
     source.await(nowUs, assigned.timetable());
@@ -282,7 +282,7 @@ public final class Relay implements StateMachine, Link.Listener {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
-    sourceTable.locate(source, from);
+    sourceTable.locate(source, from, nowUs);
     source.onHeard(report.sentAtUs(), nowUs);
     declared.onHeld(source, report.held(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
@@ -378,7 +378,9 @@ public final class Relay implements StateMachine, Link.Listener {
   private void onAssignment(Assignment next, long nowUs) {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
-
+    if (!assignedOnThisLink) {
+      sourceTable.onOwnerChanged(nowUs);
+    }
     sourceTable.assign(next.sources(), nowUs);
     declared.follow(next, sourceTable.all(), nowUs);
     if (takingOver) {
@@ -453,6 +455,7 @@ public final class Relay implements StateMachine, Link.Listener {
     session = null;
     expressions = null;
     assignedOnThisLink = false;
+    sourceTable.onOwnerChanged(clock.monotonicUs());
     collectors.attach(null);
     moves = null;
   }

@@ -49,24 +49,29 @@ final class RosterBatcher {
     sourceTable.newcomers().onTakeover(nowUs);
   }
 
-  /** A new owner is sent every address, but after the first digest, which it needs sooner. */
+  /**
+   * A new owner is sent every address, but after the first digest, which it needs sooner. An
+   * earlier batch is dropped, since a server that asked to leave may have come back through another
+   * relay.
+   */
   void onNewOwner(Assignment assignment, long nowUs) {
     sourceTable.markAddressesUnsent();
-    beginIfNone(nowUs);
+    begunAtUs = nowUs;
     dueAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
     repeatApplications(assignment, begunAtUs);
   }
 
   /** A batch looks at every source, so a report that brings no news of the roster begins none. */
   void onAgentHeard(SourceState source, Assignment assignment, long nowUs) {
-    if (!sourceTable.isSettled() || !source.agreesWith(assignment.sources())) {
+    boolean hasUnlikeTwins = !source.unlikeTwins(assignment.timetable(), nowUs).isEmpty();
+    if (!sourceTable.isSettled() || !source.agreesWith(assignment.sources()) || hasUnlikeTwins) {
       beginIfNone(nowUs);
     }
     if (source.isJoining()) {
       sourceTable.newcomers().onJoining(source, assignment.timetable(), nowUs);
     }
     // Answers leave a new or relabelled server out until the catalog has its application.
-    if (source.isJoining() || source.wantsRelabelling(assignment.sources())) {
+    if (source.isJoining() || source.wantsRelabelling(assignment.sources()) || hasUnlikeTwins) {
       hasApplication = true;
       dueAtUs = Math.min(dueAtUs, Math.max(nowUs, sentAtUs + ReportTimes.ROSTER_BATCH_US));
       repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
@@ -130,6 +135,8 @@ final class RosterBatcher {
 
   private void sendRequests(Assignment assignment, long nowUs) {
     send(sourceTable.rosterRequests(assignment.sources(), begunAtUs, nowUs));
+    RosterRequests.ofTwins(sourceTable.unlikeTwins(assignment.timetable(), begunAtUs, nowUs))
+        .forEach(uplink::send);
     hasApplication = false;
   }
 

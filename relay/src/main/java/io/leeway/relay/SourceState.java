@@ -91,6 +91,9 @@ final class SourceState {
   private boolean joining;
   private int position = -1;
   private long enrolledSalt;
+  private long enrolledFingerprint;
+  private long previousHeardAtUs = NEVER;
+  private long movedAtUs = NEVER;
 
   SourceState(String id, long nowUs) {
     this.id = id;
@@ -116,10 +119,22 @@ final class SourceState {
     return enrolledSalt;
   }
 
-  /** Takes the roster's salt, and forgets the runs of agents whose keys it shuts out. */
-  void bind(long salt) {
-    enrolledSalt = salt;
-    if (current != null && !admits(current.member().salt())) {
+  /**
+   * Takes the roster's entry, and forgets the runs of agents whose keys it shuts out. It also
+   * forgets those that another relay's application has overtaken, or they would be applied for
+   * again.
+   *
+   * @param servedSinceUs before then, another relay may have been serving the zone
+   */
+  void bind(Assignment.Enrolled enrolled, long servedSinceUs) {
+    boolean isOvertaken =
+        current != null
+            && heardAtUs < servedSinceUs
+            && enrolled.fingerprint() != enrolledFingerprint
+            && enrolled.fingerprint() != current.fingerprint();
+    enrolledSalt = enrolled.salt();
+    enrolledFingerprint = enrolled.fingerprint();
+    if (isOvertaken || (current != null && !admits(current.member().salt()))) {
       current = null;
       previous = null;
       leaving = false;
@@ -156,6 +171,15 @@ final class SourceState {
     return moved;
   }
 
+  void noteMoved(long nowUs) {
+    movedAtUs = nowUs;
+  }
+
+  /** Whether this relay has heard it from a new address since a time. */
+  boolean hasMovedSince(long sinceUs) {
+    return movedAtUs >= sinceUs;
+  }
+
   @Nullable Incarnation incarnation() {
     return current;
   }
@@ -187,6 +211,7 @@ final class SourceState {
       twins.onReplaced(current.id(), newcomer.id(), nowUs, timetable);
     }
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
+    previousHeardAtUs = heardAtUs;
     current = newcomer;
     held = null;
     leaving = false;
@@ -208,6 +233,27 @@ final class SourceState {
 
   boolean isTwinned(long nowUs) {
     return twins.isTwinned(nowUs);
+  }
+
+  /** Returns the twins that have been heard lately, unless the roster describes them all. */
+  List<Member> unlikeTwins(Timetable timetable, long nowUs) {
+    if (position < 0 || !isTwinned(nowUs)) {
+      return List.of();
+    }
+    boolean isPreviousAlive = nowUs - previousHeardAtUs < 2 * timetable.leaseUs();
+    List<Incarnation> runs =
+        Stream.of(current, isPreviousAlive ? previous : null).filter(Objects::nonNull).toList();
+    return runs.stream().allMatch(run -> run.fingerprint() == enrolledFingerprint)
+        ? List.of()
+        : runs.stream().map(Incarnation::member).toList();
+  }
+
+  /** Whether it has been heard since a time, and then only as the roster describes it. */
+  boolean isUndisputedSince(long sinceUs) {
+    return heardAtUs >= sinceUs
+        && !isTwinned(heardAtUs)
+        && current != null
+        && current.fingerprint() == enrolledFingerprint;
   }
 
   /** Whether the source is enrolled, and this incarnation alone speaks for it. */

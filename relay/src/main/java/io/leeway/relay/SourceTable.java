@@ -8,6 +8,8 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.time.LivenessTimes;
+import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetSocketAddress;
@@ -32,6 +34,7 @@ final class SourceTable {
   private final Newcomers newcomers = new Newcomers();
   private List<SourceState> roster = List.of();
   private List<String> lastGauges = List.of();
+  private long ownerChangedAtUs = Long.MIN_VALUE / 2;
 
   /** Null if the relay is full. */
   @Nullable SourceState admit(String id, long nowUs) {
@@ -66,17 +69,33 @@ final class SourceTable {
     return roster;
   }
 
+  /** The relay has lost its owner, or is about to take a new one's first assignment. */
+  void onOwnerChanged(long nowUs) {
+    ownerChangedAtUs = nowUs;
+  }
+
+  /**
+   * Whether a relay that took over from this one may not contact a source. It contacts only those
+   * that are enrolled, at the addresses that were passed on before the last owner's link failed.
+   */
+  boolean isNews(SourceState source) {
+    long mayHaveFailedAtUs = ownerChangedAtUs - LivenessTimes.UNMEASURED.dropAfterUs();
+    return source.position() < 0
+        || source.hasMovedSince(mayHaveFailedAtUs - ReportTimes.ROSTER_BATCH_US);
+  }
+
   void assign(List<Enrolled> sources, long nowUs) {
     roster.forEach(source -> source.place(-1));
     roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
-      roster.get(position).bind(sources.get(position).salt());
+      roster.get(position).bind(sources.get(position), ownerChangedAtUs);
     }
   }
 
-  void locate(SourceState source, InetSocketAddress address) {
+  void locate(SourceState source, InetSocketAddress address, long nowUs) {
     if (source.locate(address)) {
+      source.noteMoved(nowUs);
       unsentAddresses.add(source);
     }
   }
@@ -144,6 +163,14 @@ final class SourceTable {
       }
     }
     return new RosterRequests(joining, leaving);
+  }
+
+  /** Returns the twins, heard since a time, whose source's entry does not describe them all. */
+  List<Member> unlikeTwins(Timetable timetable, long sinceUs, long nowUs) {
+    return roster.stream()
+        .filter(source -> source.heardAtUs() >= sinceUs)
+        .flatMap(source -> source.unlikeTwins(timetable, nowUs).stream())
+        .toList();
   }
 
   void forgetUnenrolled(long nowUs, Timetable timetable) {

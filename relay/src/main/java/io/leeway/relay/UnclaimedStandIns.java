@@ -11,6 +11,9 @@ import java.util.TreeSet;
  * server is forgotten after two leases. They are counted one by one, so a pause of the relay is not
  * taken for them. They may be in different turns as the active relay, which are short in a zone
  * whose servers are all silent.
+ *
+ * <p>The stand-in of a twin in the same zone stays until its source is heard alone, and as the
+ * roster describes it. A silent source may be either of the two.
  */
 final class UnclaimedStandIns {
   private final String zone;
@@ -45,6 +48,10 @@ final class UnclaimedStandIns {
     for (SourceState source : sources.all()) {
       if (source.position() < 0 && source.heardAtUs() >= lookedAtUs) {
         StandIns.idsOf(source.id(), zone).forEach(standIns::remove);
+      } else if (source.position() >= 0
+          && !standIns.isEmpty()
+          && !source.isUndisputedSince(lookedAtUs)) {
+        standIns.remove(StandIns.idOf(source.id(), zone, StandIns.Cause.DUPLICATE));
       }
     }
     return standIns;

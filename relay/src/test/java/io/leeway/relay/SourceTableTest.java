@@ -62,7 +62,7 @@ class SourceTableTest {
     sourceTable.assign(roster, 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
     state.replaceIncarnation(run, 0, Timetable.DEFAULT);
-    sourceTable.locate(state, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1));
+    sourceTable.locate(state, new InetSocketAddress(InetAddress.getLoopbackAddress(), 1), 0);
     assertThat(sourceTable.isSettled()).isFalse();
 
     sourceTable.takeUnsentAddresses();

@@ -16,6 +16,8 @@ import java.util.Set;
  * @param heardByUs by id, the time by which the relay last heard each applicant, if it knows. A
  *     request may be repeated, or wait on its link, long after that
  * @param doubtUs how much earlier than those times it may have been, by the relay's clock
+ * @param twins agents that share the id of an enrolled source, which may need a stand-in for one of
+ *     them. They are not sent before version 6
  * @param pins the values that the relay's certificate allows each pinned label. They are never
  *     sent: the receiving end of the link adds them
  * @param refused the applicants that it took out for their labels, each with allowed values in
@@ -26,6 +28,7 @@ public record RosterRequests(
     List<String> leaving,
     Map<String, Long> heardByUs,
     long doubtUs,
+    List<Member> twins,
     Map<String, Set<String>> pins,
     List<Member> refused)
     implements Frame {
@@ -38,7 +41,17 @@ public record RosterRequests(
 
   public RosterRequests(
       List<Member> joining, List<String> leaving, Map<String, Long> heardByUs, long doubtUs) {
-    this(joining, leaving, heardByUs, doubtUs, Map.of(), List.of());
+    this(joining, leaving, heardByUs, doubtUs, List.of(), Map.of(), List.of());
+  }
+
+  /** Returns the frames that tell of twins. */
+  public static List<RosterRequests> ofTwins(List<Member> twins) {
+    List<RosterRequests> frames = new ArrayList<>();
+    for (int from = 0; from < twins.size(); from += MAX_JOINING) {
+      List<Member> some = twins.subList(from, Math.min(twins.size(), from + MAX_JOINING));
+      frames.add(new RosterRequests(List.of(), List.of(), Map.of(), 0, some, Map.of(), List.of()));
+    }
+    return frames;
   }
 
   /** Returns the earliest that an applicant can have last been heard, or the end of time. */
@@ -65,7 +78,7 @@ public record RosterRequests(
     out.list(joining, Member::write).texts(leaving);
     if (out.version() >= Versions.V6) {
       joining.forEach(member -> out.signed(heardByUs.getOrDefault(member.id(), Long.MAX_VALUE)));
-      out.unsigned(doubtUs);
+      out.unsigned(doubtUs).list(twins, Member::write);
     }
   }
 
@@ -80,6 +93,10 @@ public record RosterRequests(
       }
     }
     long doubtUs = in.version() >= Versions.V6 ? in.unsigned() : 0;
-    return new RosterRequests(joining, leaving, heardByUs, doubtUs);
+    List<Member> twins =
+        in.version() >= Versions.V6
+            ? in.list(MAX_JOINING - joining.size(), Member::read)
+            : List.of();
+    return new RosterRequests(joining, leaving, heardByUs, doubtUs, twins, Map.of(), List.of());
   }
 }

@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +127,10 @@ final class LinkAuthorization {
           requests.leaving(),
           requests.heardByUs(),
           requests.doubtUs(),
+          Stream.concat(
+                  permitted(requests.twins(), sender).stream(),
+                  refused(requests.twins(), sender).stream())
+              .toList(),
           pins,
           refused(requests.joining(), sender));
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class StandIns {
   /** Why a server is refused. */
   public enum Cause {
-    /** Its id belongs to another zone. */
+    /** Its id belongs to another zone, or to a twin in its own that is described otherwise. */
     DUPLICATE("~duplicate"),
     /** Its zone's pins rule out one of its labels. */
     LABELS("~refused"),
@@ -74,7 +74,7 @@ public final class StandIns {
   }
 
   /** Names the server and its zone, or is a hash of both if they are too long for an id. */
-  private static String idOf(String source, String zone, Cause cause) {
+  public static String idOf(String source, String zone, Cause cause) {
     String id = source + "@" + zone + cause.suffix;
     byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
     return bytes.length <= Names.MAX_LENGTH ? id : UUID.nameUUIDFromBytes(bytes) + cause.suffix;

@@ -162,19 +162,42 @@ public final class RosterUpdater {
   /** Each has the server, or its stand-in if it is refused. */
   private Stream<Application> lackingFromCatalog(
       String zone, RosterRequests applications, TimeFix now) {
-    return Stream.concat(
-        lackingAmong(
-            applications.joining().stream(),
-            member -> toEnrol(member, zone, applications.pins(), now.monotonicUs()),
-            zone,
-            applications,
-            now),
-        lackingAmong(
-            applications.refused().stream().filter(member -> !isIn(member.id(), zone)),
-            member -> standInFor(member, zone, Cause.LABELS),
-            zone,
-            applications,
-            now));
+    return Stream.of(
+            lackingAmong(
+                applications.joining().stream(),
+                member -> toEnrol(member, zone, applications.pins(), now.monotonicUs()),
+                zone,
+                applications,
+                now),
+            lackingAmong(
+                applications.refused().stream().filter(member -> !isIn(member.id(), zone)),
+                member -> standInFor(member, zone, Cause.LABELS),
+                zone,
+                applications,
+                now),
+            lackingAmong(
+                unrecordedTwins(applications.twins(), zone),
+                member -> standInFor(member, zone, Cause.DUPLICATE),
+                zone,
+                applications,
+                now))
+        .flatMap(Function.identity());
+  }
+
+  /** Returns for each source a twin that its entry does not describe, unless one has a stand-in. */
+  private Stream<Member> unrecordedTwins(List<Member> twins, String zone) {
+    return twins.stream()
+        .filter(twin -> isIn(twin.id(), zone))
+        .filter(
+            twin -> twin.fingerprint() != requireNonNull(rosters().member(twin.id())).fingerprint())
+        .map(this::withSeriesThatCount)
+        .collect(Collectors.groupingBy(Member::id, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .filter(
+            unlike ->
+                unlike.stream().allMatch(twin -> standInFor(twin, zone, Cause.DUPLICATE) != null))
+        .map(unlike -> unlike.get(0));
   }
 
   private Stream<Application> lackingAmong(

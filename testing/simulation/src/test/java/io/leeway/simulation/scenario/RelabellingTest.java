@@ -1,0 +1,180 @@
+package io.leeway.simulation.scenario;
+
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
+import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.CoordinatorHost;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SourceHost;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Agents with one id and different labels come and go. The query "r1" selects the first run. */
+class RelabellingTest {
+  private static final String ID = "a3";
+
+  private final ScenarioCluster scene = new ScenarioCluster();
+  private final Host standby = scene.world.relaysOf("a").get(0);
+  private final Host active = scene.world.relaysOf("a").get(1);
+  private final SourceHost first = scene.startRun(ID, "a", 1);
+
+  @BeforeEach
+  void putAQueryForEachRun() {
+    for (String run : List.of("r1", "r2", "r3")) {
+      scene.put(run, "sum(load{run=\"" + run + "\"}) within 1");
+    }
+    scene.run(10 * BEAT_US);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRelayThatReturnsUndoesNoRelabelling(boolean isSilent) {
+    Runnable mend = cut(active, other -> true);
+    scene.run(5 * BEAT_US);
+    first.kill();
+    SourceHost second = scene.startRun(ID, "a", 2);
+    scene.run(5 * BEAT_US);
+    if (isSilent) {
+      second.kill();
+    }
+
+    standby.kill();
+    mend.run();
+
+    List<Told> told = scene.run(10 * BEAT_US);
+    assertThat(answersTo("r1", told)).extracting(Answer::members).containsOnly(0);
+    assertThat(last("r2").members()).isOne();
+    assertThat(last("r2").missing()).isEqualTo(isSilent ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1011: a restart that changes nothing leaves no trace in the roster")
+  void aRelayThatReturnsAppliesForNoLabelsThatWereChangedBack() {
+    Runnable mend = cut(active, other -> other instanceof CoordinatorHost);
+    scene.run(5 * BEAT_US);
+    first.kill();
+    SourceHost second = scene.startRun(ID, "a", 2);
+    cut(standby, other -> other == second);
+    scene.run(BEAT_US);
+    second.kill();
+    SourceHost third = scene.startRun(ID, "a", 1);
+    cut(active, other -> other == third);
+    scene.run(3 * BEAT_US);
+    third.kill();
+
+    standby.kill();
+    mend.run();
+    scene.run(10 * BEAT_US);
+
+    assertThat(last("r1").members()).isOne();
+  }
+
+  @Test
+  void aRelayThatReturnsRetiresNoServerThatHasComeBack() {
+    Runnable mend = cut(active, other -> other instanceof CoordinatorHost);
+    Runnable rejoin = cut(standby, other -> other == first);
+    scene.run(5 * BEAT_US);
+    first.source().leave();
+    scene.run(2 * BEAT_US);
+    first.kill();
+    Runnable unhide = cut(active, other -> other instanceof SourceHost);
+    scene.startRun(ID, "a", 1);
+    scene.run(5 * BEAT_US);
+
+    standby.kill();
+    List.of(mend, rejoin, unhide).forEach(Runnable::run);
+
+    for (int beat = 0; beat < 20; beat++) {
+      scene.run(BEAT_US / 2);
+      assertThat(scene.catalog().rosters().isEnrolled(ID)).isTrue();
+    }
+    assertBoundedOverOne("r1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAgentThatRestartsDuringAFailoverFindsTheRelayThatTookOver(boolean isHelloLost) {
+    cut(active, other -> other instanceof CoordinatorHost);
+    first.kill();
+    SourceHost second = scene.startRun(ID, "a", 2);
+    Runnable mend = cut(standby, other -> isHelloLost && other == second);
+    scene.run(BEAT_US / 2);
+    mend.run();
+
+    scene.run((isHelloLost ? 7 : 4) * BEAT_US);
+
+    assertBoundedOverOne("r2");
+    assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twinsAreMissingUnderBothTheirLabelsUntilOneStops(int survivor) {
+    SourceHost second = scene.startRun(ID, "a", 2);
+    scene.run(2 * BEAT_US);
+
+    assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2");
+
+    (survivor == 1 ? second : first).kill();
+    scene.run(8 * BEAT_US);
+    assertBoundedOverOne("r" + survivor);
+    assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  void twinsThatAreCutOffStayMissingUnderBothTheirLabels() {
+    SourceHost second = scene.startRun(ID, "a", 2);
+    scene.run(5 * BEAT_US);
+
+    first.kill();
+    second.kill();
+
+    assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2");
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1012: a source has only one stand-in in its zone")
+  void threeTwinsAreMissingUnderAllTheirLabels() {
+    scene.startRun(ID, "a", 2);
+    scene.startRun(ID, "a", 3);
+    scene.run(5 * BEAT_US);
+
+    assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2", "r3");
+  }
+
+  /** Cuts a relay off from the hosts that pass the test. */
+  private Runnable cut(Host relay, Predicate<Host> isCut) {
+    return scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> (from == relay && isCut.test(to)) || (to == relay && isCut.test(from)),
+            Conditions.CUT);
+  }
+
+  private Answer last(String query) {
+    return scene.read(scene.world.coordinators().get(0), query);
+  }
+
+  private void assertBoundedOverOne(String query) {
+    assertThat(answersTo(query, scene.run(2 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 1);
+  }
+
+  private static void assertMissingFrom(List<Told> told, String... queries) {
+    for (String query : queries) {
+      assertThat(answersTo(query, told)).isNotEmpty().allMatch(answer -> answer.missing() > 0);
+    }
+  }
+}
