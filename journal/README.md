@@ -331,14 +331,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
 | [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |
-| [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
-| [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
-| [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
-| [992](bug-992-tolerant-ratio-between-beats.md) | A tolerant ratio was not usable between beats. *Open.*. |
-| [1030](bug-1030-kernel-delivers-a-stale-post.md) | A post that a partition had held up was delivered when it healed. |
-| [1031](bug-1031-restore-ends-episodes.md) | A restore cleared an alert whose server was still silent. |
-| [1032](bug-1032-cut-off-coordinator-lists-sources.md) | A coordinator that was cut off called every server silent, or none missing. |
-| [1033](bug-1033-uncertain-given-as-unchanged.md) | A write that may have been made was reported as not made. |
 | [1000](bug-1000-upgrade-drops-a-grouped-query.md) | An upgrade from version 5 deleted a query that was grouped by server. |
 | [1001](bug-1001-put-again-forgets-episodes.md) | Putting an outdated alert again forgot its episodes. |
 | [1002](bug-1002-firing-without-members.md) | An alert that fired over no members had no page. |
@@ -348,6 +340,16 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1007](bug-1007-id-in-a-matching.md) | A series' label `id` in `on (...)` was taken for the server's id. |
 | [1008](bug-1008-promql-read-otherwise.md) | `Inf`, `NaN`, escapes and octal numbers were read otherwise than in PromQL. |
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
+| [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
+| [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. *Open for labels that were changed back.* |
+| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a third.* |
+| [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
+| [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
+| [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
+| [1030](bug-1030-kernel-delivers-a-stale-post.md) | A post that a partition had held up was delivered when it healed. |
+| [1031](bug-1031-restore-ends-episodes.md) | A restore cleared an alert whose server was still silent. |
+| [1032](bug-1032-cut-off-coordinator-lists-sources.md) | A coordinator that was cut off called every server silent, or none missing. |
+| [1033](bug-1033-uncertain-given-as-unchanged.md) | A write that may have been made was reported as not made. |
 | [1040](bug-1040-expressions-hold-up-reports.md) | One token's new expressions held up a server's report. |
 | [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. |
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
@@ -359,9 +361,3 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
 | [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
 | [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |
-| [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. *Open for labels that were changed back.* |
-| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a third.* |
-| [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
-| [992](bug-992-tolerant-ratio-between-beats.md) | A tolerant ratio was not usable between beats. *Open.*. |
-| [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
-| [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |

@@ -9,6 +9,8 @@ The stand-in stays until the source is heard alone and as the roster describes i
 
 **Test.** `RelabellingTest.twinsAreMissingUnderBothTheirLabelsUntilOneStops` and `twinsThatAreCutOffStayMissingUnderBothTheirLabels`.
 
+The tester's script now passes. The first server is still left out at the one beat at which the two are first heard to alternate, when an answer need only be true to one of them.
+
 **Cost.** One more frame a beat while there are such twins. The queries of the one that stops are widened for two or three leases longer. A restart with new labels that is mistaken for twins, through a delayed datagram, costs the same.
 
 **Still open.** A source has one stand-in in its zone, so of three twins with three sets of labels one is left out (`threeTwinsAreMissingUnderAllTheirLabels`, expected to fail).
