@@ -80,6 +80,7 @@ final class ExpressionReporter {
     if (expressions.isEmpty()) {
       return null;
     }
+    store.beginReport();
     gauges.atInstant().evaluate(fromUs, untilUs);
     Map<Long, ExpressionReading> readings = new LinkedHashMap<>();
     readers.forEach((id, reader) -> readings.put(id, reader.between(fromUs, untilUs)));

@@ -75,7 +75,7 @@ final class GaugeSeries {
 
   /** Reads the present values of gauges at the instant itself, and anything else from samples. */
   SeriesStore.Reader readerOf(ServerExpression expression) {
-    SeriesStore.Reader sampled = store.readerOf(expression);
+    SeriesStore.Reader sampled = store.readerOf(expression, atInstant);
     if (!atInstant.evaluates(expression)) {
       return sampled;
     }

@@ -3,6 +3,7 @@ package io.leeway.agent;
 import io.leeway.agent.History.Hull;
 import io.leeway.agent.series.Feed;
 import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.GaugeValues;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.agent.series.SeriesStore;
@@ -23,7 +24,7 @@ import java.util.Map;
  * held at a report's instant. A query such as {@code max(load)} then means the same whether it was
  * read as one of gauges or of series, where a sample would miss any value that was set after it.
  */
-final class GaugesAtInstant {
+final class GaugesAtInstant implements GaugeValues {
   private final SourceConfig config;
   private final List<Gauge> gauges;
   private final StepClock clock = new StepClock();
@@ -53,16 +54,20 @@ final class GaugesAtInstant {
       return;
     }
     Map<String, Family> metrics = new HashMap<>();
-    for (int i = 0; i < gauges.size(); i++) {
-      Hull hull = gauges.get(i).history().between(fromUs, untilUs, config.maxAgeUs());
-      metrics.put(
-          config.gauges().get(i),
-          hull == null
-              ? Family.unknown(Unknown.INPUT_FAILED)
-              : Family.within(Gauge.valueOf(hull.lo()), Gauge.valueOf(hull.hi())));
-    }
+    config.gauges().forEach(gauge -> metrics.put(gauge, between(gauge, fromUs, untilUs)));
     clock.nowUs += StepClock.STEP_US;
     feed.publish(new Scrape(metrics), clock.nowUs);
+  }
+
+  /** A gauge that a reload has removed is unknown. */
+  @Override
+  public Family between(String gauge, long fromUs, long untilUs) {
+    int index = config.gauges().indexOf(gauge);
+    Hull hull =
+        index < 0 ? null : gauges.get(index).history().between(fromUs, untilUs, config.maxAgeUs());
+    return hull == null
+        ? Family.unknown(Unknown.INPUT_FAILED)
+        : Family.within(Gauge.valueOf(hull.lo()), Gauge.valueOf(hull.hi()));
   }
 
   /** Returns the result of the last evaluation. */

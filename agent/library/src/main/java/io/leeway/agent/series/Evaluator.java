@@ -47,7 +47,7 @@ final class Evaluator {
     this.onNewMetrics = onNewMetrics;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
-    this.graph = new Graph(clock, server, budget);
+    this.graph = new Graph(clock, server, budget, Map.of());
   }
 
   /** Sets the expressions, and takes no lock to do so. */
@@ -144,7 +144,7 @@ final class Evaluator {
         for (Node node : root.nodes()) {
           update(root, node, change, nowUs);
         }
-        root.logResult();
+        root.logResult(graph);
       } catch (WorkBudget.Overrun e) {
         // At half an equal share each, suspended expressions cannot keep the budget empty.
         long waitUs = budget.repaymentUs(2 * EncodedReadings.MAX_EXPRESSIONS);

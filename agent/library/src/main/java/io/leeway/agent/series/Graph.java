@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -28,10 +30,19 @@ final class Graph {
   private final Map<ServerExpression, Node> nodes = new HashMap<>();
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
-  Graph(Clock clock, Labels server, WorkBudget budget) {
+  /** The parts whose values come from elsewhere, so that their operands need no nodes. */
+  private final Map<ServerExpression, Node> given;
+
+  Graph(Clock clock, Labels server, WorkBudget budget, Map<ServerExpression, Node> given) {
     this.clock = clock;
     this.server = server;
     this.budget = budget;
+    this.given = given;
+  }
+
+  /** Returns the node of a part of some expression that is being evaluated. */
+  Node get(ServerExpression part) {
+    return requireNonNull(nodes.get(part));
   }
 
   Collection<Node> nodes() {
@@ -72,6 +83,11 @@ final class Graph {
   }
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {
+    Node known = given.get(expression);
+    if (known != null) {
+      parts.add(known);
+      return known;
+    }
     List<Node> operands =
         expression instanceof WindowCall
             ? List.of()

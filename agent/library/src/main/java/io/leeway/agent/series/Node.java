@@ -33,6 +33,7 @@ abstract class Node {
   boolean changed = true;
 
   private boolean upToDate;
+  private boolean readsGauge;
   private long seriesCells;
 
   /** What {@link #cells} was after the last update. */
@@ -67,6 +68,11 @@ abstract class Node {
       isDue |= operand.changed;
     }
     return isDue ? work : 0;
+  }
+
+  /** Whether its value depends on the present value of a gauge. */
+  boolean readsGauge() {
+    return readsGauge;
   }
 
   /** Whether it has been updated in the present evaluation. */
@@ -115,8 +121,10 @@ abstract class Node {
   private void recompute() {
     problem = null;
     freshUntilUs = Long.MAX_VALUE;
+    readsGauge = false;
     for (Node operand : operands) {
       dependOn(operand.problem, operand.freshUntilUs);
+      readsGauge |= operand.readsGauge();
     }
     if (problem == null) {
       bindIfNew();

@@ -31,6 +31,7 @@ final class ResultLog {
     @Nullable Unknown problem;
     Key[] keys = NO_KEYS;
     Values values = Values.NONE;
+    @Nullable Operands operands;
   }
 
   private final Clock clock;
@@ -43,8 +44,9 @@ final class ResultLog {
   }
 
   /** Adds a result, in which the keys are those of the values that are present. */
-  synchronized void add(Key[] keys, Values values, long freshUntilUs) {
+  synchronized void add(Key[] keys, Values values, long freshUntilUs, @Nullable Operands operands) {
     Result result = append(null, freshUntilUs);
+    result.operands = operands;
     result.keys = keys;
     if (result.values.size() != keys.length) {
       result.values = new Values(keys.length);
@@ -56,7 +58,9 @@ final class ResultLog {
     append(problem, Long.MAX_VALUE);
   }
 
-  synchronized ExpressionReading between(long fromUs, long untilUs) {
+  /** Reads an instant. Without a reading, gauges have the values with which they were sampled. */
+  synchronized ExpressionReading between(
+      long fromUs, long untilUs, Operands.@Nullable Reading reading) {
     List<KeyedValue> hull = null;
     long stoodUntilUs = untilUs;
     for (int i = results.size() - 1; i >= 0; i--) {
@@ -70,7 +74,15 @@ final class ResultLog {
       if (result.freshUntilUs < stoodUntilUs) {
         return ExpressionReading.unknown(Unknown.INPUT_FAILED);
       }
-      hull = hull == null ? valuesOf(result) : hullOf(hull, valuesOf(result));
+      ExpressionReading again =
+          reading == null || result.operands == null
+              ? null
+              : result.operands.evaluate(reading, Math.max(fromUs, result.sinceUs), stoodUntilUs);
+      if (again != null && again.reason() != null) {
+        return again;
+      }
+      List<KeyedValue> values = again == null ? valuesOf(result) : again.values();
+      hull = hull == null ? values : hullOf(hull, values);
       if (result.sinceUs < fromUs) {
         return ExpressionReading.of(hull);
       }
@@ -88,6 +100,7 @@ final class ResultLog {
     result.sinceUs = nowUs;
     result.freshUntilUs = freshUntilUs;
     result.problem = problem;
+    result.operands = null;
     results.add(result);
     return result;
   }

@@ -77,7 +77,7 @@ final class Root {
   }
 
   /** Logs the expression's result, if that is new. */
-  void logResult() {
+  void logResult(Graph graph) {
     if (isSuspended()) {
       return;
     }
@@ -87,14 +87,14 @@ final class Root {
     }
     logged = true;
     if (top.problem == null) {
-      logValues(top);
+      logValues(top, graph);
     } else {
       log.addUnknown(top.problem);
     }
   }
 
   /** Logs only the series that are present, so that the log holds no more than a report can. */
-  private void logValues(Node top) {
+  private void logValues(Node top, Graph graph) {
     int count = 0;
     for (int i = 0; i < top.series.length; i++) {
       count += top.values.isPresent(i) ? 1 : 0;
@@ -104,7 +104,8 @@ final class Root {
     } else if (!findKeys(top, count)) {
       log.addUnknown(Unknown.AMBIGUOUS);
     } else {
-      log.add(keys, top.values, top.freshUntilUs);
+      Operands operands = top.readsGauge() ? new Operands(expression, graph) : null;
+      log.add(keys, top.values, top.freshUntilUs, operands);
       hasHadAValue = true;
     }
   }

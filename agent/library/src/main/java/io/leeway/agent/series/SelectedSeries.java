@@ -100,6 +100,10 @@ final class SelectedSeries {
     return !feed.isOfGauges() && (series.length > 0 || (offered != null && !offered.isEmpty()));
   }
 
+  boolean isPresentValueOfGauge() {
+    return feed.isOfGauges() && stages.length == 0 && series.length > 0;
+  }
+
   /** Whether the feed has closed, and the window can no longer see any of its samples. */
   boolean isOver(long nowUs) {
     return feed.isClosed()

@@ -4,15 +4,20 @@ import io.leeway.protocol.expression.Unknown;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leaf of the graph: a selector, or a function of its window. It has each feed's {@link
  * SelectedSeries} in turn.
  */
 final class SelectorNode extends Node {
+  /** A gauge whose present value is one of the node's series, which has this index. */
+  record Gauge(String name, int index) {}
+
   private final Selection selection;
   private final List<SelectedSeries> byFeed = new ArrayList<>(1);
   private boolean seriesChanged;
+  private @Nullable Gauge gauge;
 
   SelectorNode(Selection selection) {
     super(List.of());
@@ -50,6 +55,15 @@ final class SelectorNode extends Node {
     }
   }
 
+  @Nullable Gauge gauge() {
+    return gauge;
+  }
+
+  @Override
+  boolean readsGauge() {
+    return gauge != null;
+  }
+
   @Override
   long cells() {
     long cells = super.cells();
@@ -73,11 +87,15 @@ final class SelectorNode extends Node {
     boolean gaugeIsHidden =
         byFeed.size() > 1 && byFeed.stream().anyMatch(SelectedSeries::hidesGauge);
     values.clear();
+    gauge = null;
     int at = 0;
     for (SelectedSeries selected : byFeed) {
       if (selected.isRelevant() && !(gaugeIsHidden && selected.feed().isOfGauges())) {
         dependOn(selected.problem(), selected.feed().freshUntilUs());
         values.copy(at, selected.values(), 0, selected.series().length);
+        if (selected.isPresentValueOfGauge()) {
+          gauge = new Gauge(selection.metric(), at);
+        }
       } else if (selected.feed().config().gainsMetricsUnread()) {
         // That it lacks the metric is known only while it is being read.
         Feed feed = selected.feed();

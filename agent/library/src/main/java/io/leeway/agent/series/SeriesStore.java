@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the cluster's expressions over one server's series. Inputs publish through feeds, on
@@ -24,7 +25,9 @@ public final class SeriesStore {
   }
 
   private final Clock clock;
+  private final Labels server;
   private final Evaluator evaluator;
+  private final WorkBudget readingBudget;
   private Map<ServerExpression, ResultLog> logs = Map.of();
   private final AtomicLong timesMetricsGrew = new AtomicLong();
   private volatile Runnable metricsListener = () -> {};
@@ -32,8 +35,9 @@ public final class SeriesStore {
   /** The server's labels, and its id as {@code instance}, are labels of every series. */
   public SeriesStore(Clock clock, String id, Map<String, String> serverLabels) {
     this.clock = clock;
-    this.evaluator =
-        new Evaluator(clock, Labels.of(serverLabels).with("instance", id), this::onNewMetrics);
+    this.server = Labels.of(serverLabels).with("instance", id);
+    this.evaluator = new Evaluator(clock, server, this::onNewMetrics);
+    this.readingBudget = new WorkBudget(clock.monotonicUs());
   }
 
   /** Any thread may call. The metrics that the input may have are unknown until it publishes. */
@@ -103,8 +107,24 @@ public final class SeriesStore {
    * Saves looking the expression up for each reading. It is good until the expression is dropped.
    */
   public Reader readerOf(ServerExpression expression) {
+    return readerOfLog(expression, null);
+  }
+
+  /** Renews the small allowance of work that readers share, since a report waits for them. */
+  public void beginReport() {
+    readingBudget.beginEvaluation(true);
+  }
+
+  /** Returns a reader that takes the present values of gauges from the instant that it reads. */
+  public Reader readerOf(ServerExpression expression, GaugeValues gauges) {
+    return readerOfLog(expression, new Operands.Reading(gauges, clock, server, readingBudget));
+  }
+
+  private Reader readerOfLog(ServerExpression expression, Operands.@Nullable Reading reading) {
     ResultLog log = logs.get(expression);
-    return log == null ? Reader.NOT_EVALUATED : log::between;
+    return log == null
+        ? Reader.NOT_EVALUATED
+        : (fromUs, untilUs) -> log.between(fromUs, untilUs, reading);
   }
 
   private void onNewMetrics() {

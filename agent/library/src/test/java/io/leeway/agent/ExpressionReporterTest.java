@@ -1,0 +1,134 @@
+package io.leeway.agent;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesProbe;
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Operator;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.KeyPool;
+import io.leeway.protocol.keyed.ReadingsDecoder;
+import io.leeway.protocol.time.ManualClock;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExpressionReporterTest {
+  private static final long MS = 1_000;
+  private static final SeriesSelector USED = SeriesSelector.of("used");
+  private static final SeriesSelector LIMIT = SeriesSelector.of("limit");
+
+  private final ManualClock clock = new ManualClock(1_800_000_000_000_000L);
+  private final SourceConfig config =
+      SourceConfig.builder("s1").relay(SourceFixture.RELAY).gauges("limit").build();
+  private final SeriesStore store = new SeriesStore(clock, config.id(), config.labels());
+  private final Feed exporter = store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
+  private final Gauge limit = new Gauge(new History(clock, config.historySlots()), () -> {});
+  private final GaugeSeries gauges = new GaugeSeries(config, List.of(limit), store, null);
+  private final ExpressionReporter reporter = new ExpressionReporter(store, gauges);
+  private final ReadingsDecoder decoder = new ReadingsDecoder();
+
+  @Test
+  void aGaugeBesideASeriesHasItsValueOfTheInstant() {
+    ServerExpression ratio = max(Binary.of(Operator.DIVIDE, USED, LIMIT));
+    ServerExpression over = max(Binary.of(Operator.GREATER, USED, LIMIT));
+    order(ratio);
+    order(over);
+    limit.set(100);
+    sampleGaugeAndScrape("used", 100);
+
+    clock.pass(100 * MS);
+    limit.set(400);
+    scrape("used", 400);
+    assertThat(report(ratio)).isEqualTo("1.0");
+    assertThat(report(over)).isEmpty();
+
+    long beforeUs = clock.monotonicUs();
+    clock.pass(100 * MS);
+    limit.set(200);
+    assertThat(report(ratio)).isEqualTo("2.0");
+    assertThat(report(over)).isEqualTo("400.0");
+    assertThat(report(ratio, beforeUs, beforeUs)).isEqualTo("1.0");
+    assertThat(report(ratio, beforeUs, clock.monotonicUs())).isEqualTo("1.0..2.0");
+
+    limit.clear();
+    assertThat(report(ratio)).isEqualTo("INPUT_FAILED");
+    limit.set(800);
+    assertThat(report(ratio)).isEqualTo("0.5");
+  }
+
+  @Test
+  void aGaugeBesideItsOwnWindowHasItsValueOfTheInstant() {
+    WindowCall lowest =
+        WindowCall.of(WindowCall.Function.MIN_OVER_TIME, LIMIT, Duration.ofSeconds(2));
+    ServerExpression rise = max(Binary.of(Operator.SUBTRACT, LIMIT, lowest));
+    order(rise);
+    for (int i = 0; i < 4; i++) {
+      limit.set(100);
+      sampleGaugeAndScrape("used", 1);
+    }
+    limit.set(130);
+    assertThat(report(rise)).isEqualTo("30.0");
+  }
+
+  @Test
+  void aSeriesHidesAGaugeOnlyWhileItIsThere() {
+    ServerExpression twice = max(Binary.of(Operator.ADD, LIMIT, LIMIT));
+    order(twice);
+    limit.set(1);
+    sampleGaugeAndScrape("limit", 5);
+    limit.set(2);
+    assertThat(report(twice)).isEqualTo("10.0");
+
+    sampleGaugeAndScrape("used", 5);
+    limit.set(3);
+    assertThat(report(twice)).isEqualTo("6.0");
+  }
+
+  private static ServerExpression max(ServerExpression operand) {
+    return Aggregation.of(Aggregation.Function.MAX, operand);
+  }
+
+  private void order(ServerExpression expression) {
+    ExpressionOrder.Addition added =
+        new ExpressionOrder.Addition(EncodedExpression.of(expression), 0);
+    reporter.obey(new ExpressionOrder("s1", 1, List.of(), List.of(added)));
+  }
+
+  private void sampleGaugeAndScrape(String metric, double value) {
+    clock.pass(1_000 * MS);
+    gauges.poll(clock.monotonicUs(), BeatPhase.UNKNOWN);
+    scrape(metric, value);
+  }
+
+  private void scrape(String metric, double value) {
+    Scrape scrape = new Scrape.Builder(exporter::wants).add(metric, Labels.NONE, value).build();
+    exporter.publish(scrape, clock.monotonicUs());
+  }
+
+  /** Reports an instant that is clear of the last change, and of the next. */
+  private String report(ServerExpression expression) {
+    clock.pass(100 * MS);
+    String reading = report(expression, clock.monotonicUs(), clock.monotonicUs());
+    clock.pass(MS);
+    return reading;
+  }
+
+  private String report(ServerExpression expression, long fromUs, long untilUs) {
+    ReadingsDecoder.Readings readings =
+        decoder.accept(requireNonNull(reporter.read(fromUs, untilUs)), new KeyPool());
+    long id = EncodedExpression.of(expression).id();
+    return SeriesProbe.text(requireNonNull(requireNonNull(readings).decode().get(id)));
+  }
+}
