@@ -335,6 +335,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1001](bug-1001-put-again-forgets-episodes.md) | Putting an outdated alert again forgot its episodes. |
 | [1002](bug-1002-firing-without-members.md) | An alert that fired over no members had no page. |
 | [1003](bug-1003-healthy-servers-blamed.md) | Pages of formulas named healthy servers. |
+| [1004](bug-1004-correction-restarts-windows.md) | A server without a label restarted the windows of every healthy server. |
 | [1005](bug-1005-brief-firing.md) | An alert with `every` that fired briefly was seldom sent. |
 | [1006](bug-1006-blank-page.md) | A blank page from an exporter resolved its pages. |
 | [1007](bug-1007-id-in-a-matching.md) | A series' label `id` in `on (...)` was taken for the server's id. |

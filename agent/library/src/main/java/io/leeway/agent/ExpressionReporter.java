@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the server expressions that relays have ordered, and reads them for reports. */
@@ -30,14 +31,19 @@ final class ExpressionReporter {
 
   private final Map<Long, Reader> readers = new LinkedHashMap<>();
 
+  private final DroppedWindows droppedWindows = new DroppedWindows();
+
   ExpressionReporter(SeriesStore store, GaugeSeries gauges) {
     this.store = store;
     this.gauges = gauges;
   }
 
   void obey(ExpressionOrder order) {
-    order.dropped().forEach(expressions::remove);
-    order.dropped().forEach(tokens::remove);
+    for (long id : order.dropped()) {
+      expressions.getOrDefault(id, Optional.empty()).ifPresent(droppedWindows::add);
+      expressions.remove(id);
+      tokens.remove(id);
+    }
     for (ExpressionOrder.Addition added : order.added()) {
       EncodedExpression expression = added.expression();
       if (expressions.size() < EncodedReadings.MAX_EXPRESSIONS) {
@@ -62,7 +68,7 @@ final class ExpressionReporter {
   private void evaluateAll() {
     List<ServerExpression> decoded =
         expressions.values().stream().flatMap(Optional::stream).toList();
-    store.setExpressions(decoded);
+    store.setExpressions(Stream.concat(decoded.stream(), droppedWindows.stream()).toList());
     gauges.atInstant().setExpressions(decoded);
     readers.clear();
     expressions.forEach(
@@ -77,6 +83,9 @@ final class ExpressionReporter {
 
   /** For an instant between two readings of the monotonic clock. Null if there are none. */
   @Nullable EncodedReadings read(long fromUs, long untilUs) {
+    if (droppedWindows.expire(untilUs)) {
+      evaluateAll();
+    }
     if (expressions.isEmpty()) {
       return null;
     }

@@ -12,11 +12,13 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.time.ManualClock;
@@ -31,7 +33,11 @@ class ExpressionReporterTest {
 
   private final ManualClock clock = new ManualClock(1_800_000_000_000_000L);
   private final SourceConfig config =
-      SourceConfig.builder("s1").relay(SourceFixture.RELAY).gauges("limit").build();
+      SourceConfig.builder("s1")
+          .relay(SourceFixture.RELAY)
+          .label("site", "a")
+          .gauges("limit")
+          .build();
   private final SeriesStore store = new SeriesStore(clock, config.id(), config.labels());
   private final Feed exporter = store.addFeed(FeedConfig.of(Duration.ofSeconds(2)));
   private final Gauge limit = new Gauge(new History(clock, config.historySlots()), () -> {});
@@ -94,6 +100,71 @@ class ExpressionReporterTest {
     sampleGaugeAndScrape("used", 5);
     limit.set(3);
     assertThat(report(twice)).isEqualTo("6.0");
+  }
+
+  @Test
+  void aWindowLastsThroughACorrectionWhoseOrdersComeApart() {
+    ServerExpression plain = lowestOf(USED);
+    ServerExpression corrected =
+        lowestOf(
+            SeriesSelector.of(
+                "used",
+                new LabelMatcher("site", LabelMatcher.Kind.EQUAL, "a"),
+                SeriesSelector.markingWithdrawn(List.of("site")),
+                SeriesSelector.preferringGauge(List.of("site"), false)));
+    order(plain);
+    scrapeFor(12);
+    assertThat(report(plain)).isEqualTo("7.0");
+
+    for (List<ServerExpression> change :
+        List.of(List.of(plain, corrected), List.of(corrected, plain))) {
+      drop(change.get(0));
+      scrapeFor(2);
+      order(change.get(1));
+      scrapeFor(1);
+      assertThat(report(change.get(1))).isEqualTo("7.0");
+      scrapeFor(12);
+    }
+
+    drop(plain);
+    scrapeFor(8);
+    assertThat(exporter.wants("used")).isFalse();
+  }
+
+  @Test
+  void aTestThatTheServerDoesNotPassStillCounts() {
+    ServerExpression elsewhere =
+        max(SeriesSelector.of("used", new LabelMatcher("site", LabelMatcher.Kind.EQUAL, "b")));
+    ServerExpression ofSeries =
+        max(SeriesSelector.of("used", new LabelMatcher("disk", LabelMatcher.Kind.NOT_EQUAL, "c")));
+    order(max(USED));
+    order(elsewhere);
+    order(ofSeries);
+    exporter.publish(
+        new Scrape.Builder(exporter::wants).add("used", Labels.of("disk", "c"), 7).build(), 0);
+
+    assertThat(report(max(USED))).isEqualTo("7.0");
+    assertThat(report(elsewhere)).isEmpty();
+    assertThat(report(ofSeries)).isEmpty();
+  }
+
+  private static ServerExpression lowestOf(SeriesSelector selector) {
+    return max(WindowCall.of(WindowCall.Function.MIN_OVER_TIME, selector, Duration.ofSeconds(10)));
+  }
+
+  private void drop(ServerExpression expression) {
+    reporter.obey(
+        new ExpressionOrder("s1", 1, List.of(EncodedExpression.of(expression).id()), List.of()));
+  }
+
+  private void scrapeFor(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      sampleGaugeAndScrape("used", 7);
+      EncodedReadings readings = reporter.read(clock.monotonicUs(), clock.monotonicUs());
+      if (readings != null) {
+        decoder.accept(readings, new KeyPool());
+      }
+    }
   }
 
   private static ServerExpression max(ServerExpression operand) {

@@ -42,7 +42,7 @@ final class Graph {
 
   /** Returns the node of a part of some expression that is being evaluated. */
   Node get(ServerExpression part) {
-    return requireNonNull(nodes.get(part));
+    return requireNonNull(nodes.get(keyOf(part)));
   }
 
   Collection<Node> nodes() {
@@ -92,9 +92,23 @@ final class Graph {
         expression instanceof WindowCall
             ? List.of()
             : expression.operands().stream().map(operand -> nodeOf(operand, parts)).toList();
-    Node node = nodes.computeIfAbsent(expression, first -> create(expression, operands));
+    Node node = nodes.computeIfAbsent(keyOf(expression), key -> create(key, operands));
     parts.add(node);
     return node;
+  }
+
+  /**
+   * Leaves that select the same series on this server are one node. So a window lasts when the
+   * tests of the server's labels move into its query's expression, or out of it.
+   */
+  private ServerExpression keyOf(ServerExpression part) {
+    if (part instanceof WindowCall call) {
+      SeriesSelector selector = call.selector().onServer(server::get);
+      return selector.equals(call.selector())
+          ? call
+          : new WindowCall(call.function(), selector, call.window(), call.horizonS());
+    }
+    return part instanceof SeriesSelector selector ? selector.onServer(server::get) : part;
   }
 
   private Node create(ServerExpression expression, List<Node> operands) {

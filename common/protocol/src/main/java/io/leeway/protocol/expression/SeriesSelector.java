@@ -4,10 +4,12 @@ import static io.leeway.protocol.expression.Texts.require;
 import static java.util.stream.Collectors.joining;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The series of one metric that pass every matcher, now or {@code offset} ago. */
@@ -113,6 +115,28 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
         .filter(matcher -> matcher.label().equals(WITHDRAWN))
         .flatMap(matcher -> Stream.of(matcher.value().split(" ", -1)))
         .toList();
+  }
+
+  /**
+   * Returns a selector of the same series for one server: without the marks that every series
+   * passes, and without the tests that the server's own labels pass for all its series.
+   *
+   * @param serverLabels gives the server's value of a label, which is empty if it has none
+   */
+  public SeriesSelector onServer(UnaryOperator<String> serverLabels) {
+    List<LabelMatcher> left = new ArrayList<>();
+    for (LabelMatcher matcher : matchers) {
+      String value = serverLabels.apply(matcher.label());
+      if (!isMark(matcher) && (value.isEmpty() || !matcher.compile(steps -> {}).test(value))) {
+        left.add(matcher);
+      }
+    }
+    return left.size() == matchers.size() ? this : new SeriesSelector(metric, left, offset);
+  }
+
+  private static boolean isMark(LabelMatcher matcher) {
+    return matcher.kind() == LabelMatcher.Kind.NOT_EQUAL
+        && (matcher.label().equals(GAUGE) || matcher.label().equals(WITHDRAWN));
   }
 
   @Override

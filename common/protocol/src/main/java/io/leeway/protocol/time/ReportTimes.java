@@ -50,6 +50,11 @@ public final class ReportTimes {
   /** An agent whose reports show the wrong expressions is ordered again at most this often. */
   public static final long EXPRESSION_ORDER_US = 500_000;
 
+  /**
+   * An agent keeps a dropped expression's windows for so long, in case a later order needs them.
+   */
+  public static final long DROPPED_WINDOW_US = 10 * EXPRESSION_ORDER_US;
+
   private ReportTimes() {}
 
   /**
