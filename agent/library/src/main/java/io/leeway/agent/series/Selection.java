@@ -26,6 +26,8 @@ record Selection(
     boolean isGauge,
     Labels server,
     WorkBudget budget) {
+  private static final String BUCKET = "bucket";
+
   String metric() {
     return selector.metric();
   }
@@ -48,16 +50,20 @@ record Selection(
 
   /**
    * Returns the labels of the series that match, each with its index among those offered. Returns
-   * null if two of them have equal labels, since their samples could not be told apart.
+   * null if two of them have equal labels, since their samples could not be told apart, or if a
+   * test of {@code bucket} could mean either a histogram's edges or its own label of that name.
    */
   @Nullable Map<Labels, Integer> select(List<Labels> offered, FeedConfig feed) {
     Labels origin = feed.labels().from(server).inOneArray();
     Predicate<Labels> matches = compile();
+    boolean testsBucket = selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
     Map<Labels, Integer> selected = new LinkedHashMap<>();
     for (int i = 0; i < offered.size(); i++) {
       Labels labels = offered.get(i).from(origin);
       budget.spend(labels.size() + selector.matchers().size());
-      if (matches.test(labels) && selected.put(labels, i) != null) {
+      if (testsBucket && hasDisplacedBucket(labels)) {
+        return null;
+      } else if (matches.test(labels) && selected.put(labels, i) != null) {
         return null;
       }
     }
@@ -80,6 +86,11 @@ record Selection(
   long reachUs() {
     long windowUs = expression instanceof WindowCall call ? MICROSECONDS.convert(call.window()) : 0;
     return windowUs + MICROSECONDS.convert(selector.offset());
+  }
+
+  /** Whether an exponential bucket's edges have taken the name of one of the series' own labels. */
+  private static boolean hasDisplacedBucket(Labels labels) {
+    return labels.get(BUCKET).contains(",") && !labels.get("exported_" + BUCKET).isEmpty();
   }
 
   /** Makes a test of all the matchers, which runs each only once on each distinct value. */

@@ -3,6 +3,7 @@ package io.leeway.agent.series;
 import static io.leeway.protocol.expression.WindowCall.Function.MAX_OVER_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.instrument.Histogram;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
@@ -106,6 +107,30 @@ class SeriesStoreTest extends StoreFixture {
     assertThat(read(each)).isEqualTo("AMBIGUOUS");
     assertThat(read(sum(X))).isEqualTo("101.0");
     assertThat(read(sum(Y))).isEqualTo("AMBIGUOUS");
+  }
+
+  @Test
+  void aTestOfBucketIsUnknownWhereEdgesHaveTakenThatName() {
+    ServerExpression ambiguous = sum(allBut("x", "bucket"));
+    ServerExpression renamed = sum(allBut("x", "exported_bucket"));
+    ServerExpression counted = sum(allBut("x_count", "bucket"));
+    want(ambiguous, renamed, counted);
+    Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+    for (String store : List.of("photos", "backups")) {
+      Histogram histogram = new Histogram("x", Labels.of("bucket", store));
+      histogram.observe(0.02);
+      histogram.collect(scrape);
+    }
+    feed.publish(scrape.build(), nowUs);
+
+    assertThat(read(ambiguous)).isEqualTo("AMBIGUOUS");
+    assertThat(read(renamed)).isEqualTo("1.0");
+    assertThat(read(counted)).isEqualTo("1.0");
+  }
+
+  private static SeriesSelector allBut(String metric, String label) {
+    return SeriesSelector.of(
+        metric, new LabelMatcher(label, LabelMatcher.Kind.NOT_EQUAL, "backups"));
   }
 
   @Test

@@ -133,8 +133,15 @@ final class Normalizer {
 
   /** PromQL groups a native histogram with no label for its buckets. Agents give those one. */
   private static Syntax withBuckets(Syntax histogram) {
-    if (Shapes.labelsOf(histogram) == null) {
+    List<String> kept = Shapes.labelsOf(histogram);
+    if (kept == null) {
       throw histogram.refusal("add up the buckets first, as in sum by (le) (rate(m_bucket[1m]))");
+    }
+    if (!kept.contains(HistogramQuantile.EDGE)
+        && histogram.parts().anyMatch(Normalizer::mayMeanOwnBucketLabel)) {
+      throw histogram.refusal(
+          "\"bucket\" holds the edges of an exponential histogram, and one sum keeps them apart"
+              + " unasked: for a label of your own with that name, write exported_bucket");
     }
     if (!(histogram instanceof Reduce sum)
         || sum.by().mode() != LabelChoice.Mode.ONLY
@@ -147,6 +154,17 @@ final class Normalizer {
     List<String> labels = new ArrayList<>(sum.by().labels());
     labels.add(HistogramQuantile.SPAN);
     return sum.with(LabelChoice.only(labels), sum.operand());
+  }
+
+  /** In PromQL it could mean nothing else. Beside {@code exported_bucket} it means the edges. */
+  private static boolean mayMeanOwnBucketLabel(Syntax part) {
+    String label = HistogramQuantile.SPAN;
+    if (part instanceof Series series) {
+      return series.selector().matchers().stream().anyMatch(it -> it.label().equals(label));
+    }
+    return part instanceof Reduce reduce
+        && reduce.by().labels().contains(label)
+        && !reduce.by().labels().contains("exported_" + label);
   }
 
   /**

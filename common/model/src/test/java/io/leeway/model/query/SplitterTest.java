@@ -156,6 +156,9 @@ class SplitterTest {
       sum by (__name__) (m or n)                  | one query for each metric
       absent(m{a="x", a!="y"})                    | leave out the other tests of a
       histogram_quantile(0.9, sum(m_bucket))      | keep the buckets apart
+      histogram_quantile(0.9, sum(rate(m{bucket!="a"}[5s])))          | write exported_bucket
+      histogram_quantile(0.9, sum by (bucket) (rate(m[5s])))          | write exported_bucket
+      histogram_quantile(0.9, 2 * sum by (bucket) (rate(m[5s])))      | write exported_bucket
       histogram_quantile(0.9, max by (le) (sum by (le, a) (m)))       | in one sum by (le)
       histogram_quantile(0.9, sum by (le) (sum by (le, a) (m) * 2))   | in one sum by (le)
       histogram_quantile(0.9, sum by (le) (m) or sum by (le) (n))     | in one sum by (le)
