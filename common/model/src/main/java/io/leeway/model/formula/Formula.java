@@ -158,6 +158,7 @@ public sealed interface Formula
       long references = replacement.chars().filter(character -> character == '$').count();
       Vector vector = operand.evaluate(inputs);
       Map<Labels, Sample> renamed = new HashMap<>();
+      Sample unlisted = vector.unlisted();
       for (Map.Entry<Labels, Sample> entry : vector.listed().entrySet()) {
         Labels name = entry.getKey();
         String old = name.get(source);
@@ -170,9 +171,19 @@ public sealed interface Formula
           meter.charge(STEPS_PER_REFERENCE * (1 + references) + replacement.length() / 4);
           name = name.with(target, LabelReplace.expand(replacement, captured));
         }
+        if (Sample.presenceOf(renamed.get(name)).and(entry.getValue().presence()) != Truth.FALSE) {
+          // One entry cannot stand for both in a count, so there may be any number of groups.
+          unlisted = Sample.possible(null);
+        }
         renamed.merge(name, entry.getValue(), (one, other) -> Sample.possible(null));
       }
-      return new Vector(renamed, vector.unlisted());
+      return new Vector(renamed, unlisted);
+    }
+
+    /** Returns whether it gives some groups equal labels, which leaves them without a value. */
+    public boolean mergesGroups(Inputs inputs) {
+      int groups = evaluate(inputs).listed().size();
+      return groups > 0 && groups < operand.evaluate(inputs).listed().size();
     }
 
     @Override

@@ -58,6 +58,8 @@ final class FormulaResult {
   /** The values over all members with each histogram's quantile anywhere in its bucket. */
   private final Vector buckets;
 
+  private @Nullable Boolean mergesGroups;
+
   /**
    * Takes one operand for each term.
    *
@@ -109,12 +111,15 @@ final class FormulaResult {
   }
 
   private Vector evaluate(Function<Operand, Vector> part, boolean wholeBuckets) {
-    List<Vector> terms = new ArrayList<>(operands.size());
-    operands.forEach(operand -> terms.add(part.apply(operand)));
-    Formula.Inputs inputs = new Formula.Inputs(terms, instantUs, meter, wholeBuckets);
-    Vector result = expression.formula().evaluate(inputs);
+    Vector result = expression.formula().evaluate(inputsOf(part, wholeBuckets));
     Alert alert = query.alert();
     return alert != null && alert.threshold() != null ? result.withoutNaN() : result;
+  }
+
+  private Formula.Inputs inputsOf(Function<Operand, Vector> part, boolean wholeBuckets) {
+    List<Vector> terms = new ArrayList<>(operands.size());
+    operands.forEach(operand -> terms.add(part.apply(operand)));
+    return new Formula.Inputs(terms, instantUs, meter, wholeBuckets);
   }
 
   /**
@@ -268,6 +273,9 @@ final class FormulaResult {
   private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {
     Result result =
         new Measurement(coverage, range, reported, peak(), ranking).label(query.bound());
+    if (result.reason() == Reason.VALUE_TOO_LARGE && mergesGroups()) {
+      return result.withReason(Reason.AMBIGUOUS_SERIES);
+    }
     boolean isOpenedByFilters =
         result.reason() == Reason.VALUE_TOO_LARGE
             && !operands.stream().allMatch(operand -> operand.result().summary().isSharp());
@@ -300,10 +308,23 @@ final class FormulaResult {
       return coverage.missing().reason();
     } else if (lacksMembers) {
       return Reason.NO_MEMBERS;
-    } else if (isUndefined) {
-      return Reason.DIVISION_BY_ZERO;
+    } else if (!isUndefined && Sample.presenceOf(reported) == Truth.FALSE) {
+      return Reason.NO_SERIES;
+    } else if (coverage.isComplete() && mergesGroups()) {
+      return Reason.AMBIGUOUS_SERIES;
     }
-    return Sample.presenceOf(reported) == Truth.FALSE ? Reason.NO_SERIES : Reason.TOO_WIDE;
+    return isUndefined ? Reason.DIVISION_BY_ZERO : Reason.TOO_WIDE;
+  }
+
+  /** Whether a {@code label_replace} has given groups equal labels. It is worked out only once. */
+  private boolean mergesGroups() {
+    if (mergesGroups == null) {
+      Formula.Inputs inputs = inputsOf(Operand::overReported, false);
+      mergesGroups =
+          parts.stream()
+              .anyMatch(part -> part instanceof Formula.Relabel it && it.mergesGroups(inputs));
+    }
+    return mergesGroups;
   }
 
   /** Whether an answer is to give a value over the members that reported, beside that over all. */

@@ -25,7 +25,8 @@ public enum Reason {
 
   /**
    * On a member, several series stand where the expression needs one. Or a member lacks a label by
-   * which a quantile or a ranking is grouped, and its series may have it.
+   * which a quantile or a ranking is grouped, and its series may have it. Or {@code label_replace}
+   * gives several groups equal labels.
    */
   AMBIGUOUS_SERIES,
 

@@ -139,7 +139,10 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
    * A filter can leave it open whether a divisor is zero, or whether a value passes a comparison.
    */
   private static boolean mayComeOfFilters(Result value, LiveGroup group, Certifier.Batch batch) {
-    if (value.reason() != Reason.DIVISION_BY_ZERO) {
+    boolean isUndefined =
+        value.reason() == Reason.DIVISION_BY_ZERO
+            || (value.reason() == Reason.AMBIGUOUS_SERIES && value.missing() == 0);
+    if (!isUndefined) {
       return value.reason() != Reason.NO_MEMBERS && value.reason() != Reason.NO_SERIES;
     }
     return group.terms().stream()
