@@ -36,16 +36,24 @@ public final class Rate {
 
   private final long windowUs;
   private final long longestStepUs;
+
+  /** Two samples may fall a moment apart, and a rate between them says nothing of the window. */
+  private final long leastCoveredUs;
+
   private final Deque<Step> steps = new ArrayDeque<>();
   private Map<?, Double> lastTotals = Map.of();
   private TimeInterval lastRead = new TimeInterval(0, 0);
   private boolean isReadTooSlowly;
   private long measuredUntilUs;
 
-  /** A step longer than {@code longestStep} is not measured, since a reset could hide in it. */
+  /**
+   * A step longer than {@code longestStep} is not measured, since a reset could hide in it. The
+   * rate is unknown until it covers a quarter of that, or of the window if that is shorter.
+   */
   public Rate(Duration window, Duration longestStep) {
     this.windowUs = MICROSECONDS.convert(window);
     this.longestStepUs = MICROSECONDS.convert(longestStep);
+    this.leastCoveredUs = Math.max(1, Math.min(windowUs, longestStepUs) / 4);
   }
 
   public double update(long nowUs, double total) {
@@ -78,7 +86,7 @@ public final class Rate {
     }
     boolean isInDoubt = doubtUs() > LARGEST_DOUBT * coveredUs;
     isReadTooSlowly = isInDoubt && read.widthUs() > LARGEST_DOUBT * windowUs;
-    return coveredUs == 0 || isInDoubt ? Double.NaN : windowRise * 1e6 / coveredUs;
+    return coveredUs < leastCoveredUs || isInDoubt ? Double.NaN : windowRise * 1e6 / coveredUs;
   }
 
   /** Whether the rate is unknown, and would stay so if every read took as long as the last. */

@@ -12,6 +12,15 @@ class RateTest {
   private final Rate rate = new Rate(Duration.ofSeconds(3), Duration.ofSeconds(2));
 
   @Test
+  void twoSamplesAMomentApartGiveNoRate() {
+    Rate fresh = new Rate(Duration.ofSeconds(5), Duration.ofSeconds(2));
+    fresh.update(1_000_000, 700);
+
+    assertThat(fresh.update(1_050_000, 700)).isNaN();
+    assertThat(fresh.update(2_000_000, 1_200)).isEqualTo(500);
+  }
+
+  @Test
   void isUnknownUntilTheSecondSample() {
     assertThat(rate.update(0, 5_000)).isNaN();
     assertThat(rate.update(SECOND / 2, 5_010)).isEqualTo(20);
