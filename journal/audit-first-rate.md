@@ -6,5 +6,7 @@
 The daemon logged that it began the input at 09:58:14.628, so that step ended 57 ms before the answer's timestamp. The next two answers are exactly 1,300 datagrams in 2,664,565 µs and 2,200 in 4,463,042 µs, which end 0.1 s before theirs.
 So both uplinks were counted. A span of 0.91 s holds four bursts or five, and [the documents](../docs/agent.md) say that a rate is over the part of its window that has filled.
 
-**The replacement.** The record now has the time at which the daemon began the input. For 2 s from then, an answer may be off by one burst in the time that has passed. That is 23% for this answer, and one uplink alone would be off by 42% or more.
-An answer in the first 0.6 s cannot show that difference. Every other answer is held to 11% as before, and the workload is unchanged. With the time added from its log, the record of seed 9208 passes, and its forgery is noticed.
+**The replacement.** The record now has the time at which the daemon began the input. For 2.8 s from then, an answer may be off by one burst in the least time that its rate can cover: what has passed less an interval, and at least half an interval.
+That is at most 40%, and one uplink alone would be off by 42% or more. Every other answer is held to 11% as before, and the workload is unchanged.
+
+A first form of this check took the latest sample to be 0.1 s old, which a new agent's need not be. Its first run found a bounded rate of 0, which was [bug 1046](bug-1046-first-rate-of-a-moment.md). This form refuses that too.

@@ -10,10 +10,10 @@ from .truth import BEAT_US
 ROUNDING = 1e-6
 # What docs/agent.md allows a change of the config to widen.
 RELOAD_BEATS = 2
-# A polled input is sampled so long before an answer's timestamp.
-SAMPLE_LEAD_S = 0.1
+# A new agent's latest sample may be so old, and its first rate covers at least half of that.
+INTERVAL_S = 1
 # From then on, one burst more or less is within the share that a truth's span allows.
-FILLED_S = 2
+FILLED_S = 2.8
 
 
 def told(record, id, from_us, until_us):
@@ -40,8 +40,8 @@ def _spans(record, truth, answer):
     for filling in (filling for filling in record.fillings if filling["id"] == truth["id"]):
         passed_s = (answer["data"]["timestamp_us"] - filling["from_us"]) / 1e6
         if 0 < passed_s < FILLED_S:
-            share = filling["burst_s"] / max(passed_s - SAMPLE_LEAD_S, ROUNDING)
-            return [(filling["rate"] * max(0, 1 - share), filling["rate"] * (1 + share))]
+            share = filling["burst_s"] / max(passed_s - INTERVAL_S, INTERVAL_S / 2)
+            return [(filling["rate"] * (1 - share), filling["rate"] * (1 + share))]
     return truth["spans"]
 
 
