@@ -14,6 +14,10 @@ Each cluster had four cores for all its processes. Earlier runs failed alike, fr
 **The other cause** is a wait for a processor, as [the trace of seed 9101](audit-late-withdrawals.md) found. In seed 9205 the client handed over 123 events in 4 ms, nearly all of them withdrawals, and then nothing for 0.14 s.
 In seed 9204 it did not run for 0.35 s before the expiry either, while fresh answers waited in its socket. No answer was handed over after it had expired.
 
+**The audit made that wait.** Linux's autogroup shares processors among sessions first. Each node has a session of its own, while some twenty actors shared one, so the client had a twentieth of a node's claim.
+The storm of seed 9205 was run again on three cores, with two such clients, both with the fix. The one in the actors' session withdrew 303 of 36,527 answers over 0.1 s late, by up to 441 ms. The one in a session of its own had none of 37,159, and its worst was 75 ms.
+They took the same processor time, and their main threads waited 30 s and 12 s for it. So the audit's client now has its own session. The check, its allowance and the workload are unchanged.
+
 ## Why the rest cannot be mended
 
 A process that does not run can hand over nothing, and cannot know beforehand that it will not run. So up to the stall, a history in which it stalls across an expiry is the same as one in which the next answer comes just in time.
