@@ -14,5 +14,5 @@ The nests are expressions that every agent evaluates once, at the same beat. On 
 **Fix.** A quarter of the agents' time went on filling in replacements, for which `LabelReplace` used the JDK's patterns, at many times the steps that it was charged. It now takes one pass (`LabelReplaceTest` holds it to the old grammar).
 A costlier burst could silence a server that had a core of its own. That is [bug 1040](bug-1040-expressions-hold-up-reports.md), and is mended.
 
-**What is left.** Each agent may still spend a million steps on new expressions before a report, and 300 of them cannot do that on four cores in time (`ReportingThreadTest.threeHundredAgentsOnFourCoresMeetABurstWithinAReportsDeadline`).
+**What is left.** On three cores the drill still had two beats with silent servers after these fixes, as it had before. Each agent may still spend a million steps on new expressions before a report, and 300 of them cannot do that on four cores in time (`ReportingThreadTest.threeHundredAgentsOnFourCoresMeetABurstWithinAReportsDeadline`).
 An agent cannot know how many others share its cores. An allowance that fitted 75 to a core would be under 200,000 steps, which is less than the 2,000 each that 128 cheap expressions are sure of, so honest queries would start later everywhere. That has not been tried.
