@@ -54,3 +54,7 @@ No rule is right in both, so the catalog takes the cautious one: the servers cou
 **A review agreed,** with one limit. The two cases are alike only as long as no other clock has a say. A relay's could tell them apart unless it shares the coordinator's source of time, but then a zone could keep the roster frozen,
 and no answer bounded. The way to have a second clock is a second coordinator. The review also read `ExpiredWindows`, and found no way in which replicas could differ or a window that a token had ended could return.
 A window that a clock both started and ended while it was ahead by less than the time since can be put back, and is then listed like any other.
+
+**A say for relays' clocks** was weighed again, in a form that could freeze nothing: the roster is always rescheduled, and a zone's relays decide only whether its windows move with it. That is still unsafe.
+A relay often shares the coordinator's source of time, and takes a correction minutes later. Until then, a source that was ahead and has been put right looks the same as a coordinator that has fallen behind: its clock steps back, and the relay's does not.
+The windows would then stay an hour too long, and bounded answers would leave out servers whose maintenance had ended. That is a wrong answer, where the bug gives none, so it was not built.

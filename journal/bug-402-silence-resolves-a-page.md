@@ -69,7 +69,7 @@ But an overflow could outlast its incident for good, which was [bug 835](bug-835
 
 ## Why the rest cannot be mended
 
-What only one coordinator has heard is lost if it crashes before its write is committed. If a max fires again during its episode, that write is made a beat later. The others then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
+What only one coordinator has heard is lost if it crashes before its write is committed. If a max fires again during its episode, that is written at once (`EpisodeRacesTest.aRelapseIsWrittenAtOnce`), but the last beat of a longer firing, or any in an overflow, is written a beat later. The others then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
 They learn better from its page within 15 s, if it sent one. They cannot if the group has an episode by then, which has excused that server or found it innocent, since every coordinator overwrites a page's annotations.
 
 Take two histories. In the first, a server's last report is at fault and reaches only coordinator A, which crashes. In the second, that report is lost on its way, and A crashes at the same moment.
@@ -97,4 +97,19 @@ One token's episodes would hold up another's alerts in the same way. That is wor
 
 - To hold back only the page helps nobody. A client still sees `firing` and then `clear`, and the others lose the page from which they now learn.
 - To hold back only the answer keeps the lapses, and the page still shows the firing.
-- One small write for all the alerts of a beat, with the lists of the excused to follow, would shorten the wait to one commit. That has not been tried. It needs a new command, and a write at every beat while a max fires.
+
+### One small write for a beat's firings
+
+A second prototype held back each firing answer only until one small write for all of its beat had been committed. It kept nothing of that write, so it shows the idea's best case. The regions were the same.
+
+| case | the firing is later by | answers that lapsed |
+| --- | --- | --- |
+| 1 or 100 alerts, with up to 300 servers missing | 0.16 s | none |
+| a write at every beat, while a server dies at every other beat, or with 1% loss | 0.16 s | none of 300 |
+| 20,000 writes of clients wait at each coordinator | 1.8 s | that beat's, at every coordinator, for 0.8 s |
+
+So the wait is bearable, and **this fix has not failed. It has not been built.** It needs three more parts.
+
+- The write must go ahead of those of clients, or one token could hold up another's alerts.
+- If its writer crashes before the lists follow, the others know only that the query fired. They must then wait for every missing member of it, as for an overflow that excuses nobody.
+- A max needs the write at every beat, since another coordinator can end its episode at any. So a crash during a long incident would often leave such a mark. The write must then say enough, such as whom its answer lacked, for the others to see that they know as much.

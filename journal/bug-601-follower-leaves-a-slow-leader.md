@@ -45,4 +45,7 @@ and the members took 10 s to start, so it does not show whether the promise hold
 and those were back only 24 and 26 s after the restart. Waiting longer for a peer that may be loading has not been tried.
 A review of that run's logs found that a far coordinator was first ready 5 s sooner than after its eviction, which is still over the limit. A coordinator that is loading sends no heartbeat that shows it, so a longer wait would delay the failover from one that is dead by as much.
 
+In the audit's seed 9204, on four cores, the near coordinators were ready 8 s after the restart, and the far ones after 17 and 19 s. The slower took 8.5 s to connect, 5.8 s to read the catalog, and 4.6 s to join again.
+The near ones had evicted both at 10.7 s. To wait for it would have kept its zones from every coordinator's answers until it had loaded, at 14.3 s, so the join and the read are what is left to shorten.
+
 A large catalog also cannot be read in time. At 1% loss TCP carries about 60 KB a second over such a link, and a coordinator keeps no copy of its own. `ZooKeeperLogTest.aReaderCatchesUpInTimeOverALossyLink` shows it, and is expected to fail.

@@ -47,6 +47,7 @@ final class QueryEpisodes {
    * write may be lost, and because another coordinator may end the episode without knowing of it.
    *
    * @param firedUs the latest instant at which it fired
+   * @param firingSinceUs since when it has fired in every answer, or {@link Episode#NEVER}
    * @param excusedThen the members that had been missing all along by that instant
    * @param excused those of them that have been missing since too
    * @param omitsExcused whether they were too many to list
@@ -55,19 +56,27 @@ final class QueryEpisodes {
   private record Sighting(
       SortedMap<String, String> group,
       long firedUs,
+      long firingSinceUs,
       Map<String, Set<String>> excusedThen,
       Map<String, Set<String>> excused,
       boolean omitsExcused,
       boolean wasRecorded) {
     Sighting recorded(long atUs) {
-      return new Sighting(group, atUs, excusedThen, excused, omitsExcused, true);
+      return new Sighting(group, atUs, firingSinceUs, excusedThen, excused, omitsExcused, true);
     }
 
     Sighting after(Result result, boolean fires, long instantUs) {
       Map<String, Set<String>> fewer = stillMissing(excused, result);
       long latestUs = fires ? Math.max(instantUs, firedUs) : firedUs;
+      long sinceUs = firingSinceUs == Episode.NEVER ? instantUs : firingSinceUs;
       return new Sighting(
-          group, latestUs, fires ? fewer : excusedThen, fewer, omitsExcused, wasRecorded);
+          group,
+          latestUs,
+          fires ? sinceUs : Episode.NEVER,
+          fires ? fewer : excusedThen,
+          fewer,
+          omitsExcused,
+          wasRecorded);
     }
 
     Episode begin(@Nullable Episode ended) {
@@ -195,7 +204,8 @@ final class QueryEpisodes {
       }
       sightings.put(
           labels,
-          new Sighting(group.labels(), instantUs, excused, excused, omits, episode != null));
+          new Sighting(
+              group.labels(), instantUs, instantUs, excused, excused, omits, episode != null));
     }
   }
 
@@ -217,7 +227,8 @@ final class QueryEpisodes {
     }
     if (seen != null) {
       excused = inBoth(excused, seen.excused());
-      if (isNewsOfFiring(query, episode, seen.firedUs(), instantUs)) {
+      if (isNewsOfFiring(query, episode, seen.firedUs(), instantUs)
+          || isNewsOfFiring(query, episode, seen.firingSinceUs())) {
         return episode.firedAgainAt(seen.firedUs(), excused);
       }
     }
@@ -226,13 +237,16 @@ final class QueryEpisodes {
 
   /**
    * Whether an open episode must record a firing. Another coordinator may have found a member
-   * innocent, and not heard it at fault since. That is written once the firing has stopped, and not
-   * at every beat.
+   * innocent, and not heard it at fault since. That is written as the firing begins and once it has
+   * stopped, and not at every beat.
    */
   static boolean isNewsOfFiring(Query query, Episode open, long firedUs, long instantUs) {
+    return firedUs < instantUs && isNewsOfFiring(query, open, firedUs);
+  }
+
+  private static boolean isNewsOfFiring(Query query, Episode open, long firedUs) {
     return query.isMetByOneMember()
         && !query.tolerance().isNone()
-        && firedUs < instantUs
         && firedUs > Math.max(open.firedUs(), open.firedAgainUs());
   }
 

@@ -215,6 +215,29 @@ class EpisodeRacesTest {
     assertThat(cluster.page()).isNull();
   }
 
+  /** As above, but the coordinator crashes before its next answer. */
+  @ParameterizedTest
+  @CsvSource({"6", "1"})
+  void aRelapseIsWrittenAtOnce(int sixthsOfRoom) {
+    ScriptedCluster cluster = new ScriptedCluster("max(load) > 500 tolerate 3 missing", 6);
+    cluster.fillCatalog();
+    cluster.deleteFloods(sixthsOfRoom);
+    beat(cluster, Set.of("z"), true);
+    beat(cluster, Set.of("c", "z"), false);
+    cluster.nextBeat();
+    cluster.node(0).answer(Set.of("c", "z"), true);
+    cluster.node(1).answer(Set.of("b", "c", "z"), false);
+    cluster.settle();
+    cluster.restart(0);
+
+    beat(cluster, Set.of("b", "z"), false);
+    assertThat(cluster.node(1).state()).isEqualTo(UNKNOWN);
+    assertThat(cluster.page()).isNotNull();
+
+    assertThat(beat(cluster, Set.of(), false)).isEqualTo(CLEAR);
+    assertThat(cluster.page()).isNull();
+  }
+
   /** The other coordinator has seen the episode from its beginning, but never heard the server. */
   @Test
   void anEpisodeWithoutItsListOutlastsTheSilenceOfAServerThatOneCoordinatorHeard() {
