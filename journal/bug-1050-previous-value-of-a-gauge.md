@@ -13,7 +13,7 @@ If that is not the sample, it computes the rest of the expression again from tho
 
 Sampling the gauges whenever an input publishes would have mended the tester's case, but not a gauge that the library or another input sets later. Calling the result unknown would have left a busy gauge never bounded.
 
-**Test.** The three tests of gauges in `ExpressionReporterTest`. The tester's script now finds 0 of 21 answers wrong and no page, at 55 ms and at 70 ms.
+**Test.** The three tests of gauges in `ExpressionReporterTest`. The tester's script now finds 0 of 21 answers wrong and no page, at 55 ms and at 70 ms, and 0 of 320 with `every 200ms`.
 
 **Cost.** Such an expression keeps three seconds of copies, which the limit on history does not count. A report waits for the second computation, so those share the allowance of
 [bug 1040](bug-1040-expressions-hold-up-reports.md), a million steps, and one that does not fit is unknown in that report. A window of a gauge still ends at its last sample, so a gauge can be above its own `max_over_time`.

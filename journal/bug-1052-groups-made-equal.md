@@ -9,6 +9,6 @@ Found by a tester of clients and inputs, with real processes.
 **Fix.** Where a value is undefined or open and a `label_replace` has merged groups, the reason is `ambiguous_series`. If both groups may be present, the result may also have any other groups, so a count has no upper end.
 Prometheus fails such a query as a whole.
 
-**Test.** `merged-groups.test`, among the scripts of `QueryScriptsTest`.
+**Test.** `merged-groups.test`, among the scripts of `QueryScriptsTest`. On real processes, the first form of the fix gave the answer as a whole the false reason `too_many_groups`, which the script now checks too.
 
 **Cost.** While groups are merged, an aggregate over the result is unknown in all its groups, and a real division by zero in the same query also has the new reason.

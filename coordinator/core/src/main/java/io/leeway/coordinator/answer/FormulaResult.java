@@ -347,6 +347,9 @@ final class FormulaResult {
             anyOf(others, Sample::presence),
             isUnknown ? Truth.UNKNOWN : anyOf(reported, Sample::presence),
             coverage);
+    if (result.reason() == Reason.TOO_MANY_GROUPS && mergesGroups()) {
+      result = result.withReason(Reason.AMBIGUOUS_SERIES);
+    }
     Alert alert = query.alert();
     if (alert == null) {
       return new Value(Labels.NONE, result, null);
