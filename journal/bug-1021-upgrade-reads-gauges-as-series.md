@@ -17,5 +17,6 @@ No sound way to keep it was found. Only an expression can show whether an old ag
 To count each of those servers as missing instead would widen a healthy fleet for the whole upgrade.
 
 **Tests.** `SeriesOfAGaugeTest.anAgentOfVersion5WithoutTheGaugeDilutesNoTolerance` and `FleetTest.aSourceOfAnOlderCatalogIsNoMemberForAGaugeThatItLacks`.
+The tester's upgrades of real processes then gave no wrong answer, and every answer of the healthy fleet was bounded in all six phases.
 
 **Cost.** Series under a gauge's name are left out until their server is upgraded, as they were before the upgrade began. That is an open part of 900, and needs a name that is used in both ways.
