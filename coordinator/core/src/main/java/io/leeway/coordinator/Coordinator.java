@@ -125,7 +125,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     this.failures = failures;
     this.wallClock = new WallClock(clock, config.clockError());
     this.replica = new CatalogReplica(log, clock, random, wiring);
-    this.recordedOutliers = new RecordedOutliers(replica, clock.monotonicUs());
+    this.recordedOutliers = new RecordedOutliers(config.id(), replica, clock.monotonicUs());
     this.outliers = new OutlierRegistry(recordedOutliers);
     this.peers = new Peers(config.id(), dialer);
     this.health = new Health(clock, replica, peers, wallClock);

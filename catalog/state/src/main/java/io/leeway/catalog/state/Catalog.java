@@ -298,6 +298,10 @@ public final class Catalog {
     Effect effect = Effect.of(revision, stampUs, settings.timetable(), version);
     if (command instanceof RestoreQueries backup) {
       return reinstate(backup, stampUs);
+    } else if (command instanceof AsOwner own) {
+      return placement.areCurrent(own.tenures())
+          ? apply(own.command(), stampUs)
+          : AsOwner.OVERTAKEN;
     } else if (command instanceof BeginWrite) {
       return Outcome.done(writeOrder.sequence() + 1);
     } else if (command instanceof Refuse) {

@@ -299,8 +299,9 @@ public final class CatalogReplica implements CatalogLog.Listener {
     LogEntry entry = LogEntry.decode(bytes, supported);
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
-      outcomes.add(catalog.apply(request, entry.stampUs()));
-      observer.onApplied(request.command());
+      Outcome outcome = catalog.apply(request, entry.stampUs());
+      outcomes.add(outcome);
+      observer.onApplied(AsOwner.carriedOut(request.command(), outcome));
       long nowUs = clock.monotonicUs();
       if (nowUs - beganAtUs > CatalogTimes.HEAVY_ENTRY_US) {
         busyUntilUs = nowUs + CatalogTimes.CATCHING_UP_US;

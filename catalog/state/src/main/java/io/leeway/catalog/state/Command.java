@@ -83,6 +83,7 @@ public interface Command extends MessageCodec.Message {
           .with(34, RetireSilent.class, in -> new RetireSilent(in.texts()))
           .with(35, ConfirmRetirements.class, in -> new ConfirmRetirements())
           .with(100, MarkOutliers.class, in -> new MarkOutliers(in.list(OutlierMarks.Change::read)))
+          .with(102, AsOwner.class, AsOwner::read)
           .with(101, TurnAway.class, in -> new TurnAway(in.text(), in.list(Member::read)))
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.catalog.state.AsOwner.Tenure;
 import io.leeway.catalog.state.Command.Activate;
 import io.leeway.catalog.state.Command.Adopt;
 import io.leeway.catalog.state.Command.Announce;
@@ -74,6 +75,19 @@ public final class Placement {
     return zone < placements.size() && placements.get(zone).owner().equals(id);
   }
 
+  /** The zone must be on the latest roster. */
+  public Tenure tenureOf(Zone zone) {
+    return new Tenure(zone.number(), of(zone).tenure());
+  }
+
+  boolean areCurrent(List<Tenure> tenures) {
+    return tenures.stream()
+        .allMatch(
+            one ->
+                one.zone() < placements.size()
+                    && placements.get(one.zone()).tenure() == one.number());
+  }
+
   public boolean isActive(String id) {
     CoordinatorEntry entry = coordinators.get(id);
     return entry != null && entry.active();
@@ -133,6 +147,10 @@ public final class Placement {
     }
     if (outcome.kind() == Kind.DONE || effect.version() < Versions.V6) {
       settle(concerned(command, zones), zones, stampUs);
+    }
+    if (effect.version() < Versions.V6) {
+      // Older snapshots lack the tenures, and this command may be the one that raises the version.
+      placements.forEach(ZonePlacement::forgetTenures);
     }
     return outcome;
   }

@@ -4,6 +4,7 @@ import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
 
 import io.leeway.protocol.time.Backoff;
 import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -24,6 +25,9 @@ public final class ZonePlacement {
 
   private String owner = NOBODY;
   private String successor = NOBODY;
+
+  /** How many times the owner has changed, since version 6. */
+  private long tenure;
 
   private Backoff adoptions = Backoff.UNUSED;
 
@@ -105,6 +109,15 @@ public final class ZonePlacement {
       successor = owner;
     }
     owner = coordinator;
+    tenure++;
+  }
+
+  long tenure() {
+    return tenure;
+  }
+
+  void forgetTenures() {
+    tenure = 0;
   }
 
   void succeedWith(String coordinator) {
@@ -139,6 +152,9 @@ public final class ZonePlacement {
     out.list(unreachableAtUs.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
     out.unsigned(measurements.size());
     measurements.forEach((id, one) -> out.text(id).unsigned(one.roundTripMs()).signed(one.atUs()));
+    if (out.version() >= Versions.V6) {
+      out.unsigned(tenure);
+    }
   }
 
   /** All that older snapshots hold. */
@@ -159,6 +175,7 @@ public final class ZonePlacement {
     for (int left = in.length(); left > 0; left--) {
       zone.measurements.put(in.text(), new Measurement(in.index(), in.signed()));
     }
+    zone.tenure = in.version() >= Versions.V6 ? in.unsigned() : 0;
     return zone;
   }
 }

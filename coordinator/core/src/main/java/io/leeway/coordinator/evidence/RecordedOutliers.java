@@ -1,11 +1,14 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.catalog.state.AsOwner;
+import io.leeway.catalog.state.AsOwner.Tenure;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.FleetChange.MarkOutliers;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.catalog.state.OutlierMarks.Change;
 import io.leeway.catalog.state.OutlierMarks.Mark;
+import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
@@ -15,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +31,13 @@ public final class RecordedOutliers {
 
   private static final int COMMANDS_PER_SECOND = 5;
 
+  private final String self;
   private final CatalogReplica replica;
   private final TokenBucket commands;
   private final Map<String, Change> unsent = new LinkedHashMap<>();
+
+  /** By source, when an unsent change first cleared a mark. To set one is safe at any time. */
+  private final Map<String, Tenure> clearedDuring = new HashMap<>();
 
   /** For each zone, the positions that have each mark. It is of one state of the marks. */
   private final Map<Zone, Map<Integer, BitSet>> byZone = new WeakHashMap<>();
@@ -38,7 +46,8 @@ public final class RecordedOutliers {
   private long indexedChanges;
   private boolean isProposing;
 
-  public RecordedOutliers(CatalogReplica replica, long nowUs) {
+  public RecordedOutliers(String self, CatalogReplica replica, long nowUs) {
+    this.self = self;
     this.replica = replica;
     this.commands = new TokenBucket(COMMANDS_IN_A_BURST, COMMANDS_PER_SECOND, nowUs);
   }
@@ -53,10 +62,15 @@ public final class RecordedOutliers {
     }
     List<Change> batch = unsent.values().stream().limit(SOURCES_PER_COMMAND).toList();
     batch.forEach(change -> unsent.remove(change.source()));
+    List<Tenure> tenures =
+        batch.stream()
+            .map(one -> clearedDuring.remove(one.source()))
+            .filter(Objects::nonNull)
+            .toList();
     isProposing = true;
     replica.submit(
         "",
-        new MarkOutliers(batch),
+        AsOwner.during(tenures, new MarkOutliers(batch), replica.catalog()),
         outcome -> {
           isProposing = false;
           if (outcome.kind() != Outcome.Kind.DONE) {
@@ -95,13 +109,15 @@ public final class RecordedOutliers {
   }
 
   private void update(Zone zone, int bit, BitSet marked, BitSet clearable) {
+    Placement placement = replica.catalog().placement();
     BitSet differing = (BitSet) marked.clone();
     differing.xor(having(zone, bit));
     for (int source : differing.stream().toArray()) {
       String id = zone.members().get(source).id();
       if (marked.get(source)) {
         changeOf(id).set().set(bit);
-      } else if (clearable.get(source)) {
+      } else if (clearable.get(source) && placement.owns(self, zone.number())) {
+        clearedDuring.putIfAbsent(id, placement.tenureOf(zone));
         changeOf(id).cleared().set(bit);
       }
     }

@@ -3,6 +3,7 @@ package io.leeway.coordinator.survey;
 import static io.leeway.protocol.time.LivenessTimes.SURVEY_WAIT_US;
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command.RecordRelays;
@@ -103,13 +104,18 @@ public final class Surveyor {
         toRecord.put(zone.zone(), connected);
       }
       if (toRecord.size() == ZONES_RECORDED_AT_ONCE) {
-        replica.propose(new RecordRelays(toRecord));
+        propose(toRecord);
         toRecord = new TreeMap<>();
       }
     }
     if (!toRecord.isEmpty()) {
-      replica.propose(new RecordRelays(toRecord));
+      propose(toRecord);
     }
+  }
+
+  private void propose(Map<String, List<String>> relaysByZone) {
+    List<Zone> own = zones().filter(zone -> relaysByZone.containsKey(zone.name())).toList();
+    replica.propose(AsOwner.ofZones(own, new RecordRelays(relaysByZone), replica.catalog()));
   }
 
   private boolean awaitsReply(Pending survey, long nowUs) {

@@ -322,7 +322,7 @@ public final class RelayManager {
               .toList();
       ownedZone.overdue().add(standing, zone, catalog, now.monotonicUs());
     }
-    if (health.isHealthy()) {
+    if (health.isHealthy() && catalog.placement().owns(self, ownedZone.number())) {
       rosterUpdater.onApplications(zone, applications, now);
     }
   }

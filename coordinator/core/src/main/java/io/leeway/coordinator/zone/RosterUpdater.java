@@ -2,6 +2,7 @@ package io.leeway.coordinator.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -105,6 +106,7 @@ public final class RosterUpdater {
     }
   }
 
+  /** Only for a zone that this coordinator owns, by its copy of the catalog. */
   void onApplications(String zone, RosterRequests applications, TimeFix now) {
     long nowUs = now.monotonicUs();
     Allowance allowance = allowances.computeIfAbsent(zone, first -> new Allowance(nowUs));
@@ -115,7 +117,7 @@ public final class RosterUpdater {
             .collect(Collectors.partitioningBy(one -> hasRoomFor(one.member(), zone, nowUs)));
     for (Enrol enrol : enrolments(zone, byRoom.getOrDefault(true, List.of()), now)) {
       if (allowance.tryTake(enrol, nowUs)) {
-        propose(enrol, enrol.members());
+        propose(asOwnerOf(zone, enrol), enrol.members());
       }
     }
     List<Member> turnedAway =
@@ -129,13 +131,13 @@ public final class RosterUpdater {
             membersPerCommand(turnedAway),
             members -> new TurnAway(zone, members))) {
       if (replica.catalog().version() >= Versions.V6 && allowance.tryTake(full, nowUs)) {
-        propose(full, full.applicants());
+        propose(asOwnerOf(zone, full), full.applicants());
       }
     }
     List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
     for (Retire retire : inBatches(leaving, Retire::new)) {
       if (allowance.tryTake(retire, nowUs)) {
-        replica.propose(retire);
+        replica.propose(asOwnerOf(zone, retire));
       }
     }
   }
@@ -288,6 +290,11 @@ public final class RosterUpdater {
           zone);
     }
     return !isFull;
+  }
+
+  private Command asOwnerOf(String zone, Command command) {
+    List<Zone> known = Stream.ofNullable(rosters().zoneNamed(zone)).toList();
+    return AsOwner.ofZones(known, command, replica.catalog());
   }
 
   private void propose(Command command, List<Member> members) {

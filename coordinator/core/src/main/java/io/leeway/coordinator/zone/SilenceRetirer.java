@@ -2,10 +2,10 @@ package io.leeway.coordinator.zone;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
-import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.round.SilentSources;
@@ -64,9 +64,11 @@ public final class SilenceRetirer {
     List<String> permitted = catalog.fleet().permittedRetirements(overdue);
     noteHeldBack(overdue.size() - permitted.size());
     List<String> own = permitted.stream().filter(this::isOwn).toList();
-    for (Command retire : RosterUpdater.inBatches(own, FleetChange.RetireSilent::new)) {
+    for (RetireSilent retire : RosterUpdater.inBatches(own, RetireSilent::new)) {
       decisions.propose(
-          retire, "retired sources", "they were silent for %d s".formatted(limitUs / 1_000_000));
+          AsOwner.ofZones(retire.sources().stream().map(this::zoneOf).toList(), retire, catalog),
+          "retired sources",
+          "they were silent for %d s".formatted(limitUs / 1_000_000));
     }
   }
 
@@ -96,9 +98,10 @@ public final class SilenceRetirer {
   }
 
   private boolean isOwn(String source) {
-    Catalog catalog = replica.catalog();
-    return catalog
-        .placement()
-        .owns(self, requireNonNull(catalog.rosters().zoneOf(source)).number());
+    return replica.catalog().placement().owns(self, zoneOf(source).number());
+  }
+
+  private Zone zoneOf(String source) {
+    return requireNonNull(replica.catalog().rosters().zoneOf(source));
   }
 }

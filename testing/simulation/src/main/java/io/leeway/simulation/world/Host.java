@@ -80,6 +80,13 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     return () -> paused.resume(world.random().nextBoolean());
   }
 
+  /** The same, but it reads its sockets before it looks at its timers. */
+  public Runnable pauseUntilItReads() {
+    SimulatedProcess paused = program;
+    paused.pause();
+    return () -> paused.resume(false);
+  }
+
   SimulatedProcess program() {
     return program;
   }
