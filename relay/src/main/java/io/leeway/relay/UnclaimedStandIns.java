@@ -43,7 +43,7 @@ final class UnclaimedStandIns {
     Set<String> standIns = new TreeSet<>();
     sources.roster().stream()
         .map(SourceState::id)
-        .filter(StandIns::isStandIn)
+        .filter(id -> StandIns.isStandIn(id) && StandIns.causeOf(id) != StandIns.Cause.NEW_LABELS)
         .forEach(standIns::add);
     for (SourceState source : sources.all()) {
       if (source.position() < 0 && source.heardAtUs() >= lookedAtUs) {

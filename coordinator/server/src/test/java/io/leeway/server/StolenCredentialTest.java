@@ -126,6 +126,36 @@ class StolenCredentialTest {
     }
   }
 
+  @Test
+  void anEnrolledServerThatTakesForbiddenLabelsIsMissedUntilItIsCorrected() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      join(cluster, "own", 1);
+      Agent first = startWithKey(cluster, "stray", ZONE);
+      awaitBoundedOverTwo(cluster);
+      String standIn = "stray@" + ZONE + "~relabelled";
+
+      first.close();
+      Agent second = startWithKey(cluster, "stray", "lon");
+      Answer missed =
+          await(
+              () -> cluster.admin.answer("all"),
+              all -> all.members() == 2 && all.missingSources().equals(List.of(standIn)));
+      assertThat(missed.reason()).isEqualTo("not_enrolled");
+      assertThat(cluster.admin.status().warnings()).anyMatch(line -> line.startsWith(standIn));
+
+      second.close();
+      startWithKey(cluster, "stray", ZONE);
+      awaitBoundedOverTwo(cluster);
+    }
+  }
+
+  private static void awaitBoundedOverTwo(SecureCluster cluster) throws Exception {
+    await(
+        () -> cluster.admin.answer("all"),
+        all -> all.members() == 2 && all.bounded().filter(sum -> sum.hi() >= 101).isPresent());
+  }
+
   /** The two that are refused are missing where they claim to be, and their values are unheard. */
   private static boolean isOfOwnTwo(Answer answer) {
     Interval reported = answer.reported();

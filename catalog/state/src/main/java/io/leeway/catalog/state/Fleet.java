@@ -1,5 +1,8 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.roster.StandIns.Cause;
+import java.util.stream.Collectors;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -137,6 +140,7 @@ public final class Fleet {
     }
     if (effect.version() >= Versions.V6) {
       maintenance.admit(joining, zone, rosters);
+      withdrawReplaced(enrol.members(), zone, edit);
     }
     return commit(edit, effect);
   }
@@ -154,7 +158,24 @@ public final class Fleet {
   Outcome turnAway(String zone, List<Member> applicants, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     applicants.forEach(applicant -> putInAnnex(applicant, zone, edit));
+    withdrawReplaced(applicants, zone, edit);
     return commit(edit, effect);
+  }
+
+  /** Takes out the sources whose stand-ins for refused new labels are among those just placed. */
+  private void withdrawReplaced(List<Member> members, String zone, RosterEdit edit) {
+    Set<String> standIns =
+        members.stream()
+            .map(Member::id)
+            .filter(id -> StandIns.causeOf(id) == Cause.NEW_LABELS && edit.hasPlaced(id))
+            .collect(Collectors.toSet());
+    Zone home = rosters.zoneNamed(zone);
+    if (home != null && !standIns.isEmpty()) {
+      home.members().stream()
+          .map(Member::id)
+          .filter(id -> standIns.contains(StandIns.idOf(id, zone, Cause.NEW_LABELS)))
+          .forEach(id -> withdraw(id, edit));
+    }
   }
 
   /** Whether a zone's annex would change if it were given a member that does not fit the zone. */
@@ -191,21 +212,25 @@ public final class Fleet {
     }
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : enrolled) {
-      Member expected = inventory.get(source);
-      if (expected != null) {
-        // The inventory's labels win, or a zone that took the id would go on saying where it is.
-        Member member = requireNonNull(rosters.member(source)).withLabels(expected.labels());
-        if (!edit.putUnenrolled(member) && effect.version() >= Versions.V6) {
-          return FULL;
-        }
-      } else {
-        edit.remove(source);
+      if (!withdraw(source, edit) && effect.version() >= Versions.V6) {
+        return FULL;
       }
     }
     if (effect.version() >= Versions.V6) {
       enrolled.forEach(source -> retirementTimes.record(source, effect.stampUs()));
     }
     return commit(edit, effect);
+  }
+
+  /** Returns false if the source is expected, and there is no room for it among the unenrolled. */
+  private boolean withdraw(String source, RosterEdit edit) {
+    Member expected = inventory.get(source);
+    if (expected == null) {
+      edit.remove(source);
+      return true;
+    }
+    // The inventory's labels win, or a zone that took the id would go on saying where it is.
+    return edit.putUnenrolled(requireNonNull(rosters.member(source)).withLabels(expected.labels()));
   }
 
   private boolean isInAnnex(String id) {
@@ -242,7 +267,14 @@ public final class Fleet {
   }
 
   Outcome restoreSources(String zone, List<Member> saved, Effect effect) {
-    return enrol(new Enrol(zone, saved.stream().map(this::restored).toList()), effect);
+    Zone home = rosters.zoneNamed(zone);
+    Set<String> needless = new HashSet<>();
+    if (home != null && saved.stream().anyMatch(one -> StandIns.isStandIn(one.id()))) {
+      home.members().forEach(live -> needless.add(StandIns.idOf(live.id(), zone, Cause.NEW_LABELS)));
+    }
+    List<Member> members =
+        saved.stream().filter(one -> !needless.contains(one.id())).map(this::restored).toList();
+    return enrol(new Enrol(zone, members), effect);
   }
 
   /**

@@ -85,6 +85,10 @@ final class RosterEdit {
     return open(unenrolledZone()) && put(unenrolledZone(), member);
   }
 
+  boolean hasPlaced(String source) {
+    return placed.containsKey(source);
+  }
+
   void remove(String source) {
     Draft home = homeOf(source);
     if (home != null && home.members().remove(source) != null) {

@@ -410,6 +410,21 @@ class FleetTest {
     assertThat(catalog.rosters().isEnrolled(standIn.id())).isFalse();
   }
 
+  @Test
+  void aStandInForRefusedNewLabelsReplacesItsServerUntilThatEnrols() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    Member standIn = StandIns.of(agent("z0-0", "new", "load"), "z0", StandIns.Cause.NEW_LABELS);
+
+    apply(new Enrol("z0", List.of(standIn)));
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(99);
+    assertThat(members("sum(load{site='new'})")).isOne();
+
+    apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load"))));
+    apply(new FleetChange.RestoreSources("z0", List.of(standIn)));
+    assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
+    assertThat(members("sum(load{site='new'})")).isZero();
+  }
+
   private Catalog withEveryZoneOpen() {
     RosterEdit edit = new RosterEdit(catalog.rosters());
     IntStream.range(0, Roster.MAX_ZONES).forEach(number -> edit.open("empty" + number));

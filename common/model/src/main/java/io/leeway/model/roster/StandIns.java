@@ -19,6 +19,11 @@ public final class StandIns {
     DUPLICATE("~duplicate"),
     /** Its zone's pins rule out one of its labels. */
     LABELS("~refused"),
+    /**
+     * The same, but it was enrolled until it took those labels. The stand-in replaces its entry,
+     * and like that stays however long the server is silent.
+     */
+    NEW_LABELS("~relabelled"),
     /** Its zone is full. The stand-in is in that zone's {@linkplain #annexOf annex}. */
     FULL("~full");
 

@@ -259,7 +259,8 @@ public final class ZoneEvidence {
   }
 
   private boolean hasRefusedLabels(int source) {
-    return !isDuplicate(source) && relaySession.zone().causeOfRefusal(source) == Cause.LABELS;
+    Cause cause = relaySession.zone().causeOfRefusal(source);
+    return !isDuplicate(source) && (cause == Cause.LABELS || cause == Cause.NEW_LABELS);
   }
 
   private boolean isDuplicate(int source) {

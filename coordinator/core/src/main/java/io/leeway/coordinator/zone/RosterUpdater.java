@@ -172,8 +172,8 @@ public final class RosterUpdater {
                 applications,
                 now),
             lackingAmong(
-                applications.refused().stream().filter(member -> !isIn(member.id(), zone)),
-                member -> standInFor(member, zone, Cause.LABELS),
+                applications.refused().stream(),
+                member -> standInFor(member, zone, causeOfRefusing(member.id(), zone)),
                 zone,
                 applications,
                 now),
@@ -200,6 +200,12 @@ public final class RosterUpdater {
             unlike ->
                 unlike.stream().allMatch(twin -> standInFor(twin, zone, Cause.DUPLICATE) != null))
         .map(unlike -> unlike.get(0));
+  }
+
+  private Cause causeOfRefusing(String id, String zone) {
+    boolean wasEnrolled =
+        isIn(id, zone) || rosters().zoneOf(StandIns.idOf(id, zone, Cause.NEW_LABELS)) != null;
+    return wasEnrolled ? Cause.NEW_LABELS : Cause.LABELS;
   }
 
   private Stream<Application> lackingAmong(
