@@ -366,7 +366,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
 | [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
 | [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
+| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |
 | [1070](bug-1070-former-owner-writes.md) | A coordinator that resumed after its eviction retired or relabelled a server on an old request. |
 | [1071](bug-1071-refused-relabelling.md) | A server whose new labels were refused counted under its old ones for good. |
-| [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
-| [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
+| [1072](bug-1072-only-the-standby-hears.md) | A server that reached only the standby relay was left out of bounded answers. |

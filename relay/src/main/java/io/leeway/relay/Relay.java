@@ -124,12 +124,7 @@ public final class Relay implements StateMachine, Link.Listener {
       port.send(from, new StandbyReply(datagram.source()));
     }
     if (!isActive() && datagram instanceof Hello hello) {
-      // It may say no other hello for long. Keep its address, to contact it on taking over.
-      SourceState early =
-          assignment == null ? sourceTable.admit(hello.source(), clock.monotonicUs()) : sender;
-      if (early != null) {
-        sourceTable.locate(early, from, clock.monotonicUs());
-      }
+      rosterBatcher.onOverheard(from, hello, salt, assignment, clock.monotonicUs());
     }
     if (now == null || assignment == null || !assignment.active()) {
       return;

@@ -8,16 +8,19 @@ import io.leeway.link.Assignment;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the zone's owner, in batches, who wants to join or leave, and where the agents are. */
 final class RosterBatcher {
@@ -25,6 +28,7 @@ final class RosterBatcher {
   private final SourceTable sourceTable;
   private final Uplink uplink;
   private final ClockSync time;
+  private final OverheardAgents overheard;
   private long dueAtUs = Long.MAX_VALUE;
   private long sentAtUs = Long.MIN_VALUE;
   private long repeatAtUs = Long.MAX_VALUE;
@@ -41,6 +45,7 @@ final class RosterBatcher {
     this.zone = zone;
     this.sourceTable = sourceTable;
     this.uplink = uplink;
+    this.overheard = new OverheardAgents(sourceTable);
   }
 
   /** Another relay may have heard newer labels than any that this one heard earlier. */
@@ -59,6 +64,22 @@ final class RosterBatcher {
     begunAtUs = nowUs;
     dueAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
     repeatApplications(assignment, begunAtUs);
+  }
+
+  /** Takes a hello that comes while the relay is not active. */
+  void onOverheard(
+      InetSocketAddress from, Hello hello, long salt, @Nullable Assignment assignment, long nowUs) {
+    // It may say no other hello for long. Keep its address, to contact it on taking over.
+    SourceState source =
+        assignment == null
+            ? sourceTable.admit(hello.source(), nowUs)
+            : sourceTable.find(hello.source());
+    if (source != null) {
+      sourceTable.locate(source, from, nowUs);
+    }
+    if (assignment != null) {
+      overheard.onHello(hello, salt, assignment, nowUs);
+    }
   }
 
   /** A batch looks at every source, so a report that brings no news of the roster begins none. */
@@ -109,7 +130,9 @@ final class RosterBatcher {
       boolean areAnyLeft = repeatApplications(assignment, nowUs - timetable.leaseUs());
       repeatAtUs = areAnyLeft ? nowUs + timetable.leaseUs() : Long.MAX_VALUE;
     }
-    return Math.min(dueAtUs, repeatAtUs);
+    TimeFix now = time.read();
+    long overheardAtUs = now == null ? Long.MAX_VALUE : overheard.poll(now, uplink::send);
+    return Math.min(overheardAtUs, Math.min(dueAtUs, repeatAtUs));
   }
 
   /**

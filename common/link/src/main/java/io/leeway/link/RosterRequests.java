@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Agents that ask to be enrolled, relabelled or retired. Repeated until the roster shows it.
@@ -52,6 +53,11 @@ public record RosterRequests(
       frames.add(new RosterRequests(List.of(), List.of(), Map.of(), 0, some, Map.of(), List.of()));
     }
     return frames;
+  }
+
+  public RosterRequests withoutLeaving(Predicate<String> stays) {
+    List<String> others = leaving.stream().filter(stays.negate()).toList();
+    return new RosterRequests(joining, others, heardByUs, doubtUs, twins, pins, refused);
   }
 
   /** Returns the earliest that an applicant can have last been heard, or the end of time. */

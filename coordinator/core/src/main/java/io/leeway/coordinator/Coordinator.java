@@ -314,7 +314,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     maybeDeclareHeap();
     if (health.isHealthy()) {
       relayManager.afterDeadline(now.monotonicBefore(beatUs), now);
-      silenceRetirer.retireOverdue(now.monotonicUs());
+      silenceRetirer.retireOverdue(relayManager, now.monotonicUs());
     }
   }
 

@@ -1,8 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.roster.StandIns.Cause;
-import java.util.stream.Collectors;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -13,6 +10,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.StandIns;
+import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.Versions;
@@ -20,10 +18,12 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,12 +225,13 @@ public final class Fleet {
   /** Returns false if the source is expected, and there is no room for it among the unenrolled. */
   private boolean withdraw(String source, RosterEdit edit) {
     Member expected = inventory.get(source);
-    if (expected == null) {
-      edit.remove(source);
-      return true;
+    if (expected != null) {
+      // The inventory's labels win, or a zone that took the id would go on saying where it is.
+      Member member = requireNonNull(rosters.member(source));
+      return edit.putUnenrolled(member.withLabels(expected.labels()));
     }
-    // The inventory's labels win, or a zone that took the id would go on saying where it is.
-    return edit.putUnenrolled(requireNonNull(rosters.member(source)).withLabels(expected.labels()));
+    edit.remove(source);
+    return true;
   }
 
   private boolean isInAnnex(String id) {
@@ -270,7 +271,8 @@ public final class Fleet {
     Zone home = rosters.zoneNamed(zone);
     Set<String> needless = new HashSet<>();
     if (home != null && saved.stream().anyMatch(one -> StandIns.isStandIn(one.id()))) {
-      home.members().forEach(live -> needless.add(StandIns.idOf(live.id(), zone, Cause.NEW_LABELS)));
+      home.members()
+          .forEach(live -> needless.add(StandIns.idOf(live.id(), zone, Cause.NEW_LABELS)));
     }
     List<Member> members =
         saved.stream().filter(one -> !needless.contains(one.id())).map(this::restored).toList();

@@ -16,6 +16,7 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
 import io.leeway.link.RelayHeartbeat.Hearing;
+import io.leeway.link.RosterRequests;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
@@ -70,6 +71,7 @@ public final class OwnedZone {
   private final RelayChoice choice;
   private final DoubtedDigests doubted = new DoubtedDigests();
   private final OverdueApplications overdue = new OverdueApplications();
+  private final OverheardSources overheard;
   private final Set<RelayConnection> assigned = new HashSet<>();
   private final Map<String, Listing> directory = new TreeMap<>();
 
@@ -102,6 +104,7 @@ public final class OwnedZone {
     this.keys = keys;
     this.choice = new RelayChoice(decisions);
     this.ownedSinceUs = nowUs;
+    this.overheard = new OverheardSources(nowUs);
   }
 
   /** Null while no relay is active. */
@@ -136,6 +139,18 @@ public final class OwnedZone {
 
   OverdueApplications overdue() {
     return overdue;
+  }
+
+  /** Notes whom a standby hears, and takes their stand-ins out of the active relay's requests. */
+  RosterRequests reconcile(RelayConnection from, RosterRequests requests, Zone zone, long nowUs) {
+    if (from != active) {
+      overheard.add(requests, zone, timetable, nowUs);
+    }
+    return requests.withoutLeaving(id -> StandIns.isStandIn(id) && mayStandbyHear(id, nowUs));
+  }
+
+  boolean mayStandbyHear(String source, long nowUs) {
+    return relays().size() > 1 && overheard.mayInclude(source, timetable, nowUs);
   }
 
   long ownedSinceUs() {
@@ -233,7 +248,7 @@ public final class OwnedZone {
     }
   }
 
-  /** Only the active relay enrols agents, so a deaf one would keep a new zone empty for ever. */
+  /** A standby of version 5 enrols no agents, so a deaf active relay would keep a zone empty. */
   private boolean doesOnlyAStandbyHearAgents(long nowUs) {
     long activeHeardAtUs = Math.max(enrollingSinceUs, choice.sourcesHeardAtUs());
     return doesAStandbyHearAgents()

@@ -122,6 +122,12 @@ public final class RelayManager {
     return ownedZone == null ? List.of() : ownedZone.describeRelays(nowUs);
   }
 
+  /** Whether a member of one of its zones may be alive, although the active relay hears nothing. */
+  boolean mayStandbyHear(String source, Zone zone, long nowUs) {
+    OwnedZone ownedZone = ownedZones.get(zone.name());
+    return ownedZone != null && ownedZone.mayStandbyHear(source, nowUs);
+  }
+
   /** By zone number. */
   public Map<Integer, RelaySession> relaySessions() {
     return relaySessions;
@@ -343,7 +349,9 @@ public final class RelayManager {
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
     } else if (frame instanceof RosterRequests applications) {
-      onApplications(ownedZone, connection, applications, now);
+      Zone zone = replica.catalog().rosters().latest().zones().get(ownedZone.number());
+      onApplications(
+          ownedZone, connection, ownedZone.reconcile(connection, applications, zone, nowUs), now);
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());
       if (relaySession != null) {

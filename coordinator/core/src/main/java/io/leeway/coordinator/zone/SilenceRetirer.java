@@ -53,7 +53,7 @@ public final class SilenceRetirer {
   }
 
   /** Follows {@link #observe}, if this coordinator may act. */
-  public void retireOverdue(long nowUs) {
+  public void retireOverdue(RelayManager relays, long nowUs) {
     Catalog catalog = replica.catalog();
     long limitUs = catalog.settings().retireAfterUs();
     List<String> overdue =
@@ -63,7 +63,10 @@ public final class SilenceRetirer {
             .toList();
     List<String> permitted = catalog.fleet().permittedRetirements(overdue);
     noteHeldBack(overdue.size() - permitted.size());
-    List<String> own = permitted.stream().filter(this::isOwn).toList();
+    List<String> own =
+        permitted.stream()
+            .filter(id -> isOwn(id) && !relays.mayStandbyHear(id, zoneOf(id), nowUs))
+            .toList();
     for (RetireSilent retire : RosterUpdater.inBatches(own, RetireSilent::new)) {
       decisions.propose(
           AsOwner.ofZones(retire.sources().stream().map(this::zoneOf).toList(), retire, catalog),

@@ -149,7 +149,8 @@ record StatusJson(
   private static String whyRefused(String standIn) {
     return switch (requireNonNull(StandIns.causeOf(standIn))) {
       case LABELS -> "its zone's pins rule out its server's labels: correct the labels or the pins";
-      case NEW_LABELS -> "its zone's pins rule out its server's new labels: correct the labels or the pins, or retire this one if its server has gone";
+      case NEW_LABELS ->
+          "its zone's pins rule out its server's new labels: correct the labels or the pins, or retire this one if its server has gone";
       case DUPLICATE ->
           "its server has the id of one in another zone: rename the server, or retire the other if the server has moved";
       case FULL ->
