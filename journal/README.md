@@ -370,3 +370,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1070](bug-1070-former-owner-writes.md) | A coordinator that resumed after its eviction retired or relabelled a server on an old request. |
 | [1071](bug-1071-refused-relabelling.md) | A server whose new labels were refused counted under its old ones for good. |
 | [1072](bug-1072-only-the-standby-hears.md) | A server that reached only the standby relay was left out of bounded answers. |
+| [1073](bug-1073-own-twin-for-good.md) | A server whose twin had gone stayed missing as a duplicate for good. |

@@ -207,8 +207,9 @@ final class SourceState {
   }
 
   void replaceIncarnation(Incarnation newcomer, long nowUs, Timetable timetable) {
+    twins.onCurrent(newcomer.id());
     if (current != null && current.id() != newcomer.id()) {
-      twins.onReplaced(current.id(), newcomer.id(), nowUs, timetable);
+      twins.onReplaced(current.id(), nowUs, timetable);
     }
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
     previousHeardAtUs = heardAtUs;

@@ -39,8 +39,12 @@ final class TwinDetector {
     }
   }
 
-  void onReplaced(long incarnation, long newcomer, long nowUs, Timetable timetable) {
-    replacedIncarnations.remove(newcomer);
+  /** An incarnation that is served again is no longer an earlier one. */
+  void onCurrent(long incarnation) {
+    replacedIncarnations.remove(incarnation);
+  }
+
+  void onReplaced(long incarnation, long nowUs, Timetable timetable) {
     remember(replacedIncarnations, incarnation, nowUs, timetable);
   }
 

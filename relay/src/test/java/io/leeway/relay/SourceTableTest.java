@@ -11,6 +11,7 @@ import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,26 @@ class SourceTableTest {
 
     assertThat(sourceTable.rosterRequests(roster, 0, 20).split()).isEmpty();
     assertThat(List.of(0L, 7L, 8L)).filteredOn(state::admits).containsExactly(0L, 7L);
+  }
+
+  @Test
+  void aRunThatReturnsAfterItsTwinWasForgottenIsSoonTrustedAgain() {
+    Timetable timetable = Timetable.DEFAULT;
+    Hello own = new Hello("s", 1, 0, false, new TreeMap<>(), List.of());
+    Hello other = new Hello("s", 2, 0, false, new TreeMap<>(Map.of("pool", "b")), List.of());
+    Incarnation run = Incarnation.of(own, List.of(), 0);
+    SourceState state = requireNonNull(sourceTable.admit("s", 0));
+    state.replaceIncarnation(run, 0, timetable);
+    state.replaceIncarnation(Incarnation.of(other, List.of(), 0), 0, timetable);
+    sourceTable.onOwnerChanged(10);
+    sourceTable.assign(List.of(new Enrolled("s", run.fingerprint(), Limits.NONE)), 10);
+
+    state.detectDuplicate(run.id(), 20, timetable);
+    state.replaceIncarnation(run, 20, timetable);
+    long laterUs = 3 * timetable.leaseUs();
+    state.detectDuplicate(run.id(), laterUs, timetable);
+
+    assertThat(state.isTrusted(run.id(), laterUs)).isTrue();
   }
 
   @Test
