@@ -363,11 +363,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
 | [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
 | [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |
-| [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
-| [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
-| [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
-| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |
 | [1070](bug-1070-former-owner-writes.md) | A coordinator that resumed after its eviction retired or relabelled a server on an old request. |
 | [1071](bug-1071-refused-relabelling.md) | A server whose new labels were refused counted under its old ones for good. |
 | [1072](bug-1072-only-the-standby-hears.md) | A server that reached only the standby relay was left out of bounded answers. |
 | [1073](bug-1073-own-twin-for-good.md) | A server whose twin had gone stayed missing as a duplicate for good. |
+| [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
+| [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
+| [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
