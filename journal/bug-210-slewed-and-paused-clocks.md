@@ -67,7 +67,8 @@ Found by the audit, seed 9103: 10 bounded answers had values from up to 9 ms aft
 **Fix.** A reading now covers every lag with which its report would still count (`ClockSync.coverFromUs`). That is the 15 ms before the instant. Lateness is measured against the latest round trip, so a slow one hid a longer lag, and an agent
 that declares no clock covers that too. A fresh answer's instant is at least 15 ms ahead, so that it need not cover a value from before the request, and the samplers keep clear of those 15 ms.
 
-**Test.** `SmallLagTest`. The audit no longer allows the 15 ms.
+**Test.** `SmallLagTest`. The audit no longer allows the 15 ms, and seed 9103 of its upheavals, at 05d1d0d2, had no wrong value among 11,271 bounded answers.
+That run had three cores, and **failed** `each_upheaval_passes`: after all four coordinators were killed, answers were whole again in about 20 s, against 18.
 
 **Cost.** A value that changes in those 15 ms counts as both values, even with a perfect clock. So a value that never rests cannot be bounded more tightly than it moves in that time. A fresh answer comes 15 ms later.
 These are replays of 6,000 sources for 70 s, with seed 1. Each cell gives the figure after, and then before.
