@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.StandIns;
@@ -8,6 +9,7 @@ import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
 import io.leeway.simulation.truth.MemberValues;
+import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
 import java.util.stream.IntStream;
 
@@ -17,9 +19,11 @@ import java.util.stream.IntStream;
  */
 final class OwnRanges implements Invariant {
   private final Truth truth;
+  private final NarrowedRanges narrowed;
 
   OwnRanges(Truth truth) {
     this.truth = truth;
+    this.narrowed = truth.catalogHistory().narrowedRanges();
   }
 
   @Override
@@ -69,9 +73,18 @@ final class OwnRanges implements Invariant {
     return StandIns.isStandIn(part.id(member))
         || (part.zone().isOfUnenrolled()
             && part.assumed().rangeOf(member).equals(Range.ALL)
-            && truth
-                .catalogHistory()
-                .isApplicantAt(part.id(member), part.zone().number(), instantUs));
+            && (truth
+                    .catalogHistory()
+                    .isApplicantAt(part.id(member), part.zone().number(), instantUs)
+                || isAboutToCount(part.id(member), instantUs)));
+  }
+
+  /** Whether a server that the inventory expects is enrolled in a roster that counts later. */
+  private boolean isAboutToCount(String id, long instantUs) {
+    return truth.catalogHistory().enrolments().stream()
+        .filter(enrolment -> Math.max(enrolment.proposedUs(), enrolment.startUs()) > instantUs)
+        .flatMap(enrolment -> enrolment.roster().zones().stream())
+        .anyMatch(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0);
   }
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */
@@ -93,13 +106,17 @@ final class OwnRanges implements Invariant {
         .reduce(sum.maxOf(id), Math::max);
   }
 
-  /** An end may be open only if the member has really been beyond it. */
+  /**
+   * An end may be open only if the member has really been beyond it, or has not been heard since it
+   * was narrowed.
+   */
   private boolean assumesNoMore(Part part, int member, MemberValues sum, long instantUs) {
     Metric metric = sum.metric();
     Range assumed = part.assumed().rangeOf(member);
     String id = part.id(member);
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY
+        && !narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_BELOW, instantUs)
         && truth.catalogHistory().enrolments().stream()
             .map(enrolment -> declaredIn(enrolment, metric))
             .noneMatch(then -> truth.reached(id, metric, soFar, value -> value < then.min()))) {
@@ -108,8 +125,9 @@ final class OwnRanges implements Invariant {
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
       return assumed.hi() <= limitOf(id, sum, instantUs);
     }
-    return truth.catalogHistory().enrolments().stream()
-        .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
+    return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
+        || truth.catalogHistory().enrolments().stream()
+            .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
   }
 
   /** A member that was beyond an earlier declaration is not taken to be within a later one. */

@@ -56,6 +56,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final List<Enrolment> enrolments = new ArrayList<>();
   private final Map<String, List<Revision>> revisions = new HashMap<>();
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
+  private final NarrowedRanges narrowedRanges = new NarrowedRanges();
   private final List<Consumer<Command>> followers = new ArrayList<>();
   private final Map<List<Roster>, List<Member>> applicants = new HashMap<>();
   private final Map<List<Object>, Roster> withApplicants = new HashMap<>();
@@ -75,6 +76,10 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   /** With everything that has been committed. */
   public Catalog catalog() {
     return replica.catalog();
+  }
+
+  public NarrowedRanges narrowedRanges() {
+    return narrowedRanges;
   }
 
   /** Tells of each command once it has been applied. */
@@ -272,6 +277,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
       applicationTimes.put(latest, catalog().fleet().applicationTimes().copy());
       enrolments.add(new Enrolment(latest, timeline.nowUs(), startUs, startUs));
     }
+    narrowedRanges.onApplied(command, latest, timeline.nowUs());
     followers.forEach(follower -> follower.accept(command));
   }
 
