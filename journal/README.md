@@ -370,3 +370,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
 | [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
 | [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
+| [1065](bug-1065-narrowed-range-of-a-silent-server.md) | A new or narrower range was assumed of a server that had been silent since before it. |
+| [1066](bug-1066-expected-server-applies.md) | A server of the inventory was held to the usual range after it had told of more. |

@@ -23,7 +23,7 @@ writes a second after a burst of 100. In queries of series, a server that has on
 To widen the metric's range no longer ends that, since nothing records how far outside it was.
 
 **What remains.** A mark is lost if every coordinator that knows of it dies before the catalog has it, and the source is never heard again.
-A narrower range is compared only with what the active relay has heard itself, so not with a value from before that relay took over.
+A narrower range is the subject of [bug 1065](bug-1065-narrowed-range-of-a-silent-server.md).
 
 **Attacks.** A review found two more ways, each now in `OutlierTest`. A range that was narrowed below a silent server's last value was assumed of it. A spike between beats was forgotten if the relay's session
 ended before the next digest, as when the zone's owner died. A relay now keeps each source's last values across sessions (`LastHeard`), and compares them with each new session's ranges. That takes about 100 bytes a gauge.

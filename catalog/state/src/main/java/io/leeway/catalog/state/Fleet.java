@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
@@ -107,10 +108,21 @@ public final class Fleet {
   }
 
   Outcome declare(Metric metric, Effect effect) {
-    boolean isNew = rosters.latest().metricIndex(metric.name()) < 0;
+    int known = rosters.latest().metricIndex(metric.name());
+    Metric old = known < 0 ? null : rosters.latest().metrics().get(known);
     Outcome outcome = rosters.declare(metric, effect);
-    if (isNew && outcome.kind() == Kind.DONE) {
-      outliers.forgetMetric(rosters.latest().metricIndex(metric.name()));
+    if (outcome.kind() != Kind.DONE) {
+      return outcome;
+    }
+    int index = rosters.latest().metricIndex(metric.name());
+    if (old == null) {
+      outliers.forgetMetric(index);
+    }
+    if (effect.version() >= Versions.V6 && (old == null || metric.max() < old.max())) {
+      outliers.markAll(Mark.UNCHECKED_ABOVE, index, rosters.latest());
+    }
+    if (effect.version() >= Versions.V6 && (old == null || metric.min() > old.min())) {
+      outliers.markAll(Mark.UNCHECKED_BELOW, index, rosters.latest());
     }
     return outcome;
   }

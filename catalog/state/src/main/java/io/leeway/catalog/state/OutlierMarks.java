@@ -29,7 +29,11 @@ public final class OutlierMarks {
     /** It has been above its range, which a window or an offset may still show. */
     WAS_ABOVE,
     /** It has been below its range. */
-    WAS_BELOW;
+    WAS_BELOW,
+    /** It has not been heard since the metric's maximum was declared or lowered. */
+    UNCHECKED_ABOVE,
+    /** The same for the minimum. */
+    UNCHECKED_BELOW;
 
     private static final int COUNT = values().length;
 
@@ -81,11 +85,27 @@ public final class OutlierMarks {
         BitSet marks = bySource.computeIfAbsent(change.source(), first -> new BitSet());
         marks.andNot(change.cleared());
         marks.or(change.set());
+        if (marks.isEmpty()) {
+          bySource.remove(change.source());
+        }
       }
     }
     if (bySource.size() > rosters.sources() + SPARE_SOURCES) {
       bySource.keySet().removeIf(source -> !rosters.isEnrolled(source));
     }
+  }
+
+  /** Marks every enrolled source, since any may last have been heard outside a narrower range. */
+  void markAll(Mark mark, int metric, Roster roster) {
+    changes++;
+    roster.zones().stream()
+        .filter(zone -> !zone.isOfUnenrolled())
+        .flatMap(zone -> zone.members().stream())
+        .forEach(
+            member ->
+                bySource
+                    .computeIfAbsent(member.id(), first -> new BitSet())
+                    .set(mark.bitFor(metric)));
   }
 
   /** Returns the marks of enrolled sources in declared metrics, for a backup. */

@@ -177,11 +177,16 @@ public final class Applicants {
     return zone;
   }
 
-  /** Returns a negative position unless the server is new to the roster, and joins this zone. */
+  /** Returns a negative position unless the server is not yet enrolled, and joins this zone. */
   public int positionOfNewcomer(String id, int zoneNumber) {
     Zone home = roster.zone(zoneNumber);
     int position = home == null || home.positionOf(id) < 0 ? -1 : zone.positionOf(id);
-    return position >= 0 && newcomers.get(position) ? position : -1;
+    return position >= 0 && (newcomers.get(position) || isExpected(position)) ? position : -1;
+  }
+
+  /** Only the inventory's description of a server leaves its metrics open. */
+  private boolean isExpected(int position) {
+    return former.members().get(position).metrics().open();
   }
 
   /** Returns the positions of those that a term misses. */

@@ -6,6 +6,7 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ final class ApplicantRanges {
    */
   IntFunction<Range> of(ResolvedTerm term, Positions pending) {
     List<Metric> metrics = term.declaredIn(roster);
-    Range open = term.assumedRange(metrics, Collections.nCopies(metrics.size(), Range.ALL));
+    Range open = openRangeOf(term);
     Map<List<Range>, Range> distinct = new HashMap<>();
     Map<Integer, Range> byPlace = new HashMap<>();
     for (int place = 0; place < pending.size(); place++) {
@@ -56,6 +57,31 @@ final class ApplicantRanges {
       }
     }
     return place -> byPlace.getOrDefault(place, open);
+  }
+
+  /**
+   * Returns the ranges of some of a zone's members. One that the inventory expects, and that has
+   * applied, may have told of a higher limit or of a value outside, and nothing is then assumed.
+   */
+  IntFunction<Range> allowingFor(
+      ResolvedTerm term, Zone zone, Positions sources, IntFunction<Range> assumed) {
+    if (!zone.isOfUnenrolled() || applicants == Applicants.NONE) {
+      return assumed;
+    }
+    Map<Integer, Range> wider = new HashMap<>();
+    for (int place = 0; place < sources.size(); place++) {
+      int position = applicants.zone().positionOf(zone.members().get(sources.get(place)).id());
+      if (position >= 0
+          && !assumed.apply(place).contains(of(term, Positions.only(position)).apply(0))) {
+        wider.put(place, openRangeOf(term));
+      }
+    }
+    return place -> wider.getOrDefault(place, assumed.apply(place));
+  }
+
+  private Range openRangeOf(ResolvedTerm term) {
+    List<Metric> metrics = term.declaredIn(roster);
+    return term.assumedRange(metrics, Collections.nCopies(metrics.size(), Range.ALL));
   }
 
   private Range rangeOf(Newcomer newcomer, int position, Metric metric) {

@@ -107,6 +107,8 @@ public final class OutlierRegistry {
         BitSet measured = isLate(evidence) ? new BitSet() : check.measured();
         Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
         recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
+        Metric declared = metrics.get(metric);
+        recorded.onChecked(inSession, declared, () -> heard(evidence, declared, check));
       }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
@@ -135,7 +137,7 @@ public final class OutlierRegistry {
    */
   IntFunction<Range> assume(Zone zone, Metric metric, Scope scope) {
     List<Range> ranges = rangesOf(zone, metric, scope.next());
-    Outliers outliers = known(zone, metric, scope);
+    Outliers outliers = doubted(zone, metric, scope);
     return source ->
         outliers == null ? ranges.get(source) : outliers.widen(source, ranges.get(source));
   }
@@ -143,7 +145,7 @@ public final class OutlierRegistry {
   /** The range in which every source of a zone is taken to be; null if they differ. */
   @Nullable Range assumeOfAll(Zone zone, Metric metric, Scope scope) {
     boolean isPlain =
-        known(zone, metric, scope) == null
+        doubted(zone, metric, scope) == null
             && rangesOf(zone, metric, scope.next()).equals(zone.assumedRanges(metric));
     return isPlain ? zone.commonAssumedRange(metric) : null;
   }
@@ -166,6 +168,29 @@ public final class OutlierRegistry {
       }
     }
     return ranges;
+  }
+
+  /** Returns the known outliers and those that nobody has checked, or null if there are none. */
+  private @Nullable Outliers doubted(Zone zone, Metric metric, Scope scope) {
+    Outliers known = known(zone, metric, scope);
+    Outliers unchecked =
+        recorded == null
+            ? null
+            : recorded.unchecked(zone, scope.roster().metricIndex(metric.name()));
+    if (unchecked == null || unchecked.isEmpty()) {
+      return known;
+    }
+    return known == null ? unchecked : known.and(unchecked);
+  }
+
+  /** A source with the gauge must have given its value, and any other all that was asked of it. */
+  private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
+    List<Member> members = evidence.relaySession().zone().members();
+    BitSet heard = (BitSet) check.measured().clone();
+    evidence.fullyKnown().stream()
+        .filter(source -> !members.get(source).metrics().includes(metric.name()))
+        .forEach(heard::set);
+    return heard;
   }
 
   /** Returns the outliers in memory and in the catalog together, or null if there are none. */

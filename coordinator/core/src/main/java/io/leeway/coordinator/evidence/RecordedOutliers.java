@@ -10,6 +10,7 @@ import io.leeway.catalog.state.OutlierMarks.Change;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.Outliers;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the catalog's {@link OutlierMarks} by zone and position, and proposes changes to them. */
@@ -44,6 +46,7 @@ public final class RecordedOutliers {
 
   private @Nullable OutlierMarks indexed;
   private long indexedChanges;
+  private List<Metric> checkedAgainst = List.of();
   private boolean isProposing;
 
   public RecordedOutliers(String self, CatalogReplica replica, long nowUs) {
@@ -60,6 +63,7 @@ public final class RecordedOutliers {
         || !commands.tryTake(nowUs)) {
       return;
     }
+    forgetChecksOfOldRanges();
     List<Change> batch = unsent.values().stream().limit(SOURCES_PER_COMMAND).toList();
     batch.forEach(change -> unsent.remove(change.source()));
     List<Tenure> tenures =
@@ -92,6 +96,41 @@ public final class RecordedOutliers {
         metric,
         having(zone, Mark.WAS_ABOVE.bitFor(metric)),
         having(zone, Mark.WAS_BELOW.bitFor(metric)));
+  }
+
+  /** Returns the sources that have not been heard since an end of the range was narrowed. */
+  Outliers unchecked(Zone zone, int metric) {
+    return new Outliers(
+        metric,
+        having(zone, Mark.UNCHECKED_ABOVE.bitFor(metric)),
+        having(zone, Mark.UNCHECKED_BELOW.bitFor(metric)));
+  }
+
+  /**
+   * Notes that some sources have been compared with a range, unless it is no longer the latest. Any
+   * that was outside gets its mark in the same change.
+   */
+  void onChecked(Zone zone, Metric metric, Supplier<BitSet> sources) {
+    forgetChecksOfOldRanges();
+    int index = checkedAgainst.indexOf(metric);
+    if (index >= 0 && !unchecked(zone, index).isEmpty()) {
+      BitSet checked = sources.get();
+      update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
+      update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);
+    }
+  }
+
+  private void forgetChecksOfOldRanges() {
+    List<Metric> latest = replica.catalog().rosters().latest().metrics();
+    if (!latest.equals(checkedAgainst)) {
+      for (Change change : unsent.values()) {
+        for (int metric = 0; metric < checkedAgainst.size(); metric++) {
+          change.cleared().clear(Mark.UNCHECKED_ABOVE.bitFor(metric));
+          change.cleared().clear(Mark.UNCHECKED_BELOW.bitFor(metric));
+        }
+      }
+      checkedAgainst = latest;
+    }
   }
 
   /**

@@ -124,7 +124,9 @@ final class TermResults {
     List<Part> parts = new ArrayList<>();
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
-      IntFunction<Range> ranges = assumed.of(term, zone, absence.sources());
+      IntFunction<Range> ranges =
+          applicantRanges.allowingFor(
+              term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
       IntStream.range(0, absence.sources().size())
           .forEach(member -> values.add(ranges.apply(member), 1));
       parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));

@@ -25,6 +25,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,21 @@ public final class ZoneEvidence {
       all.add(new NewSeries(some.metric(), sources));
     }
     return all;
+  }
+
+  /** Returns the sources that have reported, and lack no value of any tally. */
+  BitSet fullyKnown() {
+    BitSet known = new BitSet();
+    if (latest.presence().complete()) {
+      BitSet lacking = new BitSet();
+      Arrays.stream(tallies)
+          .filter(Objects::nonNull)
+          .flatMap(tally -> tally.unknown().stream())
+          .forEach(some -> some.sources().addTo(lacking));
+      known.or(latest.presence().present());
+      known.andNot(lacking);
+    }
+    return known;
   }
 
   long instantUs() {

@@ -7,13 +7,17 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +74,21 @@ class JoiningRangesTest {
         .isNotEmpty()
         .map(JoiningRangesTest::rangeOf)
         .allMatch(range -> range.lo() > 700 && range.hi() == Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void oneThatTheInventoryExpectsIsNotHeldToTheRangeThatWasAssumedOfIt() {
+    ScenarioCluster scene = new ScenarioCluster();
+    Member expected = new Member("a3", new TreeMap<>(Map.of("site", "a")));
+    scene.submit(new FleetChange.Expect(List.of(expected)));
+    scene.run(3 * BEAT_US);
+    scene.runPastBeat(BEAT_US - SECOND_US / 2);
+
+    scene.startWithLimit("a3", "a", 5_000, 4_000);
+
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> widthOf(answer) >= 5_000);
   }
 
   @Test

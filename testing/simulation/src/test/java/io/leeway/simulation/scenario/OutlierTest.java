@@ -190,6 +190,22 @@ class OutlierTest {
     scene.run(SECOND_US);
 
     assertThat(upperEnds("a", 4)).allMatch(hi -> hi >= 900);
+    assertThat(upperEnds("b", 1)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  void norIsOneWhoseValueNoRelayRemembers() {
+    SourceHost source = scene.startRun("a3", "a", 1, 900);
+    scene.run(4 * BEAT_US);
+    source.kill();
+    restartEverything();
+    scene.run(8 * BEAT_US);
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 500, 0.1)));
+    scene.run(4 * BEAT_US);
+    scene.source("b1").kill();
+    scene.run(2 * BEAT_US);
+
+    assertThat(upperEnds("a", 4)).allMatch(hi -> hi >= 900);
     assertThat(upperEnds("b", 1)).containsOnly(500.0);
   }
 
