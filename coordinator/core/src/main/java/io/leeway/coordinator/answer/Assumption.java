@@ -7,16 +7,10 @@ import java.util.function.IntFunction;
  * Where an answer takes the values of some missing members to be.
  *
  * @param name the metric or the server expression that they lack
- * @param subject the same, by a name that lasts however their query is read
  * @param ranges by each member's place among them. A range holds for any key that the member may
  *     have
  */
-public record Assumption(String name, String subject, IntFunction<Range> ranges) {
-  /** Of a gauge. */
-  public Assumption(String gauge, IntFunction<Range> ranges) {
-    this(gauge, gauge, ranges);
-  }
-
+public record Assumption(String name, IntFunction<Range> ranges) {
   public Range rangeOf(int member) {
     return ranges.apply(member);
   }

@@ -199,6 +199,12 @@ class SeriesPathTest {
 
     scene.submit(new Command.DeclareMetric(new Metric("sessions", "", 0, 5_000, 1)));
     told = scene.run(5 * BEAT_US);
+    assertThat(last("max", told).range()).isEqualTo(new Range(1_000, Double.POSITIVE_INFINITY));
+
+    host("b9").start();
+    scene.run(5 * BEAT_US);
+    host("b9").kill();
+    told = scene.run(5 * BEAT_US);
 
     assertThat(last("max", told).range()).isEqualTo(new Range(1_000, 5_000));
     assertThat(last("max", told).missingSources()).containsExactly("b9");
