@@ -372,3 +372,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
 | [1065](bug-1065-narrowed-range-of-a-silent-server.md) | A new or narrower range was assumed of a server that had been silent since before it. |
 | [1066](bug-1066-expected-server-applies.md) | A server of the inventory was held to the usual range after it had told of more. |
+| [1067](bug-1067-culprit-excused.md) | The first fix of 1060 excused the server at fault. |
+| [1068](bug-1068-page-outlasts-its-members.md) | The page of a condition beside `absent` outlasted all its members. |

@@ -11,3 +11,5 @@ Found by a tester of queries and alerts, with real processes.
 **Test.** `EpisodesTest.anEpisodeOutlastsAPutOfTheSameTextWithOtherSavings`.
 
 **Cost.** None.
+
+**Attack.** A tester reran the first cases, which were right, and found that the excused were still forgotten ([1067](bug-1067-culprit-excused.md)).

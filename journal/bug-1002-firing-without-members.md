@@ -11,3 +11,5 @@ Found by a tester of queries and alerts, with real processes.
 **Test.** `PageDeliveryTest.anAlertThatFiresOverNoMembersHasAPageUntilItIsClear`.
 
 **Cost.** None.
+
+**Attack.** A tester paused the catalog, so that such an alert with `for` was unknown for a window, and its page was resolved. The rule had left out queries of gauges, and those such as `x < 5 or absent(x)` that also have an ordinary term. Any term whose lack the query gives a meaning now keeps the group (`ExcusesTest`).

@@ -13,3 +13,5 @@ Found by a tester of queries and alerts, with real processes.
 **Cost.** The page of an `or` names no server, and that of a max within a formula leaves out a second server at fault.
 
 **What is no bug.** With all of one side's members retired, such an `or` of gauges is unknown, and keeps its page until the query is changed. That is promised of any alert with an aggregate over no members, and `LeewayAlertUnknown` tells of it.
+
+**Attack.** A tester tried 20 formulas, and none named a healthy server. An `and` of two maxima names only the first one's server.

@@ -11,3 +11,5 @@ Found by a tester of queries and alerts, with real processes.
 **Tests.** `SchemasTest.anIdThatOnlyAMatchingNamesIsALabelOfSeriesToo`, and the test after it.
 
 **Cost.** A match `on (id)` alone of undeclared metrics is refused, as it is for any other label of series.
+
+**Attack.** A tester reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.

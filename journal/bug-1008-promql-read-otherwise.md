@@ -11,3 +11,5 @@ Found by a tester of queries and alerts, with real processes and a real Promethe
 **Test.** `SplitterTest.whatCannotBeAnsweredIsRefusedWithWhatToWriteInstead`.
 
 **Cost.** A file with such a query no longer applies until it is edited.
+
+**Attack.** A tester reran the first cases, and took 16 old queries through an upgrade and two restores. None was lost.

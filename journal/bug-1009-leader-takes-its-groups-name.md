@@ -11,3 +11,5 @@ Found by a tester of the clients, with real processes.
 **Test.** `HistoryTest.aLeaderWithOnlyItsGroupsLabelsDoesNotTakeTheGroupsName`.
 
 **Cost.** Such a leader's series gain the label `source`.
+
+**Attack.** In 11 rankings, names collided only if a sibling series had its own label `source` with the server's id as its value.

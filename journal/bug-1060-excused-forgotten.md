@@ -6,8 +6,8 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cause.** An episode excuses members by the name of what they lack, which was the text of the term's expression. A correction changes that text.
 
-**Fix.** The name is the gauge, or else the selectors and windows without what a correction adds (`Term.subject`).
+**Fix.** A member is excused only while it lacks every value that the query asks of it, so no value need be named (`MissingMembers.excusable`). The first fix named the selectors and windows, which caused [bug 1067](bug-1067-culprit-excused.md).
 
-**Test.** `excused-through-a-correction.test`.
+**Tests.** `excused-through-a-correction.test` and `excused-of-an-early-alert.test`.
 
-**Cost.** None. A put that moves a test from the agents to the roster still changes the name, and the excused then hold the page until they are heard or retired, which errs on the safe side.
+**Cost.** A member that lacks only some of a formula's values is no longer excused of those. Such a formula cannot be decided over the members that reported in any case.

@@ -11,3 +11,5 @@ Found by a tester of queries and alerts, with real processes.
 **Test.** `sum-of-no-members.test`.
 
 **Cost.** None.
+
+**Attack.** A tester let a server without the grouping label join, so that agents made the groups, and the group still vanished. Each sum and count is now given a zero for the groups that only other terms have (`sum-of-no-members-in-a-group.test`).

@@ -11,3 +11,5 @@ Found by a tester of the operator's tools, with real processes.
 **Test.** `FleetTest.aMetricThatOnlyAQueryOfSeriesUsesCannotBeDeleted`.
 
 **Cost.** A declaration cannot be deleted while any query names its metric.
+
+**Attack.** A tester read the change and reran the first case, which no longer shows it.

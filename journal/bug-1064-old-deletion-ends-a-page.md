@@ -11,3 +11,5 @@ Found by a tester of queries and alerts, with real processes.
 **Test.** `PageEndsTest.aDeletionEndsAPageOnlyOnceTheCatalogIsConfirmed`.
 
 **Cost.** The end of a deleted alert's page takes a round trip to the catalog more.
+
+**Attack.** A tester read the change and reran the first case, which no longer shows it.

@@ -6,10 +6,10 @@ Found by two testers, of alerts and of the core, with real processes.
 
 **Cause.** A value is compared with the range that is in force when it is heard. Only a relay that had itself heard a gauge compared it again ([207](bug-207-forgotten-outliers.md)).
 
-**Fix.** A declaration marks every enrolled source as unchecked, on each side that it narrows. A missing member is open on such a side. The zone's owner clears the mark once it has heard the source under the new range.
+**Fix.** A declaration marks every enrolled source as unchecked, on each side that it narrows. A missing member is open on such a side. The zone's owner clears the mark once it has heard the source under the new range, or the relay has compared the gauge's last value with it.
 
 **Tests.** `narrowed-range.test` and `OutlierTest.norIsOneWhoseValueNoRelayRemembers`.
 
-**Cost.** A server that has been missing since a range was declared or narrowed is open on that side until it is heard or retired, even if its last value was inside. So is one that goes missing in the beat or two before its mark is cleared. Each such declaration costs one write for every 300 sources. Version 6 has two more marks for each metric.
+**Cost.** A server that has been missing since a range was declared or narrowed is open on that side until it is heard or retired, unless its relay remembers a gauge that was inside. So is one that goes missing in the beat or two before its mark is cleared. Each such declaration costs one write for every 300 sources. Version 6 has two more marks for each metric, and a digest names the silent sources whose last values were compared.
 
-**Changed checks.** `OwnRanges` allows those open ends (`NarrowedRanges`), and a test that wanted the narrower range of a server that was last heard inside now wants an open end.
+**Changed checks.** `OwnRanges` allows those open ends (`NarrowedRanges`), and `SeriesPathTest`, which wanted a new range to be assumed of a dead server's series, now wants that only after it has been heard again.

@@ -129,8 +129,10 @@ public final class DigestChecker {
       Outliers inSeries = outliers.found(metric);
       Outliers all = ofGauges.outliers().and(inSeries.besides(ofGauges.measured()));
       Outliers inMoves = moved.remaining(metric, ofGauges.measured(), reports.instantUs());
-      if (!ofGauges.measured().isEmpty() || !all.isEmpty() || !inMoves.isEmpty()) {
-        checks.add(new RangeCheck((BitSet) ofGauges.measured().clone(), all, inSeries, inMoves));
+      BitSet measured = (BitSet) ofGauges.measured().clone();
+      BitSet remembered = moved.comparedBesides(metric, measured);
+      if (!measured.isEmpty() || !all.isEmpty() || !remembered.isEmpty() || !inMoves.isEmpty()) {
+        checks.add(new RangeCheck(measured, all, inSeries, inMoves, remembered));
       }
     }
     return checks;

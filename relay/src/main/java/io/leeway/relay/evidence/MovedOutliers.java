@@ -18,6 +18,8 @@ final class MovedOutliers {
   private final Assignment assignment;
   private final Map<Integer, Outliers> byMetric = new HashMap<>();
 
+  private final Map<Integer, BitSet> compared = new HashMap<>();
+
   /** By position, the latest time at which such a value may have been held. */
   private final long[] heldAtUs;
 
@@ -31,6 +33,7 @@ final class MovedOutliers {
     for (int metric = 0; metric < metrics.size(); metric++) {
       LastHeard.Held held = heard.byGauge().get(metrics.get(metric).name());
       if (held != null) {
+        compared.computeIfAbsent(metric, first -> new BitSet()).set(source);
         Range assumed = metrics.get(metric).assumedRange(assignment.sources().get(source).limits());
         boolean isAbove = held.range().hi() > assumed.hi();
         boolean isBelow = held.range().lo() < assumed.lo();
@@ -42,6 +45,13 @@ final class MovedOutliers {
         }
       }
     }
+  }
+
+  /** Returns the sources whose last value has been compared, but for some. */
+  BitSet comparedBesides(int metric, BitSet measured) {
+    BitSet rest = (BitSet) compared.getOrDefault(metric, new BitSet()).clone();
+    rest.andNot(measured);
+    return rest;
   }
 
   /** Returns those that still stand, given the sources whose gauge is known at an instant. */

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param firedUs an instant at which it fired, at or near its beginning
  * @param firedAgainUs a later such instant, or {@link #NEVER}. A member that was missing then is
  *     not innocent, since another coordinator may have heard it at fault
- * @param excused by the name of a metric or expression, the members that have lacked it ever since
- *     the alert first fired. Once it has ended, those of them that the end overlooked
+ * @param excused by a name for what they lack, the members that have lacked it ever since the alert
+ *     first fired. Once it has ended, those of them that the end overlooked
  * @param omitsExcused whether there was no room to list them. Only a coordinator that saw the
  *     episode begin then knows who they are
  * @param endedUs the earliest instant whose evidence ended it, or {@link #OPEN}

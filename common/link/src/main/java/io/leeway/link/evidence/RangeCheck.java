@@ -15,10 +15,18 @@ import java.util.BitSet;
  *     their gauges are now
  * @param inMoves the sources that have told of a gauge outside between beats, and not reported it
  *     since
+ * @param remembered the sources whose gauge is not known at the instant, but whose last value has
+ *     been compared. Any that was outside is in {@code inMoves}
  */
-public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries, Outliers inMoves) {
+public record RangeCheck(
+    BitSet measured, Outliers outliers, Outliers inSeries, Outliers inMoves, BitSet remembered) {
   public RangeCheck(BitSet measured, Outliers outliers) {
-    this(measured, outliers, Outliers.none(outliers.metric()), Outliers.none(outliers.metric()));
+    this(
+        measured,
+        outliers,
+        Outliers.none(outliers.metric()),
+        Outliers.none(outliers.metric()),
+        new BitSet());
   }
 
   void write(WireWriter out) {
@@ -27,6 +35,7 @@ public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries, 
     if (out.version() >= Versions.V6) {
       writeIfAny(inSeries, out);
       writeIfAny(inMoves, out);
+      Runs.write(remembered, out);
     }
   }
 
@@ -35,7 +44,11 @@ public record RangeCheck(BitSet measured, Outliers outliers, Outliers inSeries, 
     Outliers outliers = Outliers.read(in);
     return in.version() >= Versions.V6
         ? new RangeCheck(
-            measured, outliers, readIfAny(outliers.metric(), in), readIfAny(outliers.metric(), in))
+            measured,
+            outliers,
+            readIfAny(outliers.metric(), in),
+            readIfAny(outliers.metric(), in),
+            Runs.read(in, Zone.MAX_SOURCES))
         : new RangeCheck(measured, outliers);
   }
 

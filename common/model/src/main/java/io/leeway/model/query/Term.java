@@ -8,7 +8,6 @@ import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -59,23 +58,6 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
       }
     }
     return null;
-  }
-
-  /** What a missing member lacks, by a name that a correction of the query leaves as it is. */
-  public String subject() {
-    String gauge = metricOfMembers();
-    if (gauge != null) {
-      return gauge;
-    }
-    List<String> inputs = new ArrayList<>();
-    for (ServerExpression part : expression.parts()) {
-      if (part instanceof SeriesSelector series) {
-        inputs.add(series.uncorrected().text());
-      } else if (part instanceof WindowCall call) {
-        inputs.add(call.function() + " " + call.window());
-      }
-    }
-    return String.join(" ", inputs);
   }
 
   /** The labels in its expression's {@code by}, sorted. */

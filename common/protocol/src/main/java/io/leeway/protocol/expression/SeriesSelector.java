@@ -102,14 +102,6 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
             new SeriesSelector(metric, Stream.concat(wider.stream(), ofGauge).toList(), offset));
   }
 
-  /** The selector without the tests that a correction has added. */
-  public SeriesSelector uncorrected() {
-    List<String> added =
-        Stream.concat(Stream.of(GAUGE, WITHDRAWN), withdrawnLabels().stream()).toList();
-    return new SeriesSelector(
-        metric, matchers.stream().filter(it -> !added.contains(it.label())).toList(), offset);
-  }
-
   private List<String> withdrawnLabels() {
     return matchers.stream()
         .filter(matcher -> matcher.label().equals(WITHDRAWN))

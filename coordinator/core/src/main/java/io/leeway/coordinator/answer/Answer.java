@@ -73,8 +73,7 @@ public record Answer(
     return members() > 0
         || result.alert() == AlertState.FIRING
         || (status() != Status.UNAVAILABLE
-            && !expression.isOfGauges()
-            && expression.uses().stream().noneMatch(use -> use.need() == Need.REQUIRED));
+            && expression.uses().stream().anyMatch(use -> use.need() == Need.OPTIONAL));
   }
 
   public int missing() {

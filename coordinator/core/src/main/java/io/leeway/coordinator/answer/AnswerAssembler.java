@@ -60,8 +60,7 @@ public final class AnswerAssembler {
         part ->
             part.deciders()
                 .get()
-                .decide(
-                    query, part.evaluation().mapValues(Value::neverFailing), instantUs, timetable));
+                .decide(query, part.evaluation().neverFailing(), instantUs, timetable));
   }
 
   public Answer unconfirmed(List<Part> parts) {

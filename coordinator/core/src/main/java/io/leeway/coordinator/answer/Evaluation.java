@@ -55,6 +55,9 @@ public final class Evaluation {
       meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
       operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
+    if (query.expression().wasPutAsGauges() && terms.size() > 1) {
+      operands = Operand.withZerosOfEmptyGroups(operands, query.expression());
+    }
     return new FormulaResult(query, operands, members, termsAgree, terms.get(0).instantUs(), meter)
         .evaluation();
   }
@@ -132,7 +135,15 @@ public final class Evaluation {
     return new Evaluation(decidedValues, goneValues, decidedRest, termsWithData);
   }
 
-  Evaluation mapValues(UnaryOperator<Value> change) {
+  /** For a query that lacks data. A group that is not listed has ended if no member is left. */
+  Evaluation neverFailing() {
+    Evaluation doubted = mapValues(Value::neverFailing);
+    return rest != null && rest.result().members() == 0
+        ? new Evaluation(doubted.values, gone, rest, termsWithData)
+        : doubted;
+  }
+
+  private Evaluation mapValues(UnaryOperator<Value> change) {
     List<Value> changed = new ArrayList<>(values.size());
     values.forEach(value -> changed.add(change.apply(value)));
     return new Evaluation(changed, gone, rest == null ? null : change.apply(rest), termsWithData);

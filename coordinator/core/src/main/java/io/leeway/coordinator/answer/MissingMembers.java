@@ -1,5 +1,8 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
@@ -22,6 +25,8 @@ public final class MissingMembers {
 
   /** An answer names this many. */
   public static final int MAX_NAMES = 100;
+
+  private static final String EVERY_VALUE = "*";
 
   /** Members of one zone that lack a value of one metric or expression, for one reason. */
   public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
@@ -50,9 +55,6 @@ public final class MissingMembers {
 
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
-
-  /** The same, the other way round. */
-  private volatile @Nullable Map<String, Set<String>> byValue;
 
   /**
    * Lists them at once.
@@ -117,30 +119,46 @@ public final class MissingMembers {
     return Collections.unmodifiableSet(lacking().keySet());
   }
 
-  /** By the name of each metric or expression, the ids of those that are listed as lacking it. */
-  public Map<String, Set<String>> byValue() {
-    Map<String, Set<String>> known = byValue;
-    if (known == null) {
-      known = new HashMap<>();
-      for (Part part : parts()) {
-        for (String id : part.ids().toList()) {
-          known.computeIfAbsent(part.assumed().subject(), unused -> new HashSet<>()).add(id);
-        }
-      }
-      byValue = known;
-    }
-    return known;
+  /**
+   * Those that an episode may excuse: each is listed, and gave none of the values that the query
+   * asks of it. They are not named by those values, which change when the query is corrected.
+   */
+  public Map<String, Set<String>> excusable(Expression expression) {
+    List<Term> terms = expression.terms().subList(0, expression.termsBeforeGuards());
+    Set<String> ids = terms.size() == 1 ? sources() : lackingAllOf(terms);
+    return ids.isEmpty() ? Map.of() : Map.of(EVERY_VALUE, ids);
   }
 
-  /** The ids of those that are listed, and lack a value for which they are not excused. */
+  private Set<String> lackingAllOf(List<Term> terms) {
+    List<String> names = terms.stream().map(Term::metric).toList();
+    Set<String> ids = new HashSet<>(sources());
+    for (Part part : parts()) {
+      for (int place = 0; place < part.sources().size(); place++) {
+        Member member = part.zone().members().get(part.sources().get(place));
+        Set<String> lacked = lacking().getOrDefault(member.id(), Set.of());
+        for (int term = 0; term < terms.size(); term++) {
+          if (!lacked.contains(names.get(term)) && isAskedOf(terms.get(term), member)) {
+            ids.remove(member.id());
+          }
+        }
+      }
+    }
+    return ids;
+  }
+
+  private static boolean isAskedOf(Term term, Member member) {
+    String gauge = term.metricOfMembers();
+    return (gauge == null || member.metrics().hasGaugeOrSeries(gauge))
+        && term.selector().matchers().stream()
+            .allMatch(matcher -> matcher.accepts(member.label(matcher.label())));
+  }
+
+  /** The ids of those that are listed, and are not excused. */
   public Stream<String> besides(Map<String, Set<String>> excused) {
     return parts
         .get()
-        .flatMap(
-            part -> {
-              Set<String> ids = excused.getOrDefault(part.assumed().subject(), Set.of());
-              return part.ids().filter(id -> !ids.contains(id));
-            })
+        .flatMap(Part::ids)
+        .filter(id -> excused.values().stream().noneMatch(ids -> ids.contains(id)))
         .distinct();
   }
 
@@ -202,7 +220,7 @@ public final class MissingMembers {
       known = new HashMap<>();
       for (Part part : parts()) {
         for (String id : part.ids().toList()) {
-          known.computeIfAbsent(id, unused -> new HashSet<>()).add(part.assumed().subject());
+          known.computeIfAbsent(id, unused -> new HashSet<>()).add(part.assumed().name());
         }
       }
       lacking = known;

@@ -3,6 +3,7 @@ package io.leeway.coordinator.answer;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
+import io.leeway.model.formula.Truth;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.query.Aggregate;
@@ -12,7 +13,9 @@ import io.leeway.model.query.Term;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -21,13 +24,8 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   /** Reads the result of the expression's term with this index. */
   public static Operand of(TermResult result, Expression expression, int index) {
     Term term = expression.terms().get(index);
-    Expression.Use use = expression.uses().get(index);
-    Aggregate aggregate = use.aggregate();
-    if (result.members() == 0
-        && term.metricOfMembers() != null
-        && !term.hasKeys()
-        && aggregate.isZeroWhenEmpty()
-        && use.need() == Need.REQUIRED) {
+    Aggregate aggregate = expression.uses().get(index).aggregate();
+    if (result.members() == 0 && !term.hasKeys() && isZeroWhenEmpty(expression, index)) {
       Vector zero = Vector.of(Sample.certain(Range.exactly(0)));
       return new Operand(zero, zero, result);
     }
@@ -49,6 +47,56 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
                 term,
                 averages ? result.summary().reporting() : 1);
     return new Operand(overAll, overReported, result);
+  }
+
+  /**
+   * A group of gauges exists if any term has members in it. Where agents make the groups, each sum
+   * and count is given those that only other terms have.
+   */
+  static List<Operand> withZerosOfEmptyGroups(List<Operand> all, Expression expression) {
+    Map<Labels, Truth> groups = new HashMap<>();
+    for (Operand operand : all.subList(0, expression.termsBeforeGuards())) {
+      operand
+          .overReported
+          .listed()
+          .forEach((labels, sample) -> groups.merge(labels, sample.exists(), Truth::or));
+    }
+    List<Operand> filled = new ArrayList<>(all);
+    for (int index = 0; index < all.size(); index++) {
+      Operand term = all.get(index);
+      if (expression.terms().get(index).hasKeys() && isZeroWhenEmpty(expression, index)) {
+        filled.set(
+            index,
+            new Operand(
+                withZeros(term.overAll, groups),
+                withZeros(term.overReported, groups),
+                term.result));
+      }
+    }
+    return filled;
+  }
+
+  private static Vector withZeros(Vector vector, Map<Labels, Truth> groups) {
+    Map<Labels, Sample> listed = new HashMap<>(vector.listed());
+    groups.forEach(
+        (labels, exists) -> {
+          Sample own = vector.get(labels);
+          if (own == null) {
+            listed.put(labels, new Sample(Range.exactly(0), exists, Truth.TRUE));
+          } else if (own.exists() != Truth.TRUE) {
+            Range range = own.range() == null ? null : own.range().hull(Range.exactly(0));
+            listed.put(labels, new Sample(range, exists.or(own.exists()), Truth.TRUE));
+          }
+        });
+    return new Vector(listed, vector.unlisted());
+  }
+
+  /** Only a gauge's sum or count is, and not where the query says what the lack of series means. */
+  private static boolean isZeroWhenEmpty(Expression expression, int index) {
+    Expression.Use use = expression.uses().get(index);
+    return expression.terms().get(index).metricOfMembers() != null
+        && use.aggregate().isZeroWhenEmpty()
+        && use.need() == Need.REQUIRED;
   }
 
   int members() {

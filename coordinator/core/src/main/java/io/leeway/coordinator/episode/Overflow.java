@@ -105,7 +105,7 @@ final class Overflow {
     if (recorded != null && recorded.isOpen()) {
       excused = without(holders, recorded.excused());
       if (isBefore(recorded.firedUs(), instantUs + 1, instantUs)) {
-        excused = QueryEpisodes.stillMissing(excused, answer.result());
+        excused = QueryEpisodes.stillMissing(query.query(), excused, answer.result());
       }
       for (Episode episode : refused) {
         if (QueryEpisodes.isNewsOfFiring(query.query(), recorded, episode.firedUs(), instantUs)) {
@@ -191,7 +191,8 @@ final class Overflow {
   private Map<String, Set<String>> withMissingOf(
       BitSet opened, List<Episode> refused, Map<String, Set<String>> excused) {
     Map<String, Set<String>> lacked = new TreeMap<>();
-    missingIn(opened).forEach(missing -> addAll(lacked, missing.byValue()));
+    missingIn(opened)
+        .forEach(missing -> addAll(lacked, missing.excusable(query.query().expression())));
     refused.stream()
         .filter(episode -> opened.get(scope.slotOf(episode.group())))
         .forEach(episode -> addAll(lacked, episode.excused()));

@@ -65,8 +65,8 @@ final class QueryEpisodes {
       return new Sighting(group, atUs, firingSinceUs, excusedThen, excused, omitsExcused, true);
     }
 
-    Sighting after(Result result, boolean fires, long instantUs) {
-      Map<String, Set<String>> fewer = stillMissing(excused, result);
+    Sighting after(Query query, Result result, boolean fires, long instantUs) {
+      Map<String, Set<String>> fewer = stillMissing(query, excused, result);
       long latestUs = fires ? Math.max(instantUs, firedUs) : firedUs;
       long sinceUs = firingSinceUs == Episode.NEVER ? instantUs : firingSinceUs;
       return new Sighting(
@@ -192,12 +192,12 @@ final class QueryEpisodes {
         result.alert() == AlertState.FIRING
             && (episode == null || isBefore(episode.lastEndUs(), instantUs + 1, instantUs));
     if (seen != null) {
-      sightings.put(labels, seen.after(result, fires, instantUs));
+      sightings.put(labels, seen.after(query, result, fires, instantUs));
     } else if (fires) {
       MissingMembers missing =
           query.tolerance().isNone() ? MissingMembers.NONE : result.coverage().missing();
       boolean omits = missing.count() > MAX_EXCUSED;
-      Map<String, Set<String>> excused = omits ? Map.of() : missing.byValue();
+      Map<String, Set<String>> excused = omits ? Map.of() : missing.excusable(query.expression());
       if (overflow != null && (episode == null || !episode.isOpen())) {
         // The group may have fired before, through a member that has been missing since.
         excused = inBoth(excused, overflow.excused());
@@ -223,7 +223,7 @@ final class QueryEpisodes {
     }
     Map<String, Set<String>> excused = episode.excused();
     if (group != null && isBefore(episode.firedUs(), instantUs + 1, instantUs)) {
-      excused = stillMissing(excused, group.result());
+      excused = stillMissing(query, excused, group.result());
     }
     if (seen != null) {
       excused = inBoth(excused, seen.excused());
@@ -300,10 +300,11 @@ final class QueryEpisodes {
   }
 
   /** A result without members, as of a suspended query, says nothing of who has reported. */
-  static Map<String, Set<String>> stillMissing(Map<String, Set<String>> excused, Result result) {
+  static Map<String, Set<String>> stillMissing(
+      Query query, Map<String, Set<String>> excused, Result result) {
     return excused.isEmpty() || result.members() == 0
         ? excused
-        : inBoth(excused, result.coverage().missing().byValue());
+        : inBoth(excused, result.coverage().missing().excusable(query.expression()));
   }
 
   private static boolean isWithin(Map<String, Set<String>> some, Map<String, Set<String>> others) {

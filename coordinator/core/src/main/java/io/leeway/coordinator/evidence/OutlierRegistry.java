@@ -187,6 +187,7 @@ public final class OutlierRegistry {
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
     List<Member> members = evidence.relaySession().zone().members();
     BitSet heard = (BitSet) check.measured().clone();
+    heard.or(check.remembered());
     evidence.fullyKnown().stream()
         .filter(source -> !members.get(source).metrics().includes(metric.name()))
         .forEach(heard::set);

@@ -38,7 +38,6 @@ public class ResolvedTerm {
   private final MemberSetCache membership;
 
   private final String name;
-  private final String subject;
   private final Question question;
   private final KeyValidator keys;
   private final List<String> metricNames;
@@ -73,7 +72,6 @@ public class ResolvedTerm {
             reduction instanceof HistogramSum sum ? sum.q() : null);
     this.keys = new KeyValidator(contribution);
     this.name = term.metric();
-    this.subject = term.subject();
     this.metricNames = contribution.metrics();
     this.gaugeReading = GaugeReading.of(term.expression());
   }
@@ -161,7 +159,7 @@ public class ResolvedTerm {
 
   /** Takes the range of each of some missing members, by its place among them. */
   final Assumption assuming(IntFunction<Range> ranges) {
-    return new Assumption(name, subject, ranges);
+    return new Assumption(name, ranges);
   }
 
   /** Returns those of the metrics in its expression that are declared. */

@@ -190,7 +190,7 @@ class OutlierTest {
     scene.run(SECOND_US);
 
     assertThat(upperEnds("a", 4)).allMatch(hi -> hi >= 900);
-    assertThat(upperEnds("b", 1)).containsOnly(Double.POSITIVE_INFINITY);
+    assertThat(upperEnds("b", 1)).containsOnly(500.0);
   }
 
   @Test
