@@ -62,6 +62,8 @@ final class Facts {
       case "missing" ->
           result.missing() == rest.size() && result.missingSources().containsAll(rest);
       case "groups" -> answer.groups().size() == Integer.parseInt(words[1]);
+      case "gone" ->
+          answer.unlisted().gone().stream().anyMatch(one -> is(one.result().alert(), words[1]));
       case "ranks" ->
           Set.copyOf(rest)
               .equals(result.ranking().stream().map(Facts::spell).collect(Collectors.toSet()));
