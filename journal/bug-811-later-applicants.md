@@ -47,4 +47,5 @@ A query into which a server is relabelled has no `reported` for a beat or two, w
 ## Still open
 
 A query with no other member in the zone does not wait for it, so one coordinator may answer before the news comes and another afterwards. The same holds if one has given up on a silent zone.
+The recorder's seed 10202 showed that at one of 125 beats, while coordinators answered over 2 s late. Both answers were widened.
 That is the first open part of [212](bug-212-pending-and-refused-servers.md), with the same test and the same argument.
