@@ -17,9 +17,13 @@ final class Cadence {
   /** A collection that comes so many periods after the last leaves room for another between. */
   private static final double PERIODS_WITH_ROOM = 1.7;
 
+  /** The lengths of a steady sender's deltas differ by no more than this share. */
+  private static final double PERIOD_JITTER = 0.05;
+
   private final Deque<Long> timesNs = new ArrayDeque<>();
   private long periodNs;
   private long longestDeltaNs;
+  private long latestDeltaNs;
 
   /** The latest time of any metric in the request that began the latest collection. */
   private long companyNs;
@@ -37,6 +41,7 @@ final class Cadence {
   void onDelta(DataPoint delta) {
     if (delta.hasStart()) {
       periodNs = delta.timeNs() - delta.startNs();
+      latestDeltaNs = periodNs;
       longestDeltaNs = Math.max(longestDeltaNs, periodNs);
     }
   }
@@ -57,11 +62,15 @@ final class Cadence {
             && deltas.stream()
                 .allMatch(
                     delta -> delta.hasStart() && delta.startNs() - lastNs <= MetricStream.SKEW_NS);
-    return !leavesNoGap && timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs();
+    return !leavesNoGap && timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(deltas);
   }
 
-  /** Returns the median time between collections, or the longest delta's length if that is less. */
-  private long usualPeriodNs() {
+  /**
+   * Returns the median time between collections, or the longest delta's length if that is less. A
+   * delta that is dated from its first event is shorter than a period, so lengths count only if
+   * they repeat, or if nothing else is known.
+   */
+  private long usualPeriodNs(List<DataPoint> deltas) {
     List<Long> times = List.copyOf(timesNs);
     long[] stepsNs =
         IntStream.range(1, times.size())
@@ -69,7 +78,16 @@ final class Cadence {
             .sorted()
             .toArray();
     long medianNs = stepsNs.length == 0 ? Long.MAX_VALUE : stepsNs[stepsNs.length / 2];
-    return longestDeltaNs == 0 ? medianNs : Math.min(medianNs, longestDeltaNs);
+    boolean repeats =
+        deltas.stream()
+            .filter(DataPoint::hasStart)
+            .anyMatch(
+                delta ->
+                    Math.abs(delta.timeNs() - delta.startNs() - latestDeltaNs)
+                        <= PERIOD_JITTER * latestDeltaNs);
+    return longestDeltaNs > 0 && (repeats || stepsNs.length == 0)
+        ? Math.min(medianNs, longestDeltaNs)
+        : medianNs;
   }
 
   boolean hasCollectedAt(long timeNs) {

@@ -70,6 +70,20 @@ class OtlpLostCollectionsTest extends OtlpFixture {
     assertThat(probe.read(rate)).isEqualTo("100.0");
   }
 
+  @Test
+  void aRareDeltaThatIsDatedFromItsEventDoesNotMakeEveryCollectionOverdue() throws IOException {
+    startAgainWith(new Senders(true, false, timeNs -> true));
+    for (int timeS = 100; timeS <= 200; timeS += 4) {
+      if (timeS == 108) {
+        pushAfter(4, "a", startedAt(timeS - 1, counter(DELTA, timeS, 1)), gauge(timeS, "x", 1));
+      } else {
+        pushAfter(4, "a", gauge(timeS, "x", 1));
+      }
+    }
+
+    assertThat(probe.read(rate)).isEqualTo("0.0");
+  }
+
   private static String delta(boolean hasStart, int timeS) {
     String delta = counter(DELTA, timeS, 200);
     return hasStart ? startedAt(timeS - 2, delta) : delta;

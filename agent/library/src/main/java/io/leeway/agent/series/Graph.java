@@ -28,6 +28,10 @@ final class Graph {
   private final Labels server;
   private final WorkBudget budget;
   private final Map<ServerExpression, Node> nodes = new HashMap<>();
+
+  /** A cache, since a key may take patterns to work out, and each evaluation asks again. */
+  private final Map<ServerExpression, ServerExpression> keys = new HashMap<>();
+
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
   /** The parts whose values come from elsewhere, so that their operands need no nodes. */
@@ -42,7 +46,11 @@ final class Graph {
 
   /** Returns the node of a part of some expression that is being evaluated. */
   Node get(ServerExpression part) {
-    return requireNonNull(nodes.get(keyOf(part)));
+    return requireNonNull(nodes.get(keys.computeIfAbsent(part, this::keyOf)));
+  }
+
+  long nowUs() {
+    return clock.monotonicUs();
   }
 
   Collection<Node> nodes() {
@@ -80,6 +88,7 @@ final class Graph {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> used.addAll(root.nodes()));
     nodes.values().retainAll(used);
+    keys.clear();
   }
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {

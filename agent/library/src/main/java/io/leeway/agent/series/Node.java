@@ -1,8 +1,10 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Unknown;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,12 @@ abstract class Node {
 
   /** What {@link #cells} was after the last update. */
   private long chargedCells;
+
+  /** Of the present values, if one has been asked for. */
+  private @Nullable Values copy;
+
+  /** When each copy was made that a log of results may still hold. Most nodes never have one. */
+  private @Nullable Deque<Long> copiedAtUs;
 
   Node(List<Node> operands) {
     this.operands = operands.toArray(Node[]::new);
@@ -90,8 +98,21 @@ abstract class Node {
     }
     upToDate = true;
     long before = chargedCells;
-    chargedCells = cells();
+    long copies = copiedAtUs == null ? 0 : copiedAtUs.size();
+    chargedCells = cells() + copies * values.size() * Values.CELLS;
     return chargedCells - before;
+  }
+
+  /** Returns a copy of the values, which all expressions share and none may change. */
+  final Values sharedCopy(long nowUs) {
+    if (copy == null) {
+      copy = new Values(values.size());
+      copy.copy(0, values, 0, values.size());
+      copiedAtUs = copiedAtUs == null ? new ArrayDeque<>() : copiedAtUs;
+      copiedAtUs.removeIf(atUs -> nowUs - atUs > ResultLog.HORIZON_US);
+      copiedAtUs.add(nowUs);
+    }
+    return copy;
   }
 
   void endEvaluation() {
@@ -119,6 +140,7 @@ abstract class Node {
   }
 
   private void recompute() {
+    copy = null;
     problem = null;
     freshUntilUs = Long.MAX_VALUE;
     readsGauge = false;

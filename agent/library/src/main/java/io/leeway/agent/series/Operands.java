@@ -77,7 +77,7 @@ final class Operands {
     Node node = graph.get(part);
     if (node instanceof SelectorNode || !node.readsGauge()) {
       SelectorNode.Gauge gauge = node instanceof SelectorNode leaf ? leaf.gauge() : null;
-      parts.put(part, new Part(node.series, copyOf(node.values), gauge));
+      parts.put(part, new Part(node.series, node.sharedCopy(graph.nowUs()), gauge));
     } else {
       part.operands().forEach(operand -> add(operand, graph));
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResultLog {
   /** As for a gauge: a report may be asked for again this long after its instant. */
-  private static final long HORIZON_US = 3_000_000;
+  static final long HORIZON_US = 3_000_000;
 
   private static final int MAX_RESULTS = 64;
   private static final Key[] NO_KEYS = {};
@@ -93,6 +93,11 @@ final class ResultLog {
 
   private Result append(@Nullable Unknown problem, long freshUntilUs) {
     long nowUs = clock.monotonicUs();
+    for (int i = 1; i < results.size() && nowUs - results.get(i).sinceUs > HORIZON_US; i++) {
+      // After a burst the list stays long, and must not hold copies for which nobody is charged.
+      results.get(i - 1).operands = null;
+      results.get(i - 1).problem = Unknown.INPUT_FAILED;
+    }
     boolean oldestIsSpent =
         results.size() == MAX_RESULTS
             || (results.size() > 1 && nowUs - results.get(1).sinceUs > HORIZON_US);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The series of one metric that pass every matcher, now or {@code offset} ago. */
@@ -21,6 +22,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   private static final String GAUGE = "__gauge__";
   private static final String WITHDRAWN = "__withdrawn__";
+  private static final Pattern SIMPLE_PATTERN = Pattern.compile("[\\w|:/.*+-]{0,100}");
   private static final String IF = "if";
   private static final String ONLY_IF = "only-if";
 
@@ -119,11 +121,19 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
     List<LabelMatcher> left = new ArrayList<>();
     for (LabelMatcher matcher : matchers) {
       String value = serverLabels.apply(matcher.label());
-      if (!isMark(matcher) && (value.isEmpty() || !matcher.compile(steps -> {}).test(value))) {
+      if (!isMark(matcher)
+          && (value.isEmpty() || !isCheap(matcher) || !matcher.compile(steps -> {}).test(value))) {
         left.add(matcher);
       }
     }
     return left.size() == matchers.size() ? this : new SeriesSelector(metric, left, offset);
+  }
+
+  /** No budget is charged for trying these, so a pattern must be short and repeat no count. */
+  private static boolean isCheap(LabelMatcher matcher) {
+    return matcher.kind() == LabelMatcher.Kind.EQUAL
+        || matcher.kind() == LabelMatcher.Kind.NOT_EQUAL
+        || SIMPLE_PATTERN.matcher(matcher.value()).matches();
   }
 
   private static boolean isMark(LabelMatcher matcher) {

@@ -1,0 +1,13 @@
+# Bug 1130: the fix of 1050 let one token's queries fill an agent's heap
+
+Found by a tester who attacked the fixes of the agent, with real processes.
+
+**How it showed.** 120 queries that each joined a gauge with three metrics of 4,900 series ended the agent with `OutOfMemoryError` within 15 s. No release had it.
+
+**Cause.** Each result of each such expression kept its own copy of every operand, and nobody was charged for those.
+
+**Fix.** Expressions share one copy of each value, and a node is charged for the copies of the last 3 s. Older results let go of theirs.
+
+**Test.** `GraphTest.expressionsShareOneCopyOfAValueAndEachRecentCopyIsCharged`.
+
+**Cost.** Expressions that mix gauges with large metrics reach the agent's limit on memory sooner.
