@@ -356,7 +356,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
 | [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. |
-| [1045](bug-1045-closed-connections.md) | `connections` counted those that their peers had closed. |
+| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |
 | [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
 | [1060](bug-1060-excused-forgotten.md) | A correction of its query made a long-dead server hold a page. |
 | [1061](bug-1061-sum-of-no-members.md) | A group vanished when its query came to be read as series. |

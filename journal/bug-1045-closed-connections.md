@@ -1,13 +1,15 @@
-# Bug 1045: `connections` counted those that their peers had closed
+# Bug 1045: `connections` counts those that their peers have closed
 
-**How it showed.** Found by a tester of the agent's inputs, with real processes. With 500 sockets in `CLOSE_WAIT` and 4 established, `connections` was bounded at 504.
+This bug is open.
 
-**Cause.** It was the kernel's `CurrEstab`, which SNMP defines to include that state, as recent kernels do. No other counter has it apart.
+**How it shows.** Found by a tester of the agent's inputs, with real processes. With 500 sockets in `CLOSE_WAIT` and 4 established, `connections` was bounded at 504. `HostInputTest.aConnectionThatItsPeerHasClosedIsNotEstablished` shows it.
 
-**Fix.** `TcpConnections` lists every socket, in `net/tcp` and `net/tcp6`. If that takes over half an interval, `connections` alone is unknown. After five such samples in a row it is tried every 30 s.
+**Cause.** It is the kernel's `CurrEstab`, which SNMP defines to include that state, as recent kernels do. No other counter has it apart.
 
-**Test.** `HostInputTest.aConnectionThatItsPeerHasClosedIsNotEstablished` failed before.
+**An attempt, which was undone.** Only a listing of every socket tells them apart, so the agent was made to read `net/tcp` and `net/tcp6` at each sample. That took 39 ms with one socket and 103 ms with 18,000.
+A tester then showed that it was wrong in plain use. The kernel repeats sockets in a listing while they change, so a pool that never had over 4,004 connections was bounded above that in 26 of 27 answers, and at up to 4,269.
+With 1,000 replacements a second, 38 of 40 answers were unknown. That is worse than the kernel's own count, which is exact at one instant and is what other exporters give.
 
-**Cost.** It is large. A listing took 39 ms with one socket and 103 ms with 18,000, on a host with a large table. At one sample a second that is 4% of a core when idle, and by extrapolation 40% with 100,000 sockets, of any state.
-Beyond about 130,000, `connections` is unknown at the default interval. From about 18,000 the whole of `[host]`'s sample misses the beat that it was taken for, so answers have the one before.
-A listing is not taken at one instant, so a connection that opens or closes during it may count or not. The kernel's netlink interface can filter by state, but Java 17 cannot reach it without native code.
+## Why the rest cannot be mended
+
+The kernel keeps no count of established connections apart from those in `CLOSE_WAIT`, and neither a listing nor its netlink interface gives the sockets of one instant.

@@ -39,7 +39,6 @@ public final class HostInput implements Input {
   private final Path proc;
   private final Path sys;
   private final List<String> namedInterfaces;
-  private final TcpConnections connections;
   private final Rate busy;
   private final Rate idle;
   private final Rate sent;
@@ -56,7 +55,6 @@ public final class HostInput implements Input {
     this.sys = sys;
     this.settings = List.of(proc, sys, interfaces, sampling);
     this.namedInterfaces = List.copyOf(interfaces);
-    this.connections = new TcpConnections(proc, sampling);
     this.busy = sampling.newRate();
     this.idle = sampling.newRate();
     this.sent = sampling.newRate();
@@ -102,12 +100,8 @@ public final class HostInput implements Input {
   @Override
   public void read(InputSample sample) throws IOException {
     readCpu(sample);
-    // Either may fail without the other, and the slow one must not delay the reading of a rate.
-    try {
-      readTraffic(sample);
-    } finally {
-      sample.put(CONNECTIONS, (double) connections.count(sample));
-    }
+    readConnections(sample);
+    readTraffic(sample);
   }
 
   private void readCpu(InputSample sample) throws IOException {
@@ -115,6 +109,14 @@ public final class HostInput implements Input {
     double busyRate = busy.update(sample.atUs(), sum(ticks, BUSY_COLUMNS));
     double idleRate = idle.update(sample.atUs(), sum(ticks, IDLE_COLUMNS));
     sample.put(CPU, 100 * (busyRate / (busyRate + idleRate)));
+  }
+
+  /**
+   * The kernel keeps this count, for IPv6 too; listing net/tcp would cost more with every socket.
+   */
+  private void readConnections(InputSample sample) throws IOException {
+    List<List<String>> namesAndValues = rows("net/snmp", "Tcp:");
+    sample.put(CONNECTIONS, sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab")));
   }
 
   private void readTraffic(InputSample sample) throws IOException {

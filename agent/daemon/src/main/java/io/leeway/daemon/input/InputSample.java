@@ -45,11 +45,6 @@ public final class InputSample {
     return atUs;
   }
 
-  /** Returns how long the reading has taken so far. */
-  long ageUs() {
-    return clock.monotonicUs() - atUs;
-  }
-
   long wallUs() {
     return clock.wallUs();
   }
