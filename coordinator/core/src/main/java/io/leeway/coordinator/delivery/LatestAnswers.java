@@ -3,6 +3,7 @@ package io.leeway.coordinator.delivery;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Reason;
@@ -10,8 +11,11 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LatestAnswers {
   private final AnswerListener answerListener;
-  private final List<AnswerListener> others;
+  private final List<AnswerRecorder> recorders;
   private final Map<String, Answer> latest = new HashMap<>();
   private final Clock clock;
   private final IntSupplier steps;
@@ -32,6 +36,10 @@ public final class LatestAnswers {
   /** By query, on the monotonic clock, so that setting the wall clock back revives no answer. */
   private final Map<String, Long> expiresAtUs = new HashMap<>();
 
+  /** By query, a firing answer that the recorders may hold back, and those that came after it. */
+  private final Map<String, Deque<Answer>> waiting = new LinkedHashMap<>();
+
+  private List<Answer> unrecorded = new ArrayList<>();
   private List<Answer> batch = new ArrayList<>();
 
   /** The latest timestamp given to any deleted query, since its id may be put again. */
@@ -41,12 +49,12 @@ public final class LatestAnswers {
 
   /**
    * Creates one that keeps no answer current through a step of the clock, which it counts by {@code
-   * steps}. The first listener is the clients'. The others are told only of answers and deletions.
+   * steps}. The listener is the clients'.
    */
   public LatestAnswers(
-      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerListener... others) {
+      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerRecorder... recorders) {
     this.steps = steps;
-    this.others = List.of(others);
+    this.recorders = List.of(recorders);
     this.clock = clock;
     this.answerListener = answerListener;
   }
@@ -79,7 +87,7 @@ public final class LatestAnswers {
 
   /** Whether the query's latest answer, however old, is widened or unavailable. */
   public boolean fellShort(String query) {
-    Answer last = latest.get(query);
+    Answer last = lastOffered(query);
     return last != null && last.status() != Status.BOUNDED;
   }
 
@@ -88,6 +96,7 @@ public final class LatestAnswers {
    * is dated before the last answer to the former question, which must not pass for current.
    */
   public void withdraw(StandingQuery query) {
+    waiting.remove(query.id());
     Answer last = latest.get(query.id());
     if (last != null && last.timestampUs() >= query.sinceUs()) {
       latest.put(
@@ -100,14 +109,15 @@ public final class LatestAnswers {
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
+    waiting.remove(query);
     floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     answerListener.onDeleted(query);
-    others.forEach(other -> other.onDeleted(query));
+    recorders.forEach(recorder -> recorder.onDeleted(query));
   }
 
   /** Whether the latest answer is for the query's present expression, and is available. */
   public boolean hasInterval(StandingQuery query) {
-    Answer last = latest.get(query.id());
+    Answer last = lastOffered(query.id());
     return last != null
         && last.timestampUs() >= query.sinceUs()
         && last.status() != Status.UNAVAILABLE;
@@ -115,7 +125,7 @@ public final class LatestAnswers {
 
   /** Whether there is such an answer, and it had no member missing. */
   public boolean hadAllMembers(StandingQuery query) {
-    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
+    return hasInterval(query) && requireNonNull(lastOffered(query.id())).missing() == 0;
   }
 
   /** Returns the latest timestamp of any answer that has been given. */
@@ -128,22 +138,57 @@ public final class LatestAnswers {
   }
 
   public void offer(Answer answer) {
-    Answer last = latest.get(answer.query());
-    if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {
-      latest.put(answer.query(), answer);
-      batch.add(answer);
-      latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
+    if (follows(answer, lastOffered(answer.query()))) {
+      unrecorded.add(answer);
+      if (answer.result().alert() == AlertState.FIRING || waiting.containsKey(answer.query())) {
+        waiting.computeIfAbsent(answer.query(), unused -> new ArrayDeque<>()).add(answer);
+      } else {
+        give(answer);
+      }
     }
   }
 
   public void flush(TimeFix now) {
     expireAllIfStepped();
+    if (!unrecorded.isEmpty()) {
+      List<Answer> answers = unrecorded;
+      unrecorded = new ArrayList<>();
+      recorders.forEach(recorder -> recorder.onAnswers(answers));
+    }
+    waiting.values().forEach(answers -> release(answers, now.time().latestUs()));
+    waiting.values().removeIf(Deque::isEmpty);
     if (!batch.isEmpty()) {
       batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
-      others.forEach(other -> other.onAnswers(batch));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }
+  }
+
+  /** An answer that has expired meanwhile may never have been recorded, so nobody is told it. */
+  private void release(Deque<Answer> answers, long nowUs) {
+    answers.removeIf(answer -> answer.expiresUs() <= nowUs);
+    while (!answers.isEmpty()
+        && recorders.stream().noneMatch(recorder -> recorder.holdsBack(answers.element()))) {
+      Answer answer = answers.remove();
+      if (follows(answer, latest.get(answer.query()))) {
+        give(answer);
+      }
+    }
+  }
+
+  private void give(Answer answer) {
+    latest.put(answer.query(), answer);
+    batch.add(answer);
+    latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
+  }
+
+  private @Nullable Answer lastOffered(String query) {
+    Deque<Answer> answers = waiting.get(query);
+    return answers == null ? latest.get(query) : answers.getLast();
+  }
+
+  private boolean follows(Answer answer, @Nullable Answer last) {
+    return last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last);
   }
 
   /** The host may have slept for any time, and neither clock need show how long. */
@@ -151,6 +196,7 @@ public final class LatestAnswers {
     if (stepsSeen != steps.getAsInt()) {
       stepsSeen = steps.getAsInt();
       expiresAtUs.replaceAll((query, atUs) -> Long.MIN_VALUE);
+      waiting.clear();
     }
   }
 

@@ -157,7 +157,7 @@ final class ScriptedCluster {
   final class Node implements CatalogLog, CatalogReplica.Observer {
     private final ManualClock clock = new ManualClock();
     private final CatalogReplica replica = new CatalogReplica(this, clock, tickets, this);
-    private final EpisodeRecorder recorder = new EpisodeRecorder(replica, clock);
+    private final EpisodeRecorder recorder = new EpisodeRecorder(replica, clock, tickets);
     private final Map<Map<String, String>, AlertDeciders> deciders = new HashMap<>();
     private final AlertStates states = new AlertStates(OPTIONS);
     private final List<byte[]> proposed = new ArrayList<>();
