@@ -206,6 +206,10 @@ final class ScriptedCluster {
       return state();
     }
 
+    boolean holdsBackItsAnswer() {
+      return recorder.holdsBack(requireNonNull(latest));
+    }
+
     AlertState state() {
       return requireNonNull(requireNonNull(latest).result().alert());
     }
