@@ -28,7 +28,7 @@ Each of the 31 that can start a page also started one that had ended.
 
 - A late start cannot be prevented. A page must outlast the coordinators' silence, so some post must keep it for hours, and that post can be the one that is held. No label changes that.
 - A late end could be prevented by a label for each episode. But all coordinators must agree on the label before the first post, or each pages by itself. So a page would wait for the catalog, which
-  [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#why-the-rest-cannot-be-mended) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
+  [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#the-crash-of-the-only-coordinator-that-heard-a-server) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
   A late start would then also open a second page. The label itself was not tried. The bug resolves a page until the next post, and loses none.
 
 **The other half.** Alertmanager knows an alert by its labels alone, and the trial shows that any end closes any page with the same labels. So there are only three ways to keep a held end from the next page.
@@ -42,3 +42,13 @@ Each of the 31 that can start a page also started one that had ended.
 Each breaks a promise about pages after a single fault, to prevent a breach that needs a request to be held through a whole recovery and relapse. So no sender can keep all the promises while requests are held for any length of time.
 
 **In a real run.** The pages that came back in the recorder's seed 9209 were [bug 1030](bug-1030-kernel-delivers-a-stale-post.md).
+
+**A second review agreed** that no sender can keep a held request from taking effect, since Alertmanager takes no condition and the sender no longer has the request. It read the trial's results, and did not repeat it.
+A tolerant alert's page now does wait for one small catalog write, so a label for each episode costs less than the first review thought. But other alerts must page without the catalog, and the label would stop no late start.
+
+It also took up the three ways in which a partition could still deliver a late post.
+
+- *After a slow post* the next was waited for, whatever happened. **That is mended.** Once its answers have expired it is waited for only while its peer takes a new connection within 1 s, as a slow proxy does and a partition does not.
+  `AlertmanagerClientTest.aPostAfterASlowOneIsCalledBackOnceAlertmanagerIsOutOfReach` failed before. The cost is two empty connections a second while such a post is waited for.
+- *A short partition* cannot be mended. The post's answer is still current, or was half a second ago, and the sender cannot know that another coordinator has posted a later one. A shorter wait would narrow that, but any delay lets two posts cross.
+- *A paused sender* runs no code, so only its kernel could call the post back. Linux does with `TCP_USER_TIMEOUT`, which Java 17 cannot set without a native library, and Leeway [ships none](hosting-machines.md). That was not tried. It would not help when the whole machine is paused.

@@ -33,6 +33,7 @@ final class AlertmanagerClient implements AutoCloseable {
   /** A post is called back if it has no reply this long after its answers have expired. */
   private static final Duration REPLY_GRACE = Duration.ofMillis(500);
 
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration LOOK_INTERVAL = Duration.ofMillis(50);
 
   /** Label names could be chosen to overflow Jackson's table of field names, so it keeps none. */
@@ -150,12 +151,23 @@ final class AlertmanagerClient implements AutoCloseable {
       post.sendJson(wereCurrent ? alerts : "[]".getBytes(UTF_8));
       boolean wasSlow = isSlow;
       isSlow = !isOverInTime(post, areCurrent);
-      if (isSlow && !wasSlow) {
+      if (isSlow && !(wasSlow && isOverWhileInReach(post))) {
         return false;
       }
       post.reply();
       return wereCurrent;
     }
+  }
+
+  /** A partition is not waited out, since the kernel would deliver the post when it healed. */
+  private static boolean isOverWhileInReach(HttpConnector.Exchange post)
+      throws InterruptedException {
+    while (post.isPeerInReach(PROBE_TIMEOUT)) {
+      if (post.isOverWithin(REPLY_GRACE)) {
+        return true;
+      }
+    }
+    return post.isOverWithin(Duration.ZERO);
   }
 
   private static boolean isOverInTime(HttpConnector.Exchange post, BooleanSupplier areCurrent)

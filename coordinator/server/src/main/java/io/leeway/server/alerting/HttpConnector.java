@@ -20,6 +20,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
+import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Base64;
@@ -69,6 +70,19 @@ final class HttpConnector implements AutoCloseable {
         return true;
       } catch (TimeoutException waiting) {
         return System.nanoTime() - deadlineNs >= 0;
+      }
+    }
+
+    /** Whether its peer takes another connection within so long, as one that is only slow does. */
+    boolean isPeerInReach(Duration wait) {
+      var peer = ((ConnectionBase) request.connection()).channel().remoteAddress();
+      try (Socket probe = new Socket(Proxy.NO_PROXY)) {
+        if (peer != null) {
+          probe.connect(peer, (int) wait.toMillis());
+        }
+        return probe.isConnected();
+      } catch (IOException outOfReach) {
+        return false;
       }
     }
 

@@ -117,6 +117,35 @@ class AlertmanagerClientTest {
     }
   }
 
+  /** A port that takes no more connections stands in for a partition. */
+  @Test
+  void aPostAfterASlowOneIsCalledBackOnceAlertmanagerIsOutOfReach() throws Exception {
+    List<AlertmanagerAlert> pages = List.of(page("a".repeat(60_000)), page("last"));
+    ServerSocket deaf = new ServerSocket();
+    deaf.setReceiveBufferSize(2_048);
+    deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
+    try (deaf;
+        AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
+      for (boolean isCutOff : List.of(false, true)) {
+        AtomicBoolean areCurrent = new AtomicBoolean(true);
+        FutureTask<Boolean> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get));
+        new Thread(posted).start();
+        try (Socket connection = deaf.accept()) {
+          InputStream request = connection.getInputStream();
+          request.readNBytes(1_000);
+          if (isCutOff) {
+            deaf.close();
+          }
+          areCurrent.set(false);
+
+          assertThat(posted.get()).isFalse();
+          assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
+        }
+      }
+    }
+  }
+
   private static AlertmanagerAlert page(String site) {
     return new AlertmanagerAlert(Map.of("site", site), Map.of(), Instant.EPOCH, Instant.EPOCH);
   }
