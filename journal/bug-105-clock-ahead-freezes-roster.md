@@ -58,3 +58,7 @@ A window that a clock both started and ended while it was ahead by less than the
 **A say for relays' clocks** was weighed again, in a form that could freeze nothing: the roster is always rescheduled, and a zone's relays decide only whether its windows move with it. That is still unsafe.
 A relay often shares the coordinator's source of time, and takes a correction minutes later. Until then, a source that was ahead and has been put right looks the same as a coordinator that has fallen behind: its clock steps back, and the relay's does not.
 The windows would then stay an hour too long, and bounded answers would leave out servers whose maintenance had ended. That is a wrong answer, where the bug gives none, so it was not built.
+
+**A second reader agreed with the conclusion, but not with the first argument.** A window is asked for by its length, so to move it with a clock that steps back keeps about that length in both cases. The harm comes when the clock steps forward again,
+as the expected failure shows, and the windows would have to move forward with it. But that step looks the same as an hour for which the machine was paused or the coordinator was down, in which the windows have really ended.
+An earlier step back of the same size makes a correction likely, and not certain. A wrong guess would leave servers out of bounded answers after their maintenance, so the cautious rule stands.
