@@ -118,7 +118,7 @@ So the wait is bearable. The fix needed three more parts.
 
 ## The fix of the crash
 
-**Nobody is told that a tolerant alert fires until the catalog has that firing.** `LatestAnswers` keeps the answer, and those behind it, for as long as it is among the `UntoldFirings`, and drops it if it expires.
+**Nobody is told that a tolerant alert fires until the catalog has that firing, or the answer before it is about to lapse.** `LatestAnswers` keeps the answer, and those behind it, for as long as it is among the `UntoldFirings`, and drops it if it expires.
 
 | part | what it does |
 | --- | --- |
@@ -132,7 +132,7 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 
 **The cost.**
 
-- Each firing answer of a tolerant alert is later by one catalog write, or by up to three. Where that is longer than the previous answer lasts, the query has no current answer meanwhile.
+- Each firing answer of a tolerant alert is later by one catalog write, or by up to three, but no later for that than the beat's deadline.
 - While any such alert fires, each coordinator makes a write at every instant that it answers, of about 30 bytes for each query and 5 for each firing group.
 - An alert that is answered more often than a write takes may not get a shorter list written until it stops firing, since each firing gives the episode a new version. Its mark stays meanwhile.
 - A crash between a mark and its lists leaves those groups unknown until each is clear with nobody missing, even if another coordinator saw the same. A backup holds no marks.
@@ -141,8 +141,11 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 
 ## What stays open
 
-Two cases are left, both where the catalog has no room. `FiringRacesTest` shows each as an expected failure.
+Three cases are left. `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others, in which the catalog has no room.
 
+- **A write that is not committed by the beat's deadline.** To wait for it whatever it took was tried, and failed. In 8 of `TrialTest`'s first 521 seeds, a cluster whose faults had long stopped
+  still had no current answer to a firing alert when the previous one expired. Evidence may be due 0.95 s after a beat, a write may take another 0.4 s, and the previous answer lasts until 1.2 s.
+  So the answer is told at the deadline, with its write on its way, and is lost if that write fails and its coordinator crashes too.
 - **An overflow is not dated by each beat.** It has one date and one version for all its slots, so a site that went on firing would undo the end of every other, which was [bug 835](bug-835-overflow-outlasts-its-incident.md).
   If a max's server was found innocent by one coordinator, and another hears it at fault and crashes within a beat, that is lost. A date for each slot would mend it, and has not been tried.
 - **An episode without its list** is ended by a coordinator that saw it begin, by its own witnesses. Another that heard more opens it again, unless it has crashed.

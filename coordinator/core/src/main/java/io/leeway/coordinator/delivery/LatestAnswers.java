@@ -148,32 +148,55 @@ public final class LatestAnswers {
     }
   }
 
-  public void flush(TimeFix now) {
+  /**
+   * Tells of the answers that need not wait, and returns when to be called again.
+   *
+   * @param deliveryUs how long before an answer expires the next must be on its way to clients
+   */
+  public long flush(TimeFix now, long deliveryUs) {
     expireAllIfStepped();
     if (!unrecorded.isEmpty()) {
       List<Answer> answers = unrecorded;
       unrecorded = new ArrayList<>();
       recorders.forEach(recorder -> recorder.onAnswers(answers));
     }
-    waiting.values().forEach(answers -> release(answers, now.time().latestUs()));
+    long nextUs = Long.MAX_VALUE;
+    for (Deque<Answer> answers : waiting.values()) {
+      nextUs = Math.min(nextUs, release(answers, now, deliveryUs));
+    }
     waiting.values().removeIf(Deque::isEmpty);
     if (!batch.isEmpty()) {
       batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }
+    return nextUs;
   }
 
-  /** An answer that has expired meanwhile may never have been recorded, so nobody is told it. */
-  private void release(Deque<Answer> answers, long nowUs) {
-    answers.removeIf(answer -> answer.expiresUs() <= nowUs);
-    while (!answers.isEmpty()
-        && recorders.stream().noneMatch(recorder -> recorder.holdsBack(answers.element()))) {
+  /** Gives those of a query's waiting answers that may be told, and returns when the rest must. */
+  private long release(Deque<Answer> answers, TimeFix now, long deliveryUs) {
+    answers.removeIf(answer -> answer.expiresUs() <= now.time().latestUs());
+    while (!answers.isEmpty()) {
+      long dueAtUs = dueAtUs(answers.getLast(), now, deliveryUs);
+      if (now.monotonicUs() < dueAtUs
+          && recorders.stream().anyMatch(recorder -> recorder.holdsBack(answers.element()))) {
+        return dueAtUs;
+      }
       Answer answer = answers.remove();
       if (follows(answer, latest.get(answer.query()))) {
         give(answer);
       }
     }
+    return Long.MAX_VALUE;
+  }
+
+  /** A far catalog must not make a firing alert lapse at every beat, so no wait may cause that. */
+  private long dueAtUs(Answer next, TimeFix now, long deliveryUs) {
+    Answer last = latest.get(next.query());
+    long lapsesAtUs = expiresAtUs.getOrDefault(next.query(), Long.MIN_VALUE);
+    return last != null && last.expiresUs() < next.expiresUs() && now.monotonicUs() < lapsesAtUs
+        ? lapsesAtUs - deliveryUs
+        : Long.MAX_VALUE;
   }
 
   private void give(Answer answer) {

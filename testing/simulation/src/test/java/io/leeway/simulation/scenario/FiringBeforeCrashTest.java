@@ -8,16 +8,19 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** So many alerts fire, with so many servers dead, that their episodes take several writes. */
 class FiringBeforeCrashTest {
@@ -53,10 +56,7 @@ class FiringBeforeCrashTest {
     }
     assertThat(fired).hasSameElementsAs(ALERTS);
 
-    culprit.kill();
-    scene.world.coordinators().forEach(Host::kill);
-    scene.run(3 * BEAT_US);
-    scene.world.coordinators().forEach(Host::start);
+    killAllAndRestartTheCoordinators();
     assertThat(alertsIn(scene.run(10 * BEAT_US), AlertState.CLEAR)).isEmpty();
 
     culprit.start();
@@ -67,6 +67,20 @@ class FiringBeforeCrashTest {
     dead.get(0).kill();
     scene.run(4 * BEAT_US);
     assertEveryAlertIs(AlertState.CLEAR);
+  }
+
+  @Test
+  void aFiringIsToldByTheDeadlineIfItsWriteIsLate() {
+    assertThat(alertsIn(fireWhileWritesAreLost(), AlertState.FIRING)).hasSameElementsAs(ALERTS);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 402: a firing whose write is late is told without it")
+  void aFiringThatWasToldAtTheDeadlineOutlastsTheCrashToo() {
+    fireWhileWritesAreLost();
+    killAllAndRestartTheCoordinators();
+
+    assertThat(alertsIn(scene.run(10 * BEAT_US), AlertState.CLEAR)).isEmpty();
   }
 
   @Test
@@ -99,6 +113,23 @@ class FiringBeforeCrashTest {
     scene.run(10 * BEAT_US);
 
     assertEveryAlertIs(AlertState.CLEAR);
+  }
+
+  /** The beat's confirmation has left before the loss begins. */
+  private List<Told> fireWhileWritesAreLost() {
+    scene.set("culprit", 900);
+    scene.runPastBeat(2 * STEP_US);
+    Runnable heal = scene.world.log().impair((host, way) -> way == Way.WRITING, Conditions.CUT);
+    List<Told> told = scene.run(Timetable.PREVIOUS_EXPIRY_US - 3 * STEP_US);
+    heal.run();
+    return told;
+  }
+
+  private void killAllAndRestartTheCoordinators() {
+    culprit.kill();
+    scene.world.coordinators().forEach(Host::kill);
+    scene.run(3 * BEAT_US);
+    scene.world.coordinators().forEach(Host::start);
   }
 
   private void assertEveryAlertIs(AlertState state) {
