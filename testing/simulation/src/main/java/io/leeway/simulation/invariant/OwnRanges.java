@@ -125,6 +125,11 @@ final class OwnRanges implements Invariant {
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
       return assumed.hi() <= limitOf(id, sum, instantUs);
     }
+    if (part.zone().isOfUnenrolled()
+        && truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, sum.maxOf(id))) {
+      // An applicant is compared with the instant's declaration, whose roster does not list it.
+      return true;
+    }
     return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
         || truth.catalogHistory().enrolments().stream()
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));

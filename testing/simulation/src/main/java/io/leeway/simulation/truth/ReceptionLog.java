@@ -41,7 +41,10 @@ public final class ReceptionLog implements Wiretap {
   private final Timeline timeline;
   private final Map<String, TreeSet<Long>> heardAtUs = new HashMap<>();
 
-  /** The known readings that relays have received, by their instants. */
+  /**
+   * The known readings that relays have received, by their instants, or by their arrival if a wrong
+   * clock has dated them after it.
+   */
   private final Map<Gauge, TreeMap<Long, Reading>> readings = new HashMap<>();
 
   /** By source, host and time. Twins share an id, and each keeps to what it was told itself. */
@@ -128,7 +131,7 @@ public final class ReceptionLog implements Wiretap {
       if (reading.isKnown()) {
         readings
             .computeIfAbsent(new Gauge(report.source(), metrics.get(index)), key -> new TreeMap<>())
-            .put(report.instantUs(), reading);
+            .put(Math.min(report.instantUs(), timeline.nowUs()), reading);
       }
     }
   }

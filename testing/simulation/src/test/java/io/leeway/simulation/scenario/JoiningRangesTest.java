@@ -7,9 +7,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
+import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -74,6 +76,21 @@ class JoiningRangesTest {
         .isNotEmpty()
         .map(JoiningRangesTest::rangeOf)
         .allMatch(range -> range.lo() > 700 && range.hi() == Double.POSITIVE_INFINITY);
+  }
+
+  /** No roster lists the server under the maximum that it was compared with. */
+  @Test
+  void aMaximumThatIsRaisedFromALaterBeatLeavesItOutside() {
+    ScenarioCluster scene = new ScenarioCluster();
+    scene.runPastBeat(BEAT_US - 800_000);
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 100_000, 0.1)));
+    scene.run(300_000);
+
+    scene.startRun("a3", "a", 1, 60_000);
+
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> rangeOf(answer).hi() == Double.POSITIVE_INFINITY);
   }
 
   @Test
