@@ -74,7 +74,7 @@ final class AlertDecider {
     long forUs = requireNonNull(query.alert()).forUs();
     Coverage coverage = value.result().coverage();
     Condition condition = value.condition() == null ? Condition.UNKNOWN : value.condition();
-    boolean pauses = forUs > 0 && areAllSuspectsSilent(query, value);
+    boolean pauses = forUs > 0 && areAllSuspectsSilent(query, value, instantUs);
     Truth holds = condition.overTolerated();
     Verdict verdict = Verdict.of(AlertState.of(holds));
     if (holds == Truth.TRUE) {
@@ -168,15 +168,19 @@ final class AlertDecider {
         && open.firedUs() <= (open.isReopened() ? awaitedUntilUs : witnesses.latest().heldAtUs());
   }
 
-  /** Whether nobody has reported, or the value is one server's and that server has not. */
-  private static boolean areAllSuspectsSilent(Query query, Value value) {
+  /**
+   * Whether nobody has reported, or the value is one server's and that server has not. Once the
+   * witnesses have ceased to be members, the silence of the rest is that of bystanders.
+   */
+  private boolean areAllSuspectsSilent(Query query, Value value, long instantUs) {
     Coverage coverage = value.result().coverage();
     if (coverage.isComplete() || !coverage.tolerated()) {
       return false;
     }
     Condition condition = value.condition();
     if (coverage.missing().count() == coverage.members()) {
-      return condition == null || condition.overReported() == Truth.UNKNOWN;
+      return (condition == null || condition.overReported() == Truth.UNKNOWN)
+          && witnesses.asOf(instantUs - 1).mayBeAmong(coverage.missing());
     }
     return coverage.missing().sources().contains(value.labels().get(Schema.INSTANCE))
         && !query.expression().replacedLabels().contains(Schema.INSTANCE);

@@ -42,6 +42,10 @@ record Witnesses(
     return state != State.NONE;
   }
 
+  boolean mayBeAmong(MissingMembers missing) {
+    return !missing.areAllListed() || !missing.besides(others).isEmpty();
+  }
+
   /**
    * Returns the witnesses once the condition has held without these members.
    *
