@@ -223,6 +223,16 @@ public final class ZonePlan {
   }
 
   /**
+   * A wrong clock may have dated a query far ahead. The catalog will bring it back, but a relay is
+   * told a subject's first instant only once.
+   */
+  void wantAdditionsBy(long instantUs) {
+    if (!added.isEmpty()) {
+      addedSinceUs = Math.min(addedSinceUs, instantUs);
+    }
+  }
+
+  /**
    * Returns the changes since the last call, or null if there are none. The session has recorded
    * them.
    */

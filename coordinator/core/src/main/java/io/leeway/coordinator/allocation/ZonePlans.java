@@ -38,6 +38,9 @@ public final class ZonePlans implements SubjectNumbers {
 
     void sendToRelay(RelaySession relaySession, Frame frame);
 
+    /** Returns the latest that the time can be. */
+    long latestTimeUs();
+
     Progress progress();
   }
 
@@ -96,6 +99,7 @@ public final class ZonePlans implements SubjectNumbers {
   }
 
   void send(ZonePlan zone) {
+    zone.wantAdditionsBy(context.latestTimeUs());
     Plan plan = zone.takeChanges();
     if (plan != null) {
       context.sendToRelay(zone.session(), plan);

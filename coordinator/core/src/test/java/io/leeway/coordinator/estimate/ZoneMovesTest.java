@@ -92,6 +92,11 @@ class ZoneMovesTest implements ZonePlans.Context {
   public void sendToRelay(RelaySession relaySession, Frame frame) {}
 
   @Override
+  public long latestTimeUs() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public Progress progress() {
     return Progress.IGNORED;
   }

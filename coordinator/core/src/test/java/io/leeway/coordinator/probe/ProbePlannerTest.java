@@ -216,6 +216,11 @@ class ProbePlannerTest {
     }
 
     @Override
+    public long latestTimeUs() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
     public Progress progress() {
       return Progress.IGNORED;
     }

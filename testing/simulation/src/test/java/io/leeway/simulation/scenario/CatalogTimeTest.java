@@ -79,6 +79,15 @@ class CatalogTimeTest {
     assertThat(scene.catalog().fleet().maintenance().firstEndUs()).isEqualTo(longEndUs);
   }
 
+  /** Nothing else changes, so every relay keeps the session in which it was told of the query. */
+  @Test
+  void aQueryThatWasDatedAheadIsAnsweredOnceItIsBroughtBack() {
+    writeWithClockOffBy(DAY_US, new Command.PutQuery("early", Query.parse("min(load) within 1")));
+    scene.run(5 * BEAT_US);
+
+    assertAllBounded("early", 8);
+  }
+
   @Test
   void whatAClockThatWasBehindHasWrittenLeavesThePastAlone() {
     long beforeUs = scene.nowUs();
