@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NginxInputTest {
   @TempDir Path folder;
@@ -155,6 +156,16 @@ class NginxInputTest {
     }
     log("/d", 500);
     assertThat(sampleAfter(1).get("error_rate")).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1041: the truncation of a log that was empty at the last sample is not seen")
+  void aTruncationOfALogThatWasEmptyHidesNoFailure() throws IOException {
+    log("/lost", 500);
+    Files.writeString(log, "");
+    log("/a", 200);
+
+    assertThat(sampleAfter(2).get("error_rate")).isIn(Double.NaN, 50.0);
   }
 
   private InputSample sampleAfter(int clientRequests) {

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender of deltas, which counts 100 a second, and whose whole collections may not arrive. */
 class OtlpLostCollectionsTest extends OtlpFixture {
@@ -82,6 +83,25 @@ class OtlpLostCollectionsTest extends OtlpFixture {
     }
 
     assertThat(probe.read(rate)).isEqualTo("0.0");
+  }
+
+  /** The sender is flushed at 161 s, and that request is lost. */
+  @Test
+  @ExpectedToFail("Bug 1044: a gap of less than a period is not taken for a loss")
+  void aMissingCollectionBetweenTwoRegularOnesIsNotZero() throws IOException {
+    for (int timeS = 100; timeS <= 160; timeS += 2) {
+      pushAfter(2, "a", delta(true, timeS));
+    }
+
+    pushAfter(2, "a", startedAt(161, counter(DELTA, 162, 100)));
+
+    assertTrueOrUnknown();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1044: nothing yet shows the period of a sender without start times")
+  void aMissingSecondCollectionWithoutStartTimesIsNotZero() throws IOException {
+    aMissingCollectionIsNotZero(false, 102, 0);
   }
 
   private static String delta(boolean hasStart, int timeS) {
