@@ -132,6 +132,7 @@ final class Recovery {
     }
     return Stream.of(
             fleet.servers().stream().flatMap(this::complaints),
+            fleet.servers().stream().filter(Server::isStaying).flatMap(this::uncheckedGauges),
             context.world().coordinators().stream().flatMap(host -> complaints(host, beatUs)),
             context.catalog().queries().values().stream()
                 .flatMap(query -> complaints(query, beatUs)))
@@ -163,6 +164,14 @@ final class Recovery {
     return Objects.equals(enrolled, wanted)
         ? Stream.empty()
         : Stream.of("the roster has " + enrolled + " in place of " + wanted);
+  }
+
+  /** Until it is recorded as heard under a range, its absence would leave an end open. */
+  private Stream<String> uncheckedGauges(Server server) {
+    return server.host().config().gauges().stream()
+        .filter(
+            gauge -> context.truth().catalogHistory().narrowedRanges().awaits(server.id(), gauge))
+        .map(gauge -> server.id() + " has not been compared with the range of " + gauge);
   }
 
   private Stream<String> complaints(CoordinatorHost host, long beatUs) {

@@ -7,9 +7,11 @@ import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The members that were enrolled when an end of a range was declared or narrowed. Nothing need be
@@ -27,27 +29,53 @@ public final class NarrowedRanges {
         >= instantUs;
   }
 
+  /** Whether a source has yet to be recorded as heard under either end of a metric's range. */
+  public boolean awaits(String source, String metric) {
+    return isUnchecked(source, metric, Mark.UNCHECKED_ABOVE, Long.MAX_VALUE)
+        || isUnchecked(source, metric, Mark.UNCHECKED_BELOW, Long.MAX_VALUE);
+  }
+
   void onApplied(Command command, Roster latest, long nowUs) {
-    if (command instanceof Command.DeclareMetric declare) {
-      Metric metric = declare.metric();
-      int index = previous.metricIndex(metric.name());
-      if (index < 0 || metric.max() < previous.metrics().get(index).max()) {
-        onNarrowed(metric, Mark.UNCHECKED_ABOVE);
-      }
-      if (index < 0 || metric.min() > previous.metrics().get(index).min()) {
-        onNarrowed(metric, Mark.UNCHECKED_BELOW);
-      }
-    } else if (command instanceof FleetChange.MarkOutliers marks) {
+    if (command instanceof FleetChange.MarkOutliers marks) {
       marks.changes().forEach(change -> onChange(change, latest, nowUs));
+    }
+    if (latest != previous) {
+      latest.declaredMetrics().forEach(this::compareWithPrevious);
+      forgetNewlyEnrolled(latest, nowUs);
     }
     previous = latest;
   }
 
+  /** Only the roster shows a narrowing, since a declaration may be refused or be a repeat. */
+  private void compareWithPrevious(Metric metric) {
+    int index = previous.metricIndex(metric.name());
+    if (index < 0 || metric.max() < previous.metrics().get(index).max()) {
+      onNarrowed(metric, Mark.UNCHECKED_ABOVE);
+    }
+    if (index < 0 || metric.min() > previous.metrics().get(index).min()) {
+      onNarrowed(metric, Mark.UNCHECKED_BELOW);
+    }
+  }
+
+  /** A source that enrols anew owes nothing to a range that was narrowed before it was retired. */
+  private void forgetNewlyEnrolled(Roster latest, long nowUs) {
+    Set<String> added = enrolledIn(latest);
+    added.removeAll(enrolledIn(previous));
+    uncheckedUntilUs.replaceAll(
+        (end, untilUs) -> added.contains(end.source()) ? Math.min(untilUs, nowUs) : untilUs);
+  }
+
+  private static Set<String> enrolledIn(Roster roster) {
+    return roster.zones().stream()
+        .filter(zone -> !zone.isOfUnenrolled())
+        .flatMap(zone -> zone.members().stream())
+        .map(Member::id)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   private void onNarrowed(Metric metric, Mark mark) {
-    for (Zone zone : previous.zones()) {
-      for (Member member : zone.members()) {
-        uncheckedUntilUs.put(new End(member.id(), metric.name(), mark), Long.MAX_VALUE);
-      }
+    for (String source : enrolledIn(previous)) {
+      uncheckedUntilUs.put(new End(source, metric.name(), mark), Long.MAX_VALUE);
     }
   }
 
