@@ -108,7 +108,7 @@ public final class OutlierRegistry {
         Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
         recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
         Metric declared = metrics.get(metric);
-        recorded.onChecked(inSession, declared, () -> heard(evidence, declared, check));
+        recorded.onChecked(inSession, metric, declared, () -> heard(evidence, declared, check));
       }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
@@ -174,9 +174,7 @@ public final class OutlierRegistry {
   private @Nullable Outliers doubted(Zone zone, Metric metric, Scope scope) {
     Outliers known = known(zone, metric, scope);
     Outliers unchecked =
-        recorded == null
-            ? null
-            : recorded.unchecked(zone, scope.roster().metricIndex(metric.name()));
+        recorded == null ? null : recorded.unchecked(zone, scope.roster(), metric.name());
     if (unchecked == null || unchecked.isEmpty()) {
       return known;
     }

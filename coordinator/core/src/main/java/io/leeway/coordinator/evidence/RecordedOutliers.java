@@ -11,6 +11,7 @@ import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
@@ -98,8 +99,16 @@ public final class RecordedOutliers {
         having(zone, Mark.WAS_BELOW.bitFor(metric)));
   }
 
-  /** Returns the sources that have not been heard since an end of the range was narrowed. */
-  Outliers unchecked(Zone zone, int metric) {
+  /**
+   * Returns the sources that have not been heard since an end of a metric's range was narrowed. One
+   * that was deleted and declared again may have another index in the catalog than in a roster.
+   */
+  Outliers unchecked(Zone zone, Roster roster, String metric) {
+    int index = replica.catalog().rosters().latest().metricIndex(metric);
+    return unchecked(zone, index < 0 ? roster.metricIndex(metric) : index);
+  }
+
+  private Outliers unchecked(Zone zone, int metric) {
     return new Outliers(
         metric,
         having(zone, Mark.UNCHECKED_ABOVE.bitFor(metric)),
@@ -107,13 +116,12 @@ public final class RecordedOutliers {
   }
 
   /**
-   * Notes that some sources have been compared with a range, unless it is no longer the latest. Any
-   * that was outside gets its mark in the same change.
+   * Notes that some sources have been compared with a range, unless it is no longer the latest at
+   * that index. Any that was outside gets its mark in the same change.
    */
-  void onChecked(Zone zone, Metric metric, Supplier<BitSet> sources) {
+  void onChecked(Zone zone, int index, Metric metric, Supplier<BitSet> sources) {
     forgetChecksOfOldRanges();
-    int index = checkedAgainst.indexOf(metric);
-    if (index >= 0 && !unchecked(zone, index).isEmpty()) {
+    if (checkedAgainst.indexOf(metric) == index && !unchecked(zone, index).isEmpty()) {
       BitSet checked = sources.get();
       update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
       update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);

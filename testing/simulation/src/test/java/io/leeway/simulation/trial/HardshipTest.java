@@ -42,6 +42,15 @@ class HardshipTest {
   }
 
   @Test
+  void aMetricThatIsDeclaredAgainKeepsItsOwnUncheckedServers() {
+    Set<Hardship> hardships =
+        Set.of(Hardship.CHANGING_RANGES, Hardship.DELETED_METRICS, Hardship.MOVED_SERVERS);
+
+    assertThat(Trial.run(3301045, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
+  }
+
+  @Test
   void aTolerantRatioStaysUsableBetweenBeats() {
     Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS, Hardship.FROZEN_CLOCKS);
 
