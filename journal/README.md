@@ -377,3 +377,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1130](bug-1130-copies-fill-an-agent.md) | The fix of 1050 let one token's queries fill an agent's heap. |
 | [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
 | [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |
+| [1090](bug-1090-pause-without-a-witness.md) | An alert skipped its wait after the servers at fault had left. |
+| [1091](bug-1091-query-dated-ahead-at-relays.md) | A query that a wrong clock had dated ahead was never answered. |
+| [1092](bug-1092-judge-refuses-two-open-ends.md) | A check rejected two more right open ends. |
+| [1093](bug-1093-declarations-outlast-the-faults.md) | A check took a long row of writes for one that was unacknowledged. |
+| [1094](bug-1094-unchecked-marks-of-another-metric.md) | A metric that was declared again had another metric's unchecked servers. |

@@ -11,3 +11,6 @@
 **Cost.** Each `copytruncate` makes `error_rate` unknown for a window. Rotation by renaming loses nothing.
 
 **Attack.** A log that is empty at one sample, and is written, truncated and written again before the next, looks like one that was only written. The agent's own requests keep the log from being empty, unless they are not logged.
+
+**Still open.** That case gives a bounded 0 for 50, and `NginxInputTest.aTruncationOfALogThatWasEmptyHidesNoFailure` is expected to fail. A review weighed two fixes, and built neither.
+To distrust the first lines of every empty log would make `error_rate` unknown after rotations by renaming too. To compare the lines with nginx's count of requests is not exact, since a request is counted when it begins and logged when it ends.

@@ -13,3 +13,6 @@ If it has start times, the totals are also unknown for `max_silence`, as after a
 
 **Attack.** A gap of less than a period is not taken for a loss, since some SDKs date every delta from its first event, and would never be known. So the loss of an extra collection between two regular ones, as of a forced flush, is not seen.
 Nor is the loss of the second collection of a sender that gives no start times, since nothing yet shows its period.
+
+**Still open.** Those two cases give a bounded 96.7 and 93.3 for 100, and `OtlpLostCollectionsTest` has an expected failure for each. A review weighed two fixes, and built neither.
+To take every gap for a loss would leave the SDKs above unknown for good, and to do so only for a sender that has had none would miss its second loss. To start the windows again once the period shows would come too late for a short window.

@@ -22,7 +22,7 @@ It is the time of receipt, since a write that waits through an outage is stamped
 
 ## The test
 
-`UncountedServersTest.aServerThatStartsAfterAnInstantIsNoMemberAtIt`, which gave [9, 9] at first, and then 9 members. The simulation's truth no longer allows a member that applied after the instant, and the audit allows one only within the 2 ms that clocks cannot tell.
+`UncountedServersTest.aServerThatStartsAfterAnInstantIsNoMemberAtIt`, which gave [9, 9] at first, and then 9 members. The simulation's truth no longer allows a member that applied after the instant, and the audit allows one only within what its relay's clock cannot tell: 2 ms, and the round trip of a long link.
 
 ## What it cost
 

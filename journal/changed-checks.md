@@ -21,6 +21,15 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | An applicant's range, and a relabelled server's group (1039c6f1). | Stricter than 468590f8: a range that is assumed of an applicant must be its own, and a server counts in one group. It is **still looser** than before that commit, since an applicant may have no range at all (bug 915). |
 | The truth postpones a change that follows a postponed one (62fece4c). | The old truth raised a false alarm at seed 9350016. The new one takes the latest start from the catalog, so it is **less independent** of the code for changes that are not yet settled. |
 | Two tests of a gauge's members run in a catalog of version 6 (18a06af1). | Their assertions are the same. They **no longer cover** version 5, where a server without the gauge is now a member. That is a cost of the fix of bug 900. |
+| `OwnRanges` accepts an open end if a server's last reading was above a later limit (e7c45374). | The old check was wrong ([bug 1010](bug-1010-judge-forgets-the-last-reading.md)). **Looser** by just that case: an earlier reading excuses nothing, and `LoweredRangeTest` has both outcomes. |
+| `ClockDoubts` excuses the width of a ratio, and of a jump up to 15 ms before an instant (4f9ac552). | For ratios the old check was wrong, and the new one excuses only what true readings force, between beats. The 15 ms are **looser, and the old check was right** until then. They are the cost of the fix of bug 210, and no more than it needs. |
+| The audit allows a first rate to be off by one burst (3ab4ab75, 4da58cea). | The old check was wrong, as [the exact count of datagrams](audit-first-rate.md) shows. **Looser** for 2.8 s after one reload: up to 40% where it was 11%, while the fault that it looks for is 42% or more. It cannot be tighter, since the record does not have the rate's span. The second form is stricter than the first for 0.6 s and looser afterwards, since a new agent's sample may be an interval old. |
+| The audit's Python client has a session of its own (df892cd6). | **Looser.** The allowance is the same, but the client was given more processor time after the check had failed, so the audit no longer shows a starved client. The old check was right by the promise, though no client can meet it ([bug 976](bug-976-late-withdrawals.md)). Only that bug's expected failure now holds the promise, and a pass does not show that the bug is mended. |
+| The audit lets a server count that started up to a relay's round trip after the instant (cc43fc1a). | Unchanged in one region. Over long links it is **looser, and the old check was right:** 82 or 302 ms where it was 2. It is a cost of the fix of bug 212, which dates an application by its relay's clock. The interval must still hold the value without that server. |
+| A query into which a server is relabelled is unavailable (e82069bf). | The old test asserted a part of bug 811. The new one judges every answer and not the first, so it is stricter on members. It is **looser** on availability, which that bug records as its cost. |
+| The tests of series that an agent of version 5 has not told of (0c1de71c). | **Looser, and the old checks were right.** Their fix was undone, since it caused the worse [bug 1021](bug-1021-upgrade-reads-gauges-as-series.md). One of them is now an expected failure of bug 900. Two are gone, of a new agent of version 5 and of one that has just been upgraded, and `FleetTest` asserts what the bug does. |
+| `OwnRanges` allows an open end for a server that has not been heard under a range, and for one of the inventory that is about to count (fa747aba). | The old check demanded the wrong answers of bugs 1065 and 1066. The new one was **looser than it needed to be.** It took a refused or repeated declaration for a narrowing, covered servers that were only expected or had enrolled anew, and would have passed a mark that was never cleared. It now goes by the roster, and `Recovery` demands that every running server's marks are cleared. It still takes the moment of clearing from the catalog, and allows a server that is about to count any width. |
+| The tests of connections that their peers have closed (874947d5). | **Looser, and the old checks were right.** Their fix was undone, since it counted sockets twice, and its test of a slow listing went with it. The other is now the expected failure of bug 1045. It lists no sockets of IPv6 any more. |
 
 ## Those that are as strict, or stricter
 
@@ -49,3 +58,16 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The truth's groups of a gauge are those of the servers that have it (ab9e2fa7). | A merge had lost that filter, which the truth had before these bugs were mended. |
 | Revoking a zone ends a key that was believed (136838fa); a restarted sender's rate at every collection (f541c7e6); answers with a hidden gauge (953f871c). | Each restores what an earlier change had dropped, and removes no assertion. The last still leaves such an answer's value to `MixedFleetTest`. |
 | A post in turns counts the requests that arrive (2ae44b5e). | It counted how often the answer's age was asked, which the fix of bug 956 asks twice. It still demands every page after three turns, and now one request in each. |
+| The audit's allowance for a lag of 15 ms is gone, and a sample keeps clear of those 15 ms (a8a35aa4). | It excused bug 210. It is 17 ms stricter for every kind of link. |
+| The test of bug 926 reads through a coordinator (e2faba2d). | It asked the catalog, which has no clock, to date a commit. The new one demands the same order of what a client reads. |
+| A refusal that is uncertain is no conflict (f1f838c4). | It asserted bug 1033. It now demands the code and the message too. |
+| A new range is assumed of a dead server's series only once it has been heard again (61078fe1). | It asserted bug 1065. Its assertions are kept for afterwards, and the open end is demanded before. |
+| `FutileProbesTest` and `SmallLagTest` share code with new cases, and several helpers follow new signatures. | No assertion or timing changed, and marks of expected failures were removed. The fuzzer of datagrams gives a new expression only the token 0. |
+
+## Those that await a review
+
+The reviewer of the changes above wrote these, so another must read them.
+
+- `OwnRanges` accepts two more open ends ([bug 1092](bug-1092-judge-refuses-two-open-ends.md)), and is looser by those.
+- `Recovery` waits for the first declarations ([bug 1093](bug-1093-declarations-outlast-the-faults.md)), and is looser for a trial in which they outlast the faults.
+- `NarrowedRanges` excuses less, and `Recovery` demands more, as said of fa747aba.
