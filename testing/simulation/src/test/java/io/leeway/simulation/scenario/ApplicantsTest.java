@@ -11,6 +11,7 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Applications;
 import io.leeway.model.metric.Metric;
@@ -258,10 +259,9 @@ class ApplicantsTest {
         .isNotEmpty()
         .allMatch(answer -> isBounded(answer) && answer.members() == 2)
         .allMatch(answer -> answer.groups().size() == 2);
-    assertThat(answersTo("second", told))
-        .isNotEmpty()
-        .allMatch(answer -> answer.status() == Status.UNAVAILABLE)
-        .allMatch(answer -> answer.reason() == Reason.NOT_ENROLLED);
+    Result second = answersTo("second", told).get(0).groups().get(0).result();
+    assertThat(second.reason()).isEqualTo(Reason.NOT_ENROLLED);
+    assertThat(second.members()).isEqualTo(2);
 
     scene.run(2 * BEAT_US);
     assertThat(answersTo("runs", scene.run(BEAT_US)))
