@@ -138,16 +138,6 @@ public final class Applicants {
         || (this != NONE && expression.terms().stream().anyMatch(this::maySelectSeries));
   }
 
-  /** Whether an expression would gain a server that still counts under other labels. */
-  public boolean areRelabelledInto(Expression expression) {
-    if (newcomers.cardinality() == zone.size()) {
-      return false;
-    }
-    BitSet added = asApplied(expression.terms());
-    added.andNot(countedBy(expression.terms()));
-    return added.stream().anyMatch(this::isRelabelled);
-  }
-
   /**
    * Returns the positions of those that one of an expression's groups counts already, and that are
    * moving to another.
@@ -220,10 +210,6 @@ public final class Applicants {
     SortedSet<SortedMap<String, String>> groups = new TreeSet<>(Grouping.BY_VALUES);
     groups.addAll(Grouping.groupsIn(joiningGroupsOf(expression), expression));
     return groups;
-  }
-
-  private boolean isRelabelled(int position) {
-    return !zone.members().get(position).labels().equals(former.members().get(position).labels());
   }
 
   private boolean maySelectSeries(Term term) {

@@ -331,7 +331,10 @@ public final class QueryEvaluator {
       return;
     } else if (certifier.awaitsAnApplication(expression)) {
       news.await(query.number());
-      if (!deadline.isEvidenceDue()) {
+      if (mayWait) {
+        queue.markHeld(query.number());
+      }
+      if (mayWait || !deadline.isEvidenceDue()) {
         return;
       }
     }

@@ -268,7 +268,7 @@ public final class Certifier {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.WARMING_UP);
       }
       Collection<? extends Group> all = withGroupsOfApplicants(expression, groups);
-      if (all == null || awaitsAnApplication(expression) || pending.areRelabelledInto(expression)) {
+      if (all == null || awaitsAnApplication(expression)) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
       }
       Guards guards = new Guards(expression, all, this::resultOf);

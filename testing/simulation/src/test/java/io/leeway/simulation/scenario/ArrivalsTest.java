@@ -8,15 +8,18 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +133,56 @@ class ArrivalsTest {
     assertThat(answersTo("second", told))
         .isNotEmpty()
         .allMatch(answer -> answer.status() != Status.BOUNDED && answer.members() < 2);
+    assertCountedInTheEnd();
+  }
+
+  @Test
+  void aRollingDeployLeavesWhatIsCertainAndWhatIsTolerated() {
+    List<SourceHost> old =
+        IntStream.range(0, 8).mapToObj(index -> scene.startRun("old" + index, "a", 1)).toList();
+    scene.set("b3", 950);
+    scene.put("hot", "max(load{run=\"r2\"}) > 900");
+    scene.put("tolerant", "sum(load{run=\"r2\"}) within 1% tolerate 4 missing");
+    scene.run(5 * BEAT_US);
+
+    List<Told> told = new ArrayList<>();
+    for (int index = 0; index < old.size(); index++) {
+      old.get(index).kill();
+      scene.startRun("old" + index, "a", 2);
+      told.addAll(scene.run(1_500_000));
+    }
+
+    assertThat(answersTo("hot", told))
+        .isNotEmpty()
+        .allMatch(answer -> answer.result().alert() == AlertState.FIRING);
+    assertThat(answersTo("tolerant", told))
+        .anyMatch(answer -> answer.reason() == Reason.NOT_ENROLLED)
+        .allMatch(answer -> answer.result().actOn() != null);
+    scene.run(3 * BEAT_US);
+    assertThat(answersTo("second", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == 9);
+  }
+
+  @Test
+  void aCommitThatComesAfterTheEvidenceIsDueIsWaitedFor() {
+    scene.put("tolerant", "sum(load) within 1% tolerate 1 missing");
+    scene.run(3 * BEAT_US);
+    Host owner = scene.ownerOf("a");
+    scene.runPastBeat(BEAT_US - 100_000);
+    Runnable mend =
+        scene
+            .world
+            .log()
+            .impair(
+                (host, way) -> host == owner && way == Way.WRITING, Conditions.delayed(850_000, 0));
+    scene.startRun("a3", "a", 2);
+
+    assertThat(answersTo("tolerant", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.missingSources().equals(List.of("a3")))
+        .allMatch(answer -> answer.result().actOn() != null);
+    mend.run();
     assertCountedInTheEnd();
   }
 
