@@ -374,6 +374,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1066](bug-1066-expected-server-applies.md) | A server of the inventory was held to the usual range after it had told of more. |
 | [1067](bug-1067-culprit-excused.md) | The first fix of 1060 excused the server at fault. |
 | [1068](bug-1068-page-outlasts-its-members.md) | The page of a condition beside `absent` outlasted all its members. |
+| [1120](bug-1120-rolling-fleet-has-no-answers.md) | A growing or rolling fleet had no answers, and its alerts did not fire. |
+| [1121](bug-1121-joins-with-a-far-catalog.md) | With a far catalog, steady joins made tolerant queries unavailable. |
 | [1130](bug-1130-copies-fill-an-agent.md) | The fix of 1050 let one token's queries fill an agent's heap. |
 | [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
 | [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |

@@ -44,7 +44,7 @@ that its server could have claimed, and goes when the server stops. A hostile zo
 
 - A relay sends the applications that it has heard before its next digest, and says when it heard each. The catalog dates an application by the earliest that this can have been, but at most 0.4 s before its owner had it.
 - The owner tells every coordinator at once (`Applications`), even while it cannot commit. That is on the same link as its partials, so whoever has a zone's evidence of an instant has heard of those that had applied by then.
-- A query that may include such a server waits for the catalog to have it, and then misses it as any applicant. If it is not there when the beat's evidence is due, or is dated after the instant, the query is unavailable (`Arrivals`).
+- A query that may include such a server waits for the catalog to have it, and then misses it as any applicant. If it is not there by the beat's deadline ([1121](bug-1121-joins-with-a-far-catalog.md)), or is dated after the instant, the query is unavailable (`Arrivals`).
   That also covers servers beyond a full annex. It holds for 100 servers of a zone at a time, or for three once 1,000 are applying in all. Further ones are missed from their commit on.
 
 `ArrivalsTest` has a slow commit, an outage and a slow link, and `ApplicantsTest.aServerIsMissedWhileItsApplicationIsOnItsWay` has long links.

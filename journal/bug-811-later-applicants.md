@@ -1,6 +1,6 @@
 # Bug 811: an answer counted a server that applied after its instant
 
-The untrue interval and the later member are mended. So are the members that changed between beats, and those on which coordinators disagreed during a commit. What is left is the open part of 212.
+The untrue interval and the later member are mended. So are the members that changed between beats, and those on which coordinators disagreed during a commit. What is left is the open part of 212, and a relabelled server that is a member under both its labels.
 Found by the recorder, with real processes.
 
 ## How it showed
@@ -36,16 +36,19 @@ The members are promised to change only at a beat, and to be the same at every c
 - **An applicant became a member between beats.** To leave it out there would bring back the bounded answers of 212. So a query that it joins now gives no answer until the next beat, at which the server is missing.
   Its clients keep the last beat's answer, which is true and current. An unavailable answer would have taken that from them, and made alerts unknown.
 - **Coordinators disagreed while an application was being committed.** Each now hears of it from the zone's owner, and [waits for the commit](bug-212-pending-and-refused-servers.md). The date in the catalog then decides, and is the same for all.
-- **A relabelled server was a member under both its labels,** in different queries. Those that only its new labels select are now unavailable until they count.
+- **A relabelled server was a member under both its labels,** in different queries. The fix of that was undone, and it is still open.
 
-`ArrivalsTest` has the first and the last, and `ApplicantsTest.coordinatorsAgreeOnAServerWhoseApplicationIsBeingCommittedAtTheInstant` the second.
-The recorder's seed 10201, with joins, retirements and relabellings six times as likely as usual, then had no breach in 160,762 answers.
+`ArrivalsTest` has the first, and `ApplicantsTest.coordinatorsAgreeOnAServerWhoseApplicationIsBeingCommittedAtTheInstant` the second.
+The recorder's seed 10201, with joins, retirements and relabellings six times as likely as usual, then had no breach in 160,762 answers. That was with the fix that has been undone.
 
 After a join, `every` pauses and a fresh read waits for up to a beat, in the queries that select the server. With a join in every beat they are answered only at beats. With a lease of over 3 s such a read can get a 503.
-A query into which a server is relabelled has no `reported` for a beat or two, whatever it tolerates. Its whole interval was open before.
 
 ## Still open
 
 A query with no other member in the zone does not wait for it, so one coordinator may answer before the news comes and another afterwards. The same holds if one has given up on a silent zone.
 The recorder's seed 10202 showed that at one of 125 beats, while coordinators answered over 2 s late. Both answers were widened.
 That is the first open part of [212](bug-212-pending-and-refused-servers.md), with the same test and the same argument.
+
+A relabelled server counts under its old labels for a beat or two, and is meanwhile a missing member of the queries that only its new ones select. Every interval holds, but `members` has it in both.
+`ArrivalsTest.aRelabelledServerIsNeverAMemberUnderBothItsLabels` is expected to fail. To make those queries unavailable mended it, and caused [bug 1120](bug-1120-rolling-fleet-has-no-answers.md), which was worse.
+To leave the server out of them would bring back the bounded answers of 212. To miss it there without counting it in `members` has not been tried.
