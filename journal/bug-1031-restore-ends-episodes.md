@@ -13,3 +13,5 @@ If a restore breaks off, a query that is put under that id does not inherit them
 One that began after the backup is lost with every other change since, unless Alertmanager still has its page. Near the limits of the catalog's room, a restored episode may lose its list of the excused.
 
 **The attack.** The tester's script no longer shows it.
+
+**A tester's attack** on real processes restored seven kinds of alert, twice, and found nothing.

@@ -19,3 +19,5 @@
 **The cost.** The sources cannot be listed without a quorum, in the console either, and each list costs a confirmation. If a zone is dark, they cannot be listed for up to a beat and its deadline after a coordinator's trouble.
 
 **The attack.** The tester's scripts no longer show it. The sources of a zone that no relay speaks for are still listed as silent, as its answers have them.
+
+**A tester's attack** on real processes made 16 kills and pauses under about 3,700 reads of each list, and found nothing.

@@ -10,3 +10,5 @@ The fields of origin are now part of what tells gauges apart, both for series an
 **Test.** `StatsdSeriesTest.metricsOfTwoKindsThatShareANameAreNotAdded` and `gaugesOfTwoContainersDoNotOverwriteEachOther`, and `StatsdTotalsTest.aGaugeIsUnknownWhileTwoContainersSendIt`, failed before.
 
 **Cost.** A name whose type changes, or a gauge whose container is replaced, is unknown until the old one is forgotten, after `forget_after`.
+
+**A tester's attack** on real processes tried eight combinations, and found nothing.

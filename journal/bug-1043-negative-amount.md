@@ -9,3 +9,5 @@
 **Test.** `LeewayMeterRegistryTest.aCounterDoesNotFallByANegativeAmount` failed before. `MeterSeriesTest` shows the windows and their recovery.
 
 **Cost.** Such an amount makes the metric's rates unknown for a window.
+
+**A tester's attack** on real processes repeated the negative amount, and found nothing.

@@ -9,3 +9,5 @@
 **Test.** `RateTest.twoSamplesAMomentApartGiveNoRate` fails without it.
 
 **Cost.** Such a gauge may be unknown for one more sample after a start.
+
+**A tester's attack** on real processes made 12 reloads under bursts, and found nothing.

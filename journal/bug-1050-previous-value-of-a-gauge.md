@@ -17,3 +17,5 @@ Sampling the gauges whenever an input publishes would have mended the tester's c
 
 **Cost.** Such an expression keeps three seconds of copies, which the limit on history does not count. A report waits for the second computation, so those share the allowance of
 [bug 1040](bug-1040-expressions-hold-up-reports.md), a million steps, and one that does not fit is unknown in that report. A window of a gauge still ends at its last sample, so a gauge can be above its own `max_over_time`.
+
+**Attack.** A tester found bugs [1130](bug-1130-copies-fill-an-agent.md) and [1131](bug-1131-patterns-stall-an-agent.md). Six shapes of expression, and 70 joins with a changing gauge, were right.

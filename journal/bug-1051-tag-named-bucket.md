@@ -14,3 +14,5 @@ where a series has edges in that label and also has `exported_bucket`. To rename
 In the tester's script the three queries are refused, and with `exported_bucket` they give 0.02 and two groups. Classic histograms are answered as before.
 
 **Cost.** A stored quantile that spells out `by (bucket)` for the edges is unavailable, with a warning, until it is edited. Outside a quantile, `by (bucket)` still lists the edges, as its groups' labels show.
+
+**A tester's attack** on real processes tried seven forms of query, and found nothing.

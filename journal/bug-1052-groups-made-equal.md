@@ -12,3 +12,5 @@ Prometheus fails such a query as a whole.
 **Test.** `merged-groups.test`, among the scripts of `QueryScriptsTest`. On real processes, the first form of the fix gave the answer as a whole the false reason `too_many_groups`, which the script now checks too.
 
 **Cost.** While groups are merged, an aggregate over the result is unknown in all its groups, and a real division by zero in the same query also has the new reason.
+
+**A tester's attack** on real processes tried eight forms of query, and found nothing.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fixes of the agent, with real processes.
 **Test.** `GraphTest.expressionsShareOneCopyOfAValueAndEachRecentCopyIsCharged`.
 
 **Cost.** Expressions that mix gauges with large metrics reach the agent's limit on memory sooner.
+
+**The first case again.** All 120 queries were bounded, and the agent stayed under 100 MB.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fixes of the agent, with real processes.
 **Test.** `GraphTest.onlyAPatternThatCostsLittleIsTriedBeforeAnyBudgetIsCharged`.
 
 **Cost.** A window whose query has any other pattern of a server's label still starts again when that test moves to the agents or back, as in [bug 1004](README.md#bugs).
+
+**The first case again.** The bystander was bounded in all 30 answers, and the agent took about 2% of a core.

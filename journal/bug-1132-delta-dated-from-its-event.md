@@ -11,3 +11,5 @@ Found by a tester who attacked the fixes of the agent, with real processes.
 **Test.** `OtlpLostCollectionsTest.aRareDeltaThatIsDatedFromItsEventDoesNotMakeEveryCollectionOverdue`.
 
 **Cost.** A sender whose every delta has one length, well short of its period, stays unknown. It sends exactly what one does that loses most of its collections.
+
+**The first case again.** The rare delta's rate was bounded in 15 of 15 answers.

@@ -16,3 +16,5 @@ Now each coordinator also dates such a change by when it learned of it (`ReadOrd
 `UnfinishedUpgradeTest.aReadDuringTheWriteThatEndsAnUpgradeIsCovered` commits the move late, and failed before. It replaces a test of the catalog alone, which has no clock by which to date a commit.
 
 That costs one more confirmation for such a read during an upgrade. In a cluster that has ever been upgraded or changed its lease, a coordinator that has just started gives plain reads a fresh answer until the next beat.
+
+**A tester's attack** on real processes made 7,282 reads through an upgrade, changes of the lease and restarts, and found nothing.
