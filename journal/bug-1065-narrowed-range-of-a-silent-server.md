@@ -10,6 +10,8 @@ Found by two testers, of alerts and of the core, with real processes.
 
 **Tests.** `narrowed-range.test` and `OutlierTest.norIsOneWhoseValueNoRelayRemembers`.
 
-**Cost.** A server that has been missing since a range was declared or narrowed is open on that side until it is heard or retired, unless its relay remembers a gauge that was inside. So is one that goes missing in the beat or two before its mark is cleared. Each such declaration costs one write for every 300 sources. Version 6 has two more marks for each metric, and a digest names the silent sources whose last values were compared.
+**Cost.** A server that has been missing since a range was declared or narrowed is open on that side until it is heard or retired, unless its relay remembers a gauge that was inside. So is one that goes missing in the beat or two before its mark is cleared. Each such declaration costs one write for every 300 sources. Version 6 has four more marks for each metric, and a digest names the silent sources whose last values were compared.
 
 **Changed checks.** `OwnRanges` allows those open ends (`NarrowedRanges`), and `SeriesPathTest`, which wanted a new range to be assumed of a dead server's series, now wants that only after it has been heard again.
+
+**Attack.** A tester showed that a gauge's remembered last value also vouched for its windows, so that a page of `max_over_time` was resolved. Queries of series now have two marks of their own, which only a report clears. The tester also showed that an unknown value of another metric kept a server unchecked, which it no longer does (`narrowed-range-of-a-window.test`). The first cases no longer show the bug.

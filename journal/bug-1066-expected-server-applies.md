@@ -11,3 +11,5 @@ Found by a tester of the core, with real processes.
 **Test.** `JoiningRangesTest.oneThatTheInventoryExpectsIsNotHeldToTheRangeThatWasAssumedOfIt`.
 
 **Cost.** Such a server leaves its queries open for a beat. `OwnRanges` allows that.
+
+**Attack.** A tester reran the first case. The sum was open for the joining beat, and then right.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fixes of alerts, with real processes.
 **Tests.** `ExcusesTest.aMemberThatGaveAnyOfItsValuesIsNotExcused` and `excused-of-an-early-alert.test`.
 
 **Cost.** That of 1060.
+
+**Attack.** A tester reran the first cases, in which 14 pages ended and the culprit's stayed, and found nothing more.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fixes of alerts, with real processes.
 **Test.** `absent-beside-a-condition.test`.
 
 **Cost.** None.
+
+**Attack.** The first case is mended. A tester showed that `sum(temp{site="b"}) > 100 or absent(up{site="a"})` keeps its page when only site b is retired. It still has members, and is unknown as any alert is that has an aggregate over none, as [bug 1003](bug-1003-healthy-servers-blamed.md) tells.

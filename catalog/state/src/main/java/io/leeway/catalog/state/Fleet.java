@@ -120,9 +120,11 @@ public final class Fleet {
     }
     if (effect.version() >= Versions.V6 && (old == null || metric.max() < old.max())) {
       outliers.markAll(Mark.UNCHECKED_ABOVE, index, rosters.latest());
+      outliers.markAll(Mark.UNHEARD_ABOVE, index, rosters.latest());
     }
     if (effect.version() >= Versions.V6 && (old == null || metric.min() > old.min())) {
       outliers.markAll(Mark.UNCHECKED_BELOW, index, rosters.latest());
+      outliers.markAll(Mark.UNHEARD_BELOW, index, rosters.latest());
     }
     return outcome;
   }

@@ -33,7 +33,11 @@ public final class OutlierMarks {
     /** It has not been heard since the metric's maximum was declared or lowered. */
     UNCHECKED_ABOVE,
     /** The same for the minimum. */
-    UNCHECKED_BELOW;
+    UNCHECKED_BELOW,
+    /** As {@link #UNCHECKED_ABOVE}, but a gauge's last value does not clear it for windows. */
+    UNHEARD_ABOVE,
+    /** The same for the minimum. */
+    UNHEARD_BELOW;
 
     private static final int COUNT = values().length;
 

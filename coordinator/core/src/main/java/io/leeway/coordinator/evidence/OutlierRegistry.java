@@ -108,7 +108,12 @@ public final class OutlierRegistry {
         Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
         recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
         Metric declared = metrics.get(metric);
-        recorded.onChecked(inSession, metric, declared, () -> heard(evidence, declared, check));
+        recorded.onChecked(
+            inSession,
+            metric,
+            declared,
+            () -> heard(evidence, declared, check),
+            check.remembered());
       }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
@@ -173,20 +178,21 @@ public final class OutlierRegistry {
   /** Returns the known outliers and those that nobody has checked, or null if there are none. */
   private @Nullable Outliers doubted(Zone zone, Metric metric, Scope scope) {
     Outliers known = known(zone, metric, scope);
-    Outliers unchecked =
-        recorded == null ? null : recorded.unchecked(zone, scope.roster(), metric.name());
+    Outliers unchecked = recorded == null ? null : recorded.unchecked(zone, scope, metric.name());
     if (unchecked == null || unchecked.isEmpty()) {
       return known;
     }
     return known == null ? unchecked : known.and(unchecked);
   }
 
-  /** A source with the gauge must have given its value, and any other all that was asked of it. */
+  /**
+   * A source with the gauge must have given its value, and any other all that was asked of that
+   * metric.
+   */
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
     List<Member> members = evidence.relaySession().zone().members();
     BitSet heard = (BitSet) check.measured().clone();
-    heard.or(check.remembered());
-    evidence.fullyKnown().stream()
+    evidence.fullyKnownIn(metric.name()).stream()
         .filter(source -> !members.get(source).metrics().includes(metric.name()))
         .forEach(heard::set);
     return heard;

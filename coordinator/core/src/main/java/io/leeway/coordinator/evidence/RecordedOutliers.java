@@ -11,7 +11,6 @@ import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.Placement;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
@@ -35,6 +34,9 @@ public final class RecordedOutliers {
   private static final int COMMANDS_PER_SECOND = 5;
 
   private final String self;
+  private static final List<Mark> NARROWINGS =
+      List.of(Mark.UNCHECKED_ABOVE, Mark.UNCHECKED_BELOW, Mark.UNHEARD_ABOVE, Mark.UNHEARD_BELOW);
+
   private final CatalogReplica replica;
   private final TokenBucket commands;
   private final Map<String, Change> unsent = new LinkedHashMap<>();
@@ -103,26 +105,33 @@ public final class RecordedOutliers {
    * Returns the sources that have not been heard since an end of a metric's range was narrowed. One
    * that was deleted and declared again may have another index in the catalog than in a roster.
    */
-  Outliers unchecked(Zone zone, Roster roster, String metric) {
-    int index = replica.catalog().rosters().latest().metricIndex(metric);
-    return unchecked(zone, index < 0 ? roster.metricIndex(metric) : index);
+  Outliers unchecked(Zone zone, OutlierRegistry.Scope scope, String metric) {
+    int latest = replica.catalog().rosters().latest().metricIndex(metric);
+    int index = latest < 0 ? scope.roster().metricIndex(metric) : latest;
+    return scope.ofSeries()
+        ? marked(zone, index, Mark.UNHEARD_ABOVE, Mark.UNHEARD_BELOW)
+        : marked(zone, index, Mark.UNCHECKED_ABOVE, Mark.UNCHECKED_BELOW);
   }
 
-  private Outliers unchecked(Zone zone, int metric) {
+  private Outliers marked(Zone zone, int metric, Mark above, Mark below) {
     return new Outliers(
-        metric,
-        having(zone, Mark.UNCHECKED_ABOVE.bitFor(metric)),
-        having(zone, Mark.UNCHECKED_BELOW.bitFor(metric)));
+        metric, having(zone, above.bitFor(metric)), having(zone, below.bitFor(metric)));
   }
 
   /**
    * Notes that some sources have been compared with a range, unless it is no longer the latest at
    * that index. Any that was outside gets its mark in the same change.
+   *
+   * @param remembered those of which only the gauge's last value has been
    */
-  void onChecked(Zone zone, int index, Metric metric, Supplier<BitSet> sources) {
+  void onChecked(Zone zone, int index, Metric metric, Supplier<BitSet> heard, BitSet remembered) {
     forgetChecksOfOldRanges();
-    if (checkedAgainst.indexOf(metric) == index && !unchecked(zone, index).isEmpty()) {
-      BitSet checked = sources.get();
+    if (checkedAgainst.indexOf(metric) == index
+        && NARROWINGS.stream().anyMatch(mark -> !having(zone, mark.bitFor(index)).isEmpty())) {
+      BitSet checked = heard.get();
+      update(zone, Mark.UNHEARD_ABOVE.bitFor(index), new BitSet(), checked);
+      update(zone, Mark.UNHEARD_BELOW.bitFor(index), new BitSet(), checked);
+      checked.or(remembered);
       update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
       update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);
     }
@@ -133,8 +142,9 @@ public final class RecordedOutliers {
     if (!latest.equals(checkedAgainst)) {
       for (Change change : unsent.values()) {
         for (int metric = 0; metric < checkedAgainst.size(); metric++) {
-          change.cleared().clear(Mark.UNCHECKED_ABOVE.bitFor(metric));
-          change.cleared().clear(Mark.UNCHECKED_BELOW.bitFor(metric));
+          for (Mark mark : NARROWINGS) {
+            change.cleared().clear(mark.bitFor(metric));
+          }
         }
       }
       checkedAgainst = latest;

@@ -129,19 +129,24 @@ public final class ZoneEvidence {
     return all;
   }
 
-  /** Returns the sources that have reported, and lack no value of any tally. */
-  BitSet fullyKnown() {
+  /** Returns the sources that have reported, and lack no value that depends on a metric. */
+  BitSet fullyKnownIn(String metric) {
     BitSet known = new BitSet();
     if (latest.presence().complete()) {
       BitSet lacking = new BitSet();
       Arrays.stream(tallies)
           .filter(Objects::nonNull)
+          .filter(tally -> !tally.unknown().isEmpty() && names(tally.subject(), metric))
           .flatMap(tally -> tally.unknown().stream())
           .forEach(some -> some.sources().addTo(lacking));
       known.or(latest.presence().present());
       known.andNot(lacking);
     }
     return known;
+  }
+
+  private static boolean names(Subject subject, String metric) {
+    return subject.question().expression().decode().metrics().contains(metric);
   }
 
   long instantUs() {
