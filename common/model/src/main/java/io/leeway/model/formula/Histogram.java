@@ -2,8 +2,10 @@ package io.leeway.model.formula;
 
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -80,17 +82,36 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
               .add(new Bucket(span, Interpolation.LOGARITHMIC));
         });
     List<Bucket> buckets = Buckets.merge(certain, doubtful);
+    List<Range> inBuckets = new ArrayList<>();
+    for (Bucket bucket : buckets) {
+      Map<Double, List<Sample>> inside = byUpperEdge.headMap(bucket.span().hi(), true);
+      inBuckets.add(sumOf(inside.values().stream().flatMap(List::stream).toList()));
+      inside.clear();
+    }
+    if (q == 1 && inBuckets.stream().allMatch(count -> count.lo() >= 0)) {
+      return ofGreatest(buckets, inBuckets);
+    }
     List<Range> cumulative = new ArrayList<>();
     Range sum = NONE;
     double most = -INFINITY;
-    for (Bucket bucket : buckets) {
-      while (!byUpperEdge.isEmpty() && byUpperEdge.firstKey() <= bucket.span().hi()) {
-        sum = sum.plus(sumOf(byUpperEdge.pollFirstEntry().getValue()));
-      }
+    for (Range count : inBuckets) {
+      sum = sum.plus(count);
       most = Math.max(most, sum.hi());
       cumulative.add(new Range(sum.lo(), most));
     }
     return of(q, false, buckets, cumulative);
+  }
+
+  /**
+   * A remainder of the quantile 1 is the count above its edge. Added from the top, it is exactly
+   * zero where the buckets are empty, which a difference of two intervals never is.
+   */
+  private static Histogram ofGreatest(List<Bucket> buckets, List<Range> inBuckets) {
+    Deque<Range> remainders = new ArrayDeque<>(List.of(NONE));
+    for (int index = inBuckets.size() - 1; index >= 0; index--) {
+      remainders.addFirst(remainders.getFirst().plus(inBuckets.get(index)));
+    }
+    return new Histogram(1, false, buckets, List.copyOf(remainders));
   }
 
   private static Histogram of(

@@ -214,6 +214,50 @@ class HistogramQuantileTest {
     }
   }
 
+  /** A count may be empty, surely in use, in doubt or absent, and now and then below zero. */
+  @Property(tries = 20_000, seed = "607")
+  void theGreatestOfExponentialHistogramsInDoubtIsTheTopEdgeInUse(@ForAll Random random) {
+    List<String> spans = List.of("-4,-2", "-2,-1", "1,2", "2,4", "4,8");
+    boolean isSure = random.nextBoolean();
+    Map<String, Sample> exact = new HashMap<>();
+    Map<String, Sample> sums = new HashMap<>();
+    for (int groups = random.nextInt(1, 4); groups > 0; groups--) {
+      Map<String, Sample> counts = new HashMap<>();
+      for (String span : spans) {
+        double count = random.nextInt(2) * random.nextInt(isSure ? 0 : -1, 9);
+        if (span.equals("1,2") || random.nextBoolean()) {
+          Sample rate = Sample.certain(Range.exactly(count).times(new Range(0.998, 1.002)));
+          counts.put(span, isSure || random.nextBoolean() ? rate : blur(count, true, random));
+          add(exact, span, Range.exactly(count));
+        } else if (!isSure && random.nextBoolean()) {
+          counts.put(span, blur(count, false, random));
+        }
+      }
+      double from = random.nextInt(-5, 9);
+      HistogramCells.of(
+              Histogram.ofExponential(1, counts), isSure ? Range.ALL : new Range(from, from + 4))
+          .forEach((cell, remainder) -> add(sums, cell, remainder));
+    }
+
+    Histogram sum = HistogramCells.add(1, sums, WorkMeter.unlimited());
+
+    // Counts that fall are raised, so the greatest is where their running total first peaks.
+    double greatest = Double.NaN;
+    double total = 0;
+    double peak = 0;
+    for (String span : spans) {
+      total += exact.containsKey(span) ? exact.get(span).orZero().lo() : 0;
+      if (total > peak) {
+        peak = total;
+        greatest = Histogram.parse(span.split(",", -1)[1]);
+      }
+    }
+    if (peak > 0 && (isSure || sum.isDefined() == Truth.TRUE)) {
+      assertHolds(Sample.certain(sum.value()), greatest);
+      assertThat(isSure ? sum.value().width() : 0).isLessThan(ROUNDING);
+    }
+  }
+
   @Property(tries = 5_000, seed = "18")
   void theLeastOfClassicHistogramsHasNoValueIfPrometheussIsNaN(@ForAll Random random) {
     TreeMap<Double, Double> added = new TreeMap<>();

@@ -114,6 +114,25 @@ class HistogramEdgesTest {
     assertBounded(fleet.latest("max"), 0.5);
   }
 
+  @Test
+  void theGreatestOfExponentialHistogramsIsBoundedBeforeAndAfterOneSlowRequest() {
+    SourceHost other = fleet.addServer("b1", "b");
+    String slow = Buckets.positive(Buckets.SCALE, 23);
+    fleet.put("max", "histogram_quantile(1, sum(rate(waits[10s]))) within 1%");
+
+    for (int beat = 0; beat < 45; beat++) {
+      fleet.show(server, "waits", "bucket", Map.of(POSITIVE, 101.0 * beat));
+      Map<String, Double> counts =
+          Map.of(Buckets.positive(Buckets.SCALE, 7), 1e9 * beat, slow, beat < 25 ? 3.0 : 4.0);
+      fleet.show(other, "waits", "bucket", counts);
+      fleet.runBeats(1);
+      // The slow request is in the window for five or six beats.
+      if (beat >= 15 && beat != 30) {
+        assertBounded(fleet.latest("max"), beat >= 25 && beat < 30 ? 8 : 2);
+      }
+    }
+  }
+
   private static void assertBounded(Answer answer, double truth) {
     assertThat(answer.status()).isEqualTo(Status.BOUNDED);
     Range range = requireNonNull(answer.range());
