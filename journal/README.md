@@ -264,7 +264,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
 | [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
-| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1.*. |
+| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1 of classic histograms.* |
 | [608](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. |
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
 | [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |

@@ -72,3 +72,15 @@ That review also found 915 and [916](bug-916-old-application-silences-a-zone.md)
 **A further attack.** Scripts against the repeated applications found [880](bug-880-new-server-at-a-replaced-relay.md) and [881](bug-881-repeated-application-of-a-retired-server.md). A server that is retired a second after it joined stays retired. One that changes its zone during an outage may be a duplicate afterwards, as it would be without the outage.
 
 The status named a refused server only after the beat's deadline, and so later than an answer did, which failed `StolenCredentialTest` now and then. It now looks at the latest roster too.
+
+## A second reading, and what is left to try
+
+Another review read the three arguments and their tests. It agrees that each has a core that cannot be mended, but not that the tests show that core. None of the following has been built.
+
+- **A zone without members.** While such a zone is cut off, this promise conflicts with the one that a fault widens only the queries with an affected member, so one must give way. A zone that is merely slow is another matter.
+  A relay sends its applications before its digest, so a query that waited for that zone's evidence until it is due, and widened nothing if none came, would miss every server that a punctual zone had heard of. The test's delay of 300 ms is such a case.
+  [900](bug-900-series-not-yet-on-the-roster.md) already waits in that way. It need wait only for the zones whose pins allow its selector, and those can widen it at will by enrolling a server.
+  That needs the pins in the catalog. It would make a query as slow as the slowest of those zones, and would cost polls of them all between beats.
+- **A relay that restarts.** The argument holds if the relays' hosts are lost too. The test restarts them in place, and that they have no disk is a choice. A file of pending applications, written before the next digest, would mend that case.
+- **The end of the room.** There is a cautious answer that leaves a healthy fleet bounded: an owner says that a zone has more applications than it can keep, and every query that the zone's pins allow is widened until it has not. To make them unavailable would risk [1120](bug-1120-rolling-fleet-has-no-answers.md).
+  A server's key speaks for one id, so it cannot fill the room alone. The cost is that a zone which joins all at once, or stays over its limit, widens those queries, and all queries if it has no pins. That is a cost and not an impossibility.

@@ -32,3 +32,12 @@ It still fails. The catalog's confirmation takes that 0.6 s, and no early probe 
 
 This is about lost packets, and not about the ranking. If each packet may be lost, then now and then all that are sent across a link before the deadline are, however many copies there are. To the coordinator that is the same as a cut,
 behind which the roster or a value has changed. It must tell its clients by the deadline, so it must widen. More paths make that rarer, and none makes it impossible.
+
+## A second reading, and what is left to try
+
+Another review agrees: under independent losses no protocol meets a deadline every time, and an answer without its confirmation or its evidence must be widened. But that shows only that the rate cannot be zero, and not that 13 in 1,543 is the least.
+Nor does the test show that case, since it holds up one coordinator's link while its peers are confirmed in time. These have not been built:
+
+- A peer lends its confirmation, over a link that sends copies of its datagrams. That is the remedy that the test asks for.
+- A second session with each member, only for reads.
+- The ranking's early probe for a key that is not listed. No argument covers the ranking, and its seed is in no test that is expected to fail.

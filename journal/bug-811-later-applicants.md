@@ -52,3 +52,11 @@ That is the first open part of [212](bug-212-pending-and-refused-servers.md), wi
 A relabelled server counts under its old labels for a beat or two, and is meanwhile a missing member of the queries that only its new ones select. Every interval holds, but `members` has it in both.
 `ArrivalsTest.aRelabelledServerIsNeverAMemberUnderBothItsLabels` is expected to fail. To make those queries unavailable mended it, and caused [bug 1120](bug-1120-rolling-fleet-has-no-answers.md), which was worse.
 To leave the server out of them would bring back the bounded answers of 212. To miss it there without counting it in `members` has not been tried.
+
+## A second reading, and what is left to try
+
+Another review agrees that the cause of the first is 212's, but not that its argument carries over. That says that a coordinator cannot know of the server in time. This promise asks only that coordinators do not state different members, and the one that knows more can keep it alone.
+It could call a query unavailable until the server counts, if the query has no other member in that zone. But that risks 1120 again while servers keep joining, and the other coordinator's answer would still lack the server.
+The wait that 212 now describes would mend both bugs for a zone that is on time, so it is the one to try first. Neither has been built, and neither covers a coordinator that has given up on a silent zone in which the query has members.
+
+The shared test checks only that the server is not left out. It does not compare the coordinators, so the first remedy would need a test of its own.

@@ -45,3 +45,11 @@ A server that never had the gauge is promised to be no member even while it is s
 To widen both is bug 810. The same is true of a server that gains the gauge itself while it is cut off: members are what the roster says.
 
 A review agreed. It considered missing only the silent servers that have inputs, which would leave a healthy fleet bounded. But that breaks the same promise for every server with an exporter, so the two promises cannot both be kept here.
+
+## A second reading, and what is left to try
+
+Another review agrees for series that first appear while their server is cut off, and for processes of version 5, which cannot be changed. The test shows the first of those. The argument does not cover two other cases, and neither fix has been built.
+
+- **Series that a server had before it was cut off, of a metric that is declared afterwards.** Its agent could have told of them, and did not only because it is asked about declared names alone.
+  It could tell a filter of all its names, which the roster would keep, and a silent server would then be missing for a new metric that its filter may hold. That costs room for each server in the catalog, and a false match would widen a query that is promised to be bounded.
+- **A server that reaches only the standby relay** ([1072](bug-1072-only-the-standby-hears.md)) is heard, but is never asked about its series. The standby could ask it, and apply for it.
