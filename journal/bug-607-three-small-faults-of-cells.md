@@ -6,9 +6,11 @@
 plan, once they outnumber the present ones. `ChangingKeysTest.aCoordinatorForgetsKeysThatHaveGone` shows it. Neither fix costs anything.
 
 **The greatest of exponential histograms.** Found by a review of this bug. `histogram_quantile(1, sum(rate(...)))` was too wide for good once its top bucket had fallen idle, since each remainder was a difference of two intervals.
-An exponential bucket has a count of its own, which is exactly zero while it is idle. So for the quantile 1, `Histogram` now adds the remainders up from the top, unless a count may be negative. That changes no format and costs nothing,
+An exponential bucket has a count of its own, which is exactly zero while it is idle. So for the quantile 1, `Histogram` now adds the remainders up from the top, unless a count may be negative. That changes no format,
 and it holds for a zone once its relay is upgraded. `HistogramEdgesTest.theGreatestOfExponentialHistogramsIsBoundedBeforeAndAfterOneSlowRequest` and a property in `HistogramQuantileTest` fail without it.
-In 150 simulated fleets with rare slow requests, all 6,900 answers were true, and 6,777 were bounded.
+
+An attack with 150 simulated fleets and rare slow requests found all 6,900 answers true, but 123 unavailable. The greatest had fallen below the term's window, in which every remainder was then zero, so nothing showed that there were observations.
+The quantile 1 now has no window (`HistogramRules`), which costs it a cell for each bucket. All 6,900 were then bounded. `theGreatestOfNoisyRatesIsBoundedAsSlowRequestsComeAndGo` shows it.
 
 **Still open.** `histogram_quantile(1, ...)` of the rates of classic buckets is never bounded if the top buckets are empty. Equal rates are rounded outwards one by one, so no remainder is exactly zero. Agents would have to send
 differences between buckets. `HistogramEdgesTest.theGreatestObservationIsBoundedThoughTheTopBucketsAreEmpty` shows it.

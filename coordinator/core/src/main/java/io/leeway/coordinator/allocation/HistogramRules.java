@@ -79,7 +79,8 @@ final class HistogramRules {
     // Without any slack a window would only cause probes.
     boolean hasSlack = allowed.values().stream().anyMatch(width -> width.amount() > 0);
     Listing held = requireNonNullElse(term.statistics().listing(), Listing.ALL);
-    Range window = hasSlack ? windowAround(needed, held.window()) : Range.ALL;
+    // If the greatest fell below a window, no cell would show that there are any observations.
+    Range window = hasSlack && q < 1 ? windowAround(needed, held.window()) : Range.ALL;
     Listing listing = Listing.of(Integer.MAX_VALUE, windowsOfEach(latest, held), window);
     term.statistics().onListingChosen(listing);
     subjects.forEach(subject -> subject.require(term, ruleOf(subject, allowed, listing)));

@@ -8,7 +8,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,6 +131,33 @@ class HistogramEdgesTest {
       // The slow request is in the window for five or six beats.
       if (beat >= 15 && beat != 30) {
         assertBounded(fleet.latest("max"), beat >= 25 && beat < 30 ? 8 : 2);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theGreatestOfNoisyRatesIsBoundedAsSlowRequestsComeAndGo(long seed) {
+    Random random = new Random(seed);
+    fleet.put("max", "histogram_quantile(1, sum(rate(waits[9s]))) within 10%");
+    double[] counts = new double[12];
+    List<Integer> slowest = new ArrayList<>();
+
+    for (int beat = 0; beat < 100; beat++) {
+      int slow = random.nextInt(4) == 0 ? random.nextInt(counts.length) : 0;
+      slowest.add(slow);
+      counts[slow]++;
+      counts[0] += random.nextInt(50);
+      Map<String, Double> page = new HashMap<>();
+      for (int bucket = 0; bucket < counts.length; bucket++) {
+        page.put(Buckets.positive(Buckets.SCALE, bucket), counts[bucket]);
+      }
+      fleet.show(server, "waits", "bucket", page);
+      fleet.runBeats(1);
+      if (beat >= 15) {
+        int top = Collections.max(slowest.subList(beat - 4, beat + 1));
+        String span = Buckets.positive(Buckets.SCALE, top);
+        assertBounded(fleet.latest("max"), Double.parseDouble(span.split(",", -1)[1]));
       }
     }
   }
