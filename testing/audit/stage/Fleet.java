@@ -30,6 +30,10 @@ public final class Fleet {
   private static final long STEP_US = 200_000;
   private static final long BEAT_US = 1_800_000;
   private static final long CLEARANCE_US = 25_000;
+
+  /** A reading is of its instant and of this long before, even by a perfect clock. */
+  private static final long COVERED_US = 15_000;
+
   private static final String TWIN = "+twin";
 
   private final Map<String, Server> servers = new HashMap<>();
@@ -213,9 +217,10 @@ public final class Fleet {
         String page = spoilt ? exporter.fail(nowUs) : exporter.publish(nowUs, inIncident ? 10 : 0);
         note(id, "page", nowUs, page);
       }
-      long sinceBeatUs = (nowUs + CLEARANCE_US) % BEAT_US - CLEARANCE_US;
+      long leadUs = COVERED_US + CLEARANCE_US;
+      long sinceBeatUs = (nowUs + leadUs) % BEAT_US - leadUs;
       if (avoidsBeats && sinceBeatUs < CLEARANCE_US) {
-        // The agent reports all that this held while it might have been the beat: its doubt.
+        // The agent reports all that this held in the covered time, widened by its doubt.
         set("phase", sinceBeatUs / 1000.0);
       } else if (nowUs >= dueUs) {
         move(nowUs);

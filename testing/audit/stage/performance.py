@@ -161,8 +161,8 @@ def _put(operator, queries):
 
 def _finish(operator, load, **notes):
     # Recovery is promised only for bounds that can be met. From now on no value changes within
-    # 25 ms of a beat, so all of them can be, and the check need excuse none. That would hide
-    # an agent that is very unsure of the time, so each one's doubt is measured.
+    # 25 ms of what a beat's readings cover, so all of them can be, and the check need excuse none.
+    # That would hide an agent that is very unsure of the time, so each one's doubt is measured.
     cluster = operator.cluster
     for server in cluster.labels:
         cluster.tell("pace", server)

@@ -16,6 +16,8 @@ HANDOVER_US = 100_000
 RECOVERY_US = 10 * BEAT_US
 # The coordinator's 1 ms either way, the 8 ms of drift that makes an agent ask, and round trips.
 DOUBT_MS = 12
+# A reading is of its instant and of this long before, even by a perfect clock.
+COVERED_MS = 15
 
 
 def _timestamp_us(answer):
@@ -197,14 +199,16 @@ def everything_recovers(record):
 
 def doubt_recovers(record):
     """Around the last ten beats each server's phase is the time since the beat, so its interval is
-    its agent's doubt about the time. That grows and is reset, and must be small at least once."""
+    the time that every reading covers, widened by its agent's doubt about the time. That grows and
+    is reset, and must be small at least once."""
     least_ms = defaultdict(lambda: math.inf)
     for answer in record.claims:
         if answer["data"]["query"] == "doubt":
             for group in answer["data"].get("groups", ()):
-                # A phase that is all after the beat was left from the last one, by a stalled fleet.
-                if not group["missing"] and group["lo"] <= 0:
+                # A phase that begins too late was left from the last beat, by a stalled fleet.
+                if not group["missing"] and group["lo"] <= -COVERED_MS:
                     id = group["labels"]["id"]
-                    least_ms[id] = min(least_ms[id], max(group["hi"], 0) - group["lo"])
+                    doubt_ms = max(group["hi"], 0) - group["lo"] - COVERED_MS
+                    least_ms[id] = min(least_ms[id], doubt_ms)
     for id in record.truth.possible_members([], record.end["at_us"])[0]:
         yield least_ms[id] <= DOUBT_MS, (id, least_ms[id])
