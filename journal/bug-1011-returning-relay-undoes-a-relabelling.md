@@ -13,5 +13,16 @@ A relay also drops the batch of requests that it began without an owner. That co
 
 **Cost.** A server that asks to leave while its relay has no owner, and stops before it has one, stays missing until it is retired.
 
-**Still open.** A server may be relabelled at a relay that is cut off, be changed back through the other, and fall silent. The roster then never changes, so if the first relay returns and is active, it applies for the labels in between
-(`aRelayThatReturnsAppliesForNoLabelsThatWereChangedBack`, expected to fail). To mend it, the catalog would have to record each restart of an agent with its time.
+## Labels that were changed back
+
+**How it showed.** A server was relabelled at a relay that was cut off, was changed back through the other, and fell silent. The roster never changed, so the first relay applied for the labels in between when it returned.
+
+**Fix.** Nobody knows which labels are the newer, so the server is missing under both. The owner takes a relabelling that a relay heard before its present turn as the active one for a twin (`OwnedZone.doubtRelabellings`).
+The entry stays, and the other labels get a stand-in until the server is heard again. A new owner does not know the earlier turns, so a turn begins with it.
+
+**Test.** `aRelayThatReturnsAppliesForNoLabelsThatWereChangedBack`.
+
+**Cost.** A server that is relabelled just before a change of owner or relay, and falls silent, widens the queries of its old labels too, and counts as two missing members where a query selects both.
+To tell which is right, the catalog would have to record each restart of an agent with its time.
+
+The first fix caused [1100](bug-1100-relay-forgets-the-newest-labels.md).

@@ -13,5 +13,10 @@ The tester's script now passes. The first server is still left out at the one be
 
 **Cost.** One more frame a beat while there are such twins. The queries of the one that stops are widened for two or three leases longer. A restart with new labels that is mistaken for twins, through a delayed datagram, costs the same.
 
-**Still open.** A source has one stand-in in its zone, so of three twins with three sets of labels one is left out (`threeTwinsAreMissingUnderAllTheirLabels`, expected to fail).
-A stand-in for each description would let one server's key fill its zone, so there must be some limit. A higher one has not been built.
+## More than two sets of labels
+
+A source had one stand-in in its zone, so of three twins with three sets of labels one was left out. A relay now remembers the latest nine descriptions of each source (`OtherDescriptions`), and each that the entry lacks gets a stand-in, up to eight.
+The second is `ID@ZONE~2~duplicate`. The test is `manyTwinsAreMissingUnderAllTheirLabelsUntilOneIsLeft`.
+
+**Still open.** Of ten or more twins with as many sets of labels, nine are missing members at a time (`tenTwinsAreMissingUnderAllTheirLabels`, expected to fail).
+A stand-in for each description would let one server's key fill its zone, so there must be some limit. Beyond it every query that the zone's pins allow could be made unavailable, which would let one server's key do that. That has not been built.

@@ -109,7 +109,7 @@ public final class Relay implements StateMachine, Link.Listener {
       return;
     }
     if (assignment != null && sender != null && !sender.admits(salt)) {
-      sender.onOtherKey(clock.monotonicUs(), assignment.timetable());
+      rosterBatcher.onOtherKey(sender, datagram, assignment, clock.monotonicUs());
       return;
     }
     if (assignment != null && sender != null && sender.position() >= 0) {

@@ -8,6 +8,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockSync;
@@ -79,6 +80,14 @@ final class RosterBatcher {
     }
     if (assignment != null) {
       overheard.onHello(hello, salt, assignment, nowUs);
+    }
+  }
+
+  /** Takes a datagram whose key may not speak for its source. Its agent may need a stand-in. */
+  void onOtherKey(SourceState source, Datagram datagram, Assignment assignment, long nowUs) {
+    source.onOtherKey(datagram, nowUs, assignment.timetable());
+    if (assignment.active() && datagram instanceof Hello) {
+      onAgentHeard(source, assignment, nowUs);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
@@ -26,7 +27,9 @@ import io.leeway.relay.expression.Reassembler;
 import io.leeway.relay.expression.RunningAgent;
 import java.net.InetSocketAddress;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +76,7 @@ final class SourceState {
   private final Reassembler reassembler = new Reassembler();
   private final TrackedSource tracked = new TrackedSource();
   private final TwinDetector twins = new TwinDetector();
+  private final OtherDescriptions others = new OtherDescriptions();
   private final LastHeard lastHeard = new LastHeard();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
@@ -92,7 +96,6 @@ final class SourceState {
   private int position = -1;
   private long enrolledSalt;
   private long enrolledFingerprint;
-  private long previousHeardAtUs = NEVER;
   private long movedAtUs = NEVER;
 
   SourceState(String id, long nowUs) {
@@ -121,8 +124,8 @@ final class SourceState {
 
   /**
    * Takes the roster's entry, and forgets the runs of agents whose keys it shuts out. It also
-   * forgets those that another relay's application has overtaken, or they would be applied for
-   * again.
+   * forgets a run that the roster had, if another relay's application has overtaken that. The entry
+   * may be this relay's own application if it has heard the source describe itself so.
    *
    * @param servedSinceUs before then, another relay may have been serving the zone
    */
@@ -130,13 +133,15 @@ final class SourceState {
     boolean isOvertaken =
         current != null
             && heardAtUs < servedSinceUs
-            && enrolled.fingerprint() != enrolledFingerprint
-            && enrolled.fingerprint() != current.fingerprint();
+            && current.fingerprint() == enrolledFingerprint
+            && current.fingerprint() != enrolled.fingerprint()
+            && !others.includes(enrolled.fingerprint());
     enrolledSalt = enrolled.salt();
     enrolledFingerprint = enrolled.fingerprint();
     if (isOvertaken || (current != null && !admits(current.member().salt()))) {
       current = null;
       previous = null;
+      others.clear();
       leaving = false;
       lastHeard.forget();
     }
@@ -151,8 +156,12 @@ final class SourceState {
    * Someone has another key for this id. The real server may be either of the two, so they count as
    * twins.
    */
-  void onOtherKey(long nowUs, Timetable timetable) {
+  void onOtherKey(Datagram datagram, long nowUs, Timetable timetable) {
     twins.markTwinned(nowUs, timetable);
+    if (datagram instanceof Hello hello) {
+      // The salt alone is no reason for a stand-in.
+      others.add(Incarnation.of(hello, List.of(), enrolledSalt), nowUs);
+    }
   }
 
   /** An incarnation's number is no secret, so only the key that said its hello may use it. */
@@ -212,7 +221,9 @@ final class SourceState {
       twins.onReplaced(current.id(), nowUs, timetable);
     }
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
-    previousHeardAtUs = heardAtUs;
+    if (previous != null && previous.fingerprint() != newcomer.fingerprint()) {
+      others.add(previous, heardAtUs);
+    }
     current = newcomer;
     held = null;
     leaving = false;
@@ -241,12 +252,17 @@ final class SourceState {
     if (position < 0 || !isTwinned(nowUs)) {
       return List.of();
     }
-    boolean isPreviousAlive = nowUs - previousHeardAtUs < 2 * timetable.leaseUs();
-    List<Incarnation> runs =
-        Stream.of(current, isPreviousAlive ? previous : null).filter(Objects::nonNull).toList();
-    return runs.stream().allMatch(run -> run.fingerprint() == enrolledFingerprint)
+    Map<Long, Member> described = new LinkedHashMap<>();
+    Stream.concat(Stream.ofNullable(current), others.heardSince(nowUs - 2 * timetable.leaseUs()))
+        .forEach(run -> described.putIfAbsent(run.fingerprint(), run.member()));
+    return described.keySet().stream().allMatch(one -> one == enrolledFingerprint)
         ? List.of()
-        : runs.stream().map(Incarnation::member).toList();
+        : List.copyOf(described.values());
+  }
+
+  /** Whether any agent has been heard with its id since a time, whatever its key. */
+  boolean isClaimedSince(long sinceUs) {
+    return heardAtUs >= sinceUs || others.heardSince(sinceUs).findAny().isPresent();
   }
 
   /** Whether it has been heard since a time, and then only as the roster describes it. */

@@ -168,7 +168,7 @@ final class SourceTable {
   /** Returns the twins, heard since a time, whose source's entry does not describe them all. */
   List<Member> unlikeTwins(Timetable timetable, long sinceUs, long nowUs) {
     return roster.stream()
-        .filter(source -> source.heardAtUs() >= sinceUs)
+        .filter(source -> source.isClaimedSince(sinceUs))
         .flatMap(source -> source.unlikeTwins(timetable, nowUs).stream())
         .toList();
   }

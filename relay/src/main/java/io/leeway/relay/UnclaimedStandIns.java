@@ -51,7 +51,7 @@ final class UnclaimedStandIns {
       } else if (source.position() >= 0
           && !standIns.isEmpty()
           && !source.isUndisputedSince(lookedAtUs)) {
-        standIns.remove(StandIns.idOf(source.id(), zone, StandIns.Cause.DUPLICATE));
+        StandIns.idsOfTwins(source.id(), zone).forEach(standIns::remove);
       }
     }
     return standIns;

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceTableTest {
   private final SourceTable sourceTable = new SourceTable();
@@ -53,6 +55,40 @@ class SourceTableTest {
 
     assertThat(sourceTable.rosterRequests(roster, 0, 20).split()).isEmpty();
     assertThat(List.of(0L, 7L, 8L)).filteredOn(state::admits).containsExactly(0L, 7L);
+  }
+
+  @Test
+  void anAgentWithAnotherKeyIsATwinThatNeedsAStandInIfItsLabelsDiffer() {
+    Timetable timetable = Timetable.DEFAULT;
+    Hello alike = new Hello("s", 1, 0, false, new TreeMap<>(), List.of());
+    Hello unlike = new Hello("s", 2, 0, false, new TreeMap<>(Map.of("pool", "b")), List.of());
+    long fingerprint = Incarnation.of(alike, List.of(), 7).fingerprint();
+    sourceTable.assign(
+        List.of(new Enrolled("s", fingerprint, Limits.NONE, List.of(), List.of(), 7)), 0);
+    SourceState state = requireNonNull(sourceTable.find("s"));
+
+    state.onOtherKey(alike, 10, timetable);
+    assertThat(sourceTable.unlikeTwins(timetable, 10, 10)).isEmpty();
+
+    state.onOtherKey(unlike, 20, timetable);
+    assertThat(sourceTable.unlikeTwins(timetable, 20, 20))
+        .anyMatch(twin -> twin.labels().equals(unlike.labels()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "c"})
+  void aRelaysOwnEarlierApplicationDoesNotOvertakeTheNewestLabels(String newest) {
+    List<Incarnation> runs = List.of(run(1, "a"), run(2, "b"), run(3, newest));
+    sourceTable.assign(List.of(new Enrolled("s", runs.get(0).fingerprint(), Limits.NONE)), 0);
+    SourceState state = requireNonNull(sourceTable.find("s"));
+    runs.forEach(run -> state.replaceIncarnation(run, 0, Timetable.DEFAULT));
+
+    List<Enrolled> roster = List.of(new Enrolled("s", runs.get(1).fingerprint(), Limits.NONE));
+    sourceTable.onOwnerChanged(10);
+    sourceTable.assign(roster, 10);
+
+    assertThat(sourceTable.unansweredRelabellings(roster, 0)).containsExactly(state);
+    assertThat(state.incarnation()).isEqualTo(runs.get(2));
   }
 
   @Test
@@ -96,5 +132,10 @@ class SourceTableTest {
     sourceTable.admit("newcomer", 0);
     assertThat(state.agreesWith(roster)).isFalse();
     assertThat(sourceTable.isSettled()).isFalse();
+  }
+
+  private static Incarnation run(long number, String pool) {
+    Hello hello = new Hello("s", number, 0, false, new TreeMap<>(Map.of("pool", pool)), List.of());
+    return Incarnation.of(hello, List.of(), 0);
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Agents that ask to be enrolled, relabelled or retired. Repeated until the roster shows it.
@@ -58,6 +59,19 @@ public record RosterRequests(
   public RosterRequests withoutLeaving(Predicate<String> stays) {
     List<String> others = leaving.stream().filter(stays.negate()).toList();
     return new RosterRequests(joining, others, heardByUs, doubtUs, twins, pins, refused);
+  }
+
+  /** Returns the same requests with some of the applicants among the twins instead. */
+  public RosterRequests withTwins(Predicate<Member> isTwin) {
+    Stream<Member> moved = Stream.concat(joining.stream(), refused.stream()).filter(isTwin);
+    return new RosterRequests(
+        joining.stream().filter(isTwin.negate()).toList(),
+        leaving,
+        heardByUs,
+        doubtUs,
+        Stream.concat(twins.stream(), moved).toList(),
+        pins,
+        refused.stream().filter(isTwin.negate()).toList());
   }
 
   /** Returns the earliest that an applicant can have last been heard, or the end of time. */

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -289,8 +290,24 @@ public final class Fleet {
           .forEach(live -> needless.add(StandIns.idOf(live.id(), zone, Cause.NEW_LABELS)));
     }
     List<Member> members =
-        saved.stream().filter(one -> !needless.contains(one.id())).map(this::restored).toList();
+        Stream.concat(
+                saved.stream().filter(one -> !needless.contains(one.id())).map(this::restored),
+                saved.stream().flatMap(one -> standInForDisplaced(one, zone)))
+            .toList();
     return enrol(new Enrol(zone, members), effect);
+  }
+
+  /**
+   * The server whose entry a backup's replaces may be the real one. So it becomes a twin, and has a
+   * stand-in if the backup describes it otherwise.
+   */
+  private Stream<Member> standInForDisplaced(Member saved, String zone) {
+    Zone home = rosters.zoneOf(saved.id());
+    return Stream.ofNullable(rosters.member(saved.id()))
+        .filter(live -> home != null && home.name().equals(zone) && live.salt() != saved.salt())
+        .filter(
+            live -> !live.labels().equals(saved.labels()) || !live.limits().equals(saved.limits()))
+        .map(live -> StandIns.of(live, zone, Cause.DUPLICATE));
   }
 
   /**

@@ -75,6 +75,19 @@ class FleetTest {
   }
 
   @Test
+  void aServerWhoseKeyARestoreShutsOutIsMissedUnderItsOwnLabels() {
+    apply(new Command.Announce("c1", "c:1", "c:2"));
+    Member old = agent("z0-0", "former", "load");
+    Member saved = new Member(old.id(), old.labels(), old.limits(), old.metrics(), 7);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      apply(new FleetChange.RestoreSources("z0", List.of(saved)));
+      assertThat(catalog.rosters().member("z0-0")).isEqualTo(saved);
+      assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
+    }
+  }
+
+  @Test
   void onlyTheWindowsThatAClockHasCutShortArePutBack() {
     apply(new Command.Announce("c1", "c:1", "c:2"));
     apply(start("cut short", ADMIN, "z0-0"));

@@ -4,6 +4,8 @@ import io.leeway.protocol.datagram.Names;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,16 +39,20 @@ public final class StandIns {
   /** The most stand-ins in one zone's annex. */
   public static final int MAX_IN_ANNEX = 1_000;
 
+  /** The most stand-ins for one source's twins in its own zone, so that no one key can fill that. */
+  public static final int MAX_TWINS = 8;
+
   private static final List<Cause> CAUSES = List.of(Cause.values());
 
   private StandIns() {}
 
   public static Member of(Member applicant, String zone, Cause cause) {
-    return new Member(
-        idOf(applicant.id(), zone, cause),
-        applicant.labels(),
-        applicant.limits(),
-        applicant.metrics());
+    return named(idOf(applicant.id(), zone, cause), applicant);
+  }
+
+  /** Returns a stand-in with one of the ids that those of the applicant can have. */
+  public static Member named(String id, Member applicant) {
+    return new Member(id, applicant.labels(), applicant.limits(), applicant.metrics());
   }
 
   /** Names the zone, without relays, that holds the stand-ins for which a zone has no room. */
@@ -61,7 +67,18 @@ public final class StandIns {
 
   /** Returns the ids that a server's stand-ins can have. */
   public static List<String> idsOf(String source, String zone) {
-    return CAUSES.stream().map(cause -> idOf(source, zone, cause)).toList();
+    Stream<String> ofOtherCauses =
+        CAUSES.stream()
+            .filter(cause -> cause != Cause.DUPLICATE)
+            .map(cause -> idOf(source, zone, cause));
+    return Stream.concat(idsOfTwins(source, zone).stream(), ofOtherCauses).toList();
+  }
+
+  /** Returns the ids that the stand-ins of a source's twins can have. All but one are numbered. */
+  public static List<String> idsOfTwins(String source, String zone) {
+    return IntStream.rangeClosed(1, MAX_TWINS)
+        .mapToObj(number -> idOf(source, number == 1 ? zone : zone + "~" + number, Cause.DUPLICATE))
+        .toList();
   }
 
   public static boolean isStandIn(String id) {

@@ -80,6 +80,11 @@ public final class OwnedZone {
   private Timetable timetable = Timetable.DEFAULT;
   private boolean recordsSalts;
 
+  /** The id of the relay that was last made active. No other has been active since the time. */
+  private String servingRelay = "";
+
+  private long servingSinceUs;
+
   private long sessionBeganAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 
@@ -147,6 +152,22 @@ public final class OwnedZone {
       overheard.add(requests, zone, timetable, nowUs);
     }
     return requests.withoutLeaving(id -> StandIns.isStandIn(id) && mayStandbyHear(id, nowUs));
+  }
+
+  /**
+   * Turns into twins the relabellings that a relay heard before its present turn. Another relay may
+   * since have heard the server as the roster has it, which leaves no trace. So the server is
+   * missing under both descriptions until it is heard again.
+   */
+  RosterRequests doubtRelabellings(RosterRequests requests, Zone zone, TimeFix now) {
+    long sinceUs = now.at(servingSinceUs).earliestUs();
+    return requests.withTwins(
+        applicant -> {
+          int position = zone.positionOf(applicant.id());
+          return position >= 0
+              && requests.heardByUs().getOrDefault(applicant.id(), Long.MAX_VALUE) < sinceUs
+              && zone.members().get(position).fingerprint() != applicant.fingerprint();
+        });
   }
 
   boolean mayStandbyHear(String source, long nowUs) {
@@ -284,6 +305,10 @@ public final class OwnedZone {
     }
     if (active == null) {
       return false;
+    }
+    if (!active.hello().relay().equals(servingRelay)) {
+      servingRelay = active.hello().relay();
+      servingSinceUs = nowUs;
     }
     boolean begins =
         relaySession == null

@@ -35,6 +35,7 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.Versions;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -314,8 +315,13 @@ public final class RelayManager {
       OwnedZone ownedZone, RelayConnection connection, RosterRequests applications, TimeFix now) {
     String zone = connection.hello().zone();
     Catalog catalog = replica.catalog();
+    Zone roster = catalog.rosters().latest().zones().get(ownedZone.number());
+    RosterRequests toRecord =
+        catalog.version() >= Versions.V6
+            ? ownedZone.doubtRelabellings(applications, roster, now)
+            : applications;
     Applications news =
-        pendingApplications.add(rosterUpdater.newsIn(zone, applications, now), now.monotonicUs());
+        pendingApplications.add(rosterUpdater.newsIn(zone, toRecord, now), now.monotonicUs());
     if (!news.all().isEmpty()) {
       peers.broadcast(news);
     }
@@ -329,7 +335,7 @@ public final class RelayManager {
       ownedZone.overdue().add(standing, zone, catalog, now.monotonicUs());
     }
     if (health.isHealthy() && catalog.placement().owns(self, ownedZone.number())) {
-      rosterUpdater.onApplications(zone, applications, now);
+      rosterUpdater.onApplications(zone, toRecord, now);
     }
   }
 

@@ -24,6 +24,7 @@ import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -177,29 +178,56 @@ public final class RosterUpdater {
                 zone,
                 applications,
                 now),
-            lackingAmong(
-                unrecordedTwins(applications.twins(), zone),
-                member -> standInFor(member, zone, Cause.DUPLICATE),
-                zone,
-                applications,
-                now))
+            unrecordedTwins(zone, applications, now))
         .flatMap(Function.identity());
   }
 
-  /** Returns for each source a twin that its entry does not describe, unless one has a stand-in. */
-  private Stream<Member> unrecordedTwins(List<Member> twins, String zone) {
-    return twins.stream()
+  /** Returns the stand-ins that the roster lacks for twins that its entries do not describe. */
+  private Stream<Application> unrecordedTwins(
+      String zone, RosterRequests applications, TimeFix now) {
+    return applications.twins().stream()
+        .filter(twin -> replica.catalog().version() >= Versions.V6)
         .filter(twin -> isIn(twin.id(), zone))
-        .filter(
-            twin -> twin.fingerprint() != requireNonNull(rosters().member(twin.id())).fingerprint())
+        .filter(twin -> !isOnRosterAsDescribed(twin))
         .map(this::withSeriesThatCount)
+        .filter(twin -> stands(twin, zone, applications, now))
         .collect(Collectors.groupingBy(Member::id, TreeMap::new, Collectors.toList()))
         .values()
         .stream()
-        .filter(
+        .flatMap(
             unlike ->
-                unlike.stream().allMatch(twin -> standInFor(twin, zone, Cause.DUPLICATE) != null))
-        .map(unlike -> unlike.get(0));
+                standInsFor(unlike, zone).stream()
+                    .filter(one -> replica.catalog().fleet().afterEnrolment(one, zone) != null)
+                    .map(one -> new Application(one, dateOf(unlike.get(0), applications, now))));
+  }
+
+  /**
+   * Gives the twins of one source a stand-in each, while there are ids for them. Each keeps the one
+   * that describes it. A stand-in that describes none of them is replaced last, since its twin may
+   * only be silent.
+   */
+  private List<Member> standInsFor(List<Member> twins, String zone) {
+    List<String> ids = new ArrayList<>(StandIns.idsOfTwins(twins.get(0).id(), zone));
+    ids.sort(Comparator.comparing(id -> rosters().zoneOf(id) != null));
+    List<Member> standIns = new ArrayList<>();
+    List<Member> unplaced = new ArrayList<>();
+    for (Member twin : twins) {
+      ids.stream()
+          .map(id -> StandIns.named(id, twin))
+          .filter(this::isOnRosterAsDescribed)
+          .findFirst()
+          .ifPresentOrElse(standIns::add, () -> unplaced.add(twin));
+    }
+    standIns.forEach(standIn -> ids.remove(standIn.id()));
+    for (int next = 0; next < Math.min(unplaced.size(), ids.size()); next++) {
+      standIns.add(StandIns.named(ids.get(next), unplaced.get(next)));
+    }
+    return standIns;
+  }
+
+  private boolean isOnRosterAsDescribed(Member member) {
+    Member entry = rosters().member(member.id());
+    return entry != null && entry.fingerprint() == member.fingerprint();
   }
 
   private Cause causeOfRefusing(String id, String zone) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.roster.StandIns;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -13,6 +14,7 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +60,6 @@ class RelabellingTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1011: a restart that changes nothing leaves no trace in the roster")
   void aRelayThatReturnsAppliesForNoLabelsThatWereChangedBack() {
     Runnable mend = cut(active, other -> other instanceof CoordinatorHost);
     scene.run(5 * BEAT_US);
@@ -77,6 +78,12 @@ class RelabellingTest {
     scene.run(10 * BEAT_US);
 
     assertThat(last("r1").members()).isOne();
+    assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2");
+
+    scene.startRun(ID, "a", 1);
+    scene.run(10 * BEAT_US);
+    assertBoundedOverOne("r1");
+    assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
   }
 
   @Test
@@ -142,14 +149,39 @@ class RelabellingTest {
     assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2");
   }
 
-  @Test
-  @ExpectedToFail("Bug 1012: a source has only one stand-in in its zone")
-  void threeTwinsAreMissingUnderAllTheirLabels() {
-    scene.startRun(ID, "a", 2);
-    scene.startRun(ID, "a", 3);
-    scene.run(5 * BEAT_US);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1 + StandIns.MAX_TWINS})
+  void manyTwinsAreMissingUnderAllTheirLabelsUntilOneIsLeft(int twins) {
+    List<SourceHost> others = startTwins(twins);
 
-    assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2", "r3");
+    assertMissingFrom(scene.run(10 * BEAT_US), queriesOfRuns(twins));
+
+    others.forEach(Host::kill);
+    scene.run(8 * BEAT_US);
+    assertBoundedOverOne("r1");
+    assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1012: a source has only eight stand-ins in its zone")
+  void tenTwinsAreMissingUnderAllTheirLabels() {
+    startTwins(10);
+
+    assertMissingFrom(scene.run(10 * BEAT_US), queriesOfRuns(10));
+  }
+
+  /** Starts more runs beside the first, each with a query, and returns them. */
+  private List<SourceHost> startTwins(int total) {
+    IntStream.rangeClosed(4, total)
+        .forEach(run -> scene.put("r" + run, "sum(load{run=\"r" + run + "\"}) within 1"));
+    List<SourceHost> others =
+        IntStream.rangeClosed(2, total).mapToObj(run -> scene.startRun(ID, "a", run)).toList();
+    scene.run(5 * BEAT_US);
+    return others;
+  }
+
+  private static String[] queriesOfRuns(int runs) {
+    return IntStream.rangeClosed(1, runs).mapToObj(run -> "r" + run).toArray(String[]::new);
   }
 
   /** Cuts a relay off from the hosts that pass the test. */
