@@ -39,7 +39,9 @@ public final class StandIns {
   /** The most stand-ins in one zone's annex. */
   public static final int MAX_IN_ANNEX = 1_000;
 
-  /** The most stand-ins for one source's twins in its own zone, so that no one key can fill that. */
+  /**
+   * The most stand-ins for one source's twins in its own zone, so that no one key can fill that.
+   */
   public static final int MAX_TWINS = 8;
 
   private static final List<Cause> CAUSES = List.of(Cause.values());
