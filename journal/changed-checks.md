@@ -30,6 +30,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | The tests of series that an agent of version 5 has not told of (0c1de71c). | **Looser, and the old checks were right.** Their fix was undone, since it caused the worse [bug 1021](bug-1021-upgrade-reads-gauges-as-series.md). One of them is now an expected failure of bug 900. Two are gone, of a new agent of version 5 and of one that has just been upgraded, and `FleetTest` asserts what the bug does. |
 | `OwnRanges` allows an open end for a server that has not been heard under a range, and for one of the inventory that is about to count (fa747aba). | The old check demanded the wrong answers of bugs 1065 and 1066. The new one was **looser than it needed to be.** It took a refused or repeated declaration for a narrowing, covered servers that were only expected or had enrolled anew, and would have passed a mark that was never cleared. It now goes by the roster, and `Recovery` demands that every running server's marks are cleared. It still takes the moment of clearing from the catalog, and allows a server that is about to count any width. |
 | The tests of connections that their peers have closed (874947d5). | **Looser, and the old checks were right.** Their fix was undone, since it counted sockets twice, and its test of a slow listing went with it. The other is now the expected failure of bug 1045. It lists no sockets of IPv6 any more. |
+| A coordinator crashes once it may tell of a firing, and not at once (4ff3eede). | The old test told of a firing that the coordinator now holds back. The new ones have more histories, and demand the page and the recovery too. They are **looser** in that the write always arrives first, while a firing is still told without it at the beat's deadline. That history is an expected failure of bug 402 in `FiringBeforeCrashTest`. |
 
 ## Those that are as strict, or stricter
 
