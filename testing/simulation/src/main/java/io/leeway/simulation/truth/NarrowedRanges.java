@@ -37,7 +37,11 @@ public final class NarrowedRanges {
 
   void onApplied(Command command, Roster latest, long nowUs) {
     if (command instanceof FleetChange.MarkOutliers marks) {
-      marks.changes().forEach(change -> onChange(change, latest, nowUs));
+      // The catalog records nothing of a retired source, which may still count for a beat.
+      Set<String> enrolled = enrolledIn(latest);
+      marks.changes().stream()
+          .filter(change -> enrolled.contains(change.source()))
+          .forEach(change -> onChange(change, latest, nowUs));
     }
     if (latest != previous) {
       latest.declaredMetrics().forEach(this::compareWithPrevious);
