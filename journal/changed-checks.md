@@ -31,6 +31,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | `OwnRanges` allows an open end for a server that has not been heard under a range, and for one of the inventory that is about to count (fa747aba). | The old check demanded the wrong answers of bugs 1065 and 1066. The new one was **looser than it needed to be.** It took a refused or repeated declaration for a narrowing, covered servers that were only expected or had enrolled anew, and would have passed a mark that was never cleared. It now goes by the roster, and `Recovery` demands that every running server's marks are cleared. It still takes the moment of clearing from the catalog, and allows a server that is about to count any width. |
 | The tests of connections that their peers have closed (874947d5). | **Looser, and the old checks were right.** Their fix was undone, since it counted sockets twice, and its test of a slow listing went with it. The other is now the expected failure of bug 1045. It lists no sockets of IPv6 any more. |
 | A coordinator crashes once it may tell of a firing, and not at once (4ff3eede). | The old test told of a firing that the coordinator now holds back. The new ones have more histories, and demand the page and the recovery too. They are **looser** in that the write always arrives first, while a firing is still told without it at the beat's deadline. That history is an expected failure of bug 402 in `FiringBeforeCrashTest`. |
+| The audit takes 15 ms off an agent's doubt, and keeps values still for 15 ms longer before a beat (e005fab7). | The measure is as strict: the old one took the time that every reading now covers for doubt, the limit is still 12 ms, and the forgery is as large. The workload is **looser, and the old one was right** until the fix of bug 210. Recovery is no longer demanded of a value that changes 25 to 40 ms before a beat. That is the cost of the fix, and no more than it needs. |
 
 ## Those that are as strict, or stricter
 
@@ -64,6 +65,7 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | A refusal that is uncertain is no conflict (f1f838c4). | It asserted bug 1033. It now demands the code and the message too. |
 | A new range is assumed of a dead server's series only once it has been heard again (61078fe1). | It asserted bug 1065. Its assertions are kept for afterwards, and the open end is demanded before. |
 | `FutileProbesTest` and `SmallLagTest` share code with new cases, and several helpers follow new signatures. | No assertion or timing changed, and marks of expected failures were removed. The fuzzer of datagrams gives a new expression only the token 0. |
+| Twins with three sets of labels (bfd321df). | It was an expected failure. It now passes with the same assertion and a recovery, and one with ten twins holds what is left. |
 
 ## Those that await a review
 
