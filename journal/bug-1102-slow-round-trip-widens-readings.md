@@ -15,3 +15,6 @@ Found by the audit, seed 9205. The fix of [210](bug-210-slewed-and-paused-clocks
 **Test.** `SmallLagTest.aSlightlySlowPathDoesNotWidenWhatAReadingCovers`.
 
 **Cost.** After a slow round trip, a report that is over 5 ms slower still is dated again, where 15 ms were allowed. One that is within 15 ms of the usual delay counts as before.
+
+**The audit has not confirmed it.** The seed ran once with the fix, while a build shared its cores and the machine's load was over 100. `doubt_recovers` still **failed**, for 41 agents, and the other 73 checks passed.
+Slowness beyond 10 ms is still covered, and a stalled fleet's phase looks like doubt too. The seed needs a run on four idle cores.
