@@ -16,7 +16,7 @@ In seed 9204 it did not run for 0.35 s before the expiry either, while fresh ans
 
 **The audit made that wait.** Linux's autogroup shares processors among sessions first. Each node has a session of its own, while some twenty actors shared one, so the client had a twentieth of a node's claim.
 The storm of seed 9205 was run again on three cores, with two such clients, both with the fix. The one in the actors' session withdrew 303 of 36,527 answers over 0.1 s late, by up to 441 ms. The one in a session of its own had none of 37,159, and its worst was 75 ms.
-They took the same processor time, and their main threads waited 30 s and 12 s for it. So the audit's client now has its own session. The check, its allowance and the workload are unchanged.
+They took the same processor time, and their main threads waited 30 s and 12 s for it. The audit's client was given its own session for a while. A review found that this eased a check that was right, so it was undone, and the audit still shows this bug.
 
 ## Why the rest cannot be mended
 

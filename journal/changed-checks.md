@@ -24,8 +24,8 @@ A test, invariant or judge may be replaced only if it was wrong, and only by one
 | `OwnRanges` accepts an open end if a server's last reading was above a later limit (e7c45374). | The old check was wrong ([bug 1010](bug-1010-judge-forgets-the-last-reading.md)). **Looser** by just that case: an earlier reading excuses nothing, and `LoweredRangeTest` has both outcomes. |
 | `ClockDoubts` excuses the width of a ratio, and of a jump up to 15 ms before an instant (4f9ac552). | For ratios the old check was wrong, and the new one excuses only what true readings force, between beats. The 15 ms are **looser, and the old check was right** until then. They are the cost of the fix of bug 210, and no more than it needs. |
 | The audit allows a first rate to be off by one burst (3ab4ab75, 4da58cea). | The old check was wrong, as [the exact count of datagrams](audit-first-rate.md) shows. **Looser** for 2.8 s after one reload: up to 40% where it was 11%, while the fault that it looks for is 42% or more. It cannot be tighter, since the record does not have the rate's span. The second form is stricter than the first for 0.6 s and looser afterwards, since a new agent's sample may be an interval old. |
-| The audit's Python client has a session of its own (df892cd6). | **Looser.** The allowance is the same, but the client was given more processor time after the check had failed, so the audit no longer shows a starved client. The old check was right by the promise, though no client can meet it ([bug 976](bug-976-late-withdrawals.md)). Only that bug's expected failure now holds the promise, and a pass does not show that the bug is mended. |
-| The audit lets a server count that started up to a relay's round trip after the instant (cc43fc1a). | Unchanged in one region. Over long links it is **looser, and the old check was right:** 82 or 302 ms where it was 2. It is a cost of the fix of bug 212, which dates an application by its relay's clock. The interval must still hold the value without that server. |
+| The audit's Python client has a session of its own (df892cd6). | **Looser.** The allowance is the same, but the client was given more processor time after the check had failed, so the audit no longer shows a starved client. The old check was right by the promise, though no client can meet it ([bug 976](bug-976-late-withdrawals.md)). Only that bug's expected failure now holds the promise, and a pass does not show that the bug is mended. **It is undone.** |
+| The audit lets a server count that started up to a relay's round trip after the instant (cc43fc1a). | Unchanged in one region. Over long links it is **looser, and the old check was right:** 82 or 302 ms where it was 2. It is a cost of the fix of bug 212, which dates an application by its relay's clock. The interval must still hold the value without that server. **It is undone,** so the audit may show such a server over long links (bug 811). |
 | A query into which a server is relabelled is unavailable (e82069bf). | It was **looser** on availability, and so let bug 1120 through. **It is undone** (f14dcc96), and the earlier test is back. That one asserts a part of bug 811, which is open again and has an expected failure. That test now accepts any answer that is not bounded and has the server under one label only, which is what the promise asks. |
 | The tests of series that an agent of version 5 has not told of (0c1de71c). | **Looser, and the old checks were right.** Their fix was undone, since it caused the worse [bug 1021](bug-1021-upgrade-reads-gauges-as-series.md). One of them is now an expected failure of bug 900. Two are gone, of a new agent of version 5 and of one that has just been upgraded, and `FleetTest` asserts what the bug does. |
 | `OwnRanges` allows an open end for a server that has not been heard under a range, and for one of the inventory that is about to count (fa747aba). | The old check demanded the wrong answers of bugs 1065 and 1066. The new one was **looser than it needed to be.** It took a refused or repeated declaration for a narrowing, covered servers that were only expected or had enrolled anew, and would have passed a mark that was never cleared. It now goes by the roster, and `Recovery` demands that every running server's marks are cleared. It still takes the moment of clearing from the catalog, and allows a server that is about to count any width. |
@@ -75,3 +75,7 @@ The reviewer of the changes above wrote these, so another must read them.
 - `Recovery` waits for the first declarations ([bug 1093](bug-1093-declarations-outlast-the-faults.md)), and is looser for a trial in which they outlast the faults.
 - `NarrowedRanges` excuses less, and `Recovery` demands more, as said of fa747aba.
 - `NarrowedRanges` no longer takes a mark for cleared after its server was retired, since the catalog ignores that write. It is looser for that server's last beat. Found by the simulation, seed 3302005 with `--hardship CHANGING_RANGES,DELETED_METRICS,EMPTIED_ZONES`.
+
+A second reader checked the four changes that the reviewer made. 055acac3 allows an open end only for an applicant that was really heard above its limit, as is promised.
+f6a91a26 starts the ten beats of a recovery no sooner than the operator's last declaration begins, since the old check waited for writes that had yet to be made. A write that stalls still fails it.
+caa08f68 follows the catalog, which ignores a retired source's marks. 5fc8d257 is stricter than what it replaced.

@@ -131,9 +131,6 @@ def watch_roaming(actor, over):
 
 def use_library(actor, over):
     """Watches and reads through one object of the Python client."""
-    # Linux shares processors among sessions first. Every node has its own, and the other actors
-    # share one, in which this client would wait for all of them before it could withdraw an answer.
-    os.setsid()
     library = actor.library()
 
     def watch():

@@ -14,9 +14,8 @@ from functools import cache
 # The furthest ahead that a change of the roster is put: a second, and then the next beat.
 ROSTER_NOTICE_US = 2_800_000
 BEAT_US = 1_800_000
-# An application is dated by the earliest that the time can be: within a clock error of 1 ms,
-# and the round trip from which its relay has the time.
-DATING_ERROR_US = {"near": 2_000, "far": 82_000, "lossy": 302_000}
+# An application is dated by the earliest that the time can be, with a clock error of 1 ms.
+DATING_ERROR_US = 2_000
 LEASE_US = 2_000_000
 TWIN = "+twin"
 # docs/guarantees.md: a relay's clock can lag unseen by its round trip to a far coordinator.
@@ -71,7 +70,6 @@ class Truth:
         self.metrics, self._limits = begin["metrics"], begin["limits"]
         self.windows = [Window(note) for note in notes["maintenance"]]
         self.leases = Leases(notes["settings"])
-        self._dating_error_us = DATING_ERROR_US[begin["links"]]
         self.unseen_lag_us = UNSEEN_LAG_US[begin["links"]]
         self._slow_relays = notes["slow relays"]
         self.twins = {}
@@ -120,12 +118,12 @@ class Truth:
     def may_be_pending(self, id, at_us):
         """Whether it can have applied by an instant, and not have counted yet."""
         started_us, counted_us = self._joined.get(id, [math.inf] * 2)
-        return started_us <= at_us + self._dating_error_us and at_us < counted_us
+        return started_us <= at_us + DATING_ERROR_US and at_us < counted_us
 
     def later_applicants(self, where, at_us):
-        """Those that started so soon after an instant that a relay's clock cannot tell."""
+        """Those that started so soon after an instant that a coordinator's clock cannot tell."""
         matching = self._matching(tuple(map(tuple, where)))
-        by_us = at_us + self._dating_error_us
+        by_us = at_us + DATING_ERROR_US
         return [id for id, us in self._starts if at_us < us <= by_us and id in matching]
 
     def possible_members(self, where, at_us):
