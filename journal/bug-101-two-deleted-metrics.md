@@ -1,5 +1,7 @@
 # Bug 101: deleting any two metrics stopped every answer
 
+Found by the reviews of intervals and of the simulation that examined bbc28c73.
+
 **How it showed.** After a second `leeway metric rm`, every answer was `unavailable` with the reason `zone_silent`, and restarts did not help.
 Relays logged "a metric is assigned twice".
 

@@ -1,5 +1,7 @@
 # Bug 102: one retirement stopped every coordinator, at every start
 
+Found by the review of the catalog that examined bbc28c73.
+
 **How it showed.** A source that the inventory lists was retired, and its labels and the inventory's had more than 24 names together. Every
 coordinator exited with "a source can have at most 24 labels", and again whenever it replayed the log.
 

@@ -1,5 +1,7 @@
 # Bug 103: a leader passed on a gap in its own log
 
+Found by the review of the catalog that examined bbc28c73.
+
 ## How it showed
 
 A member was paused and caught up by a snapshot. Later it led, and a member that was further behind returned. That one logged that it was

@@ -1,5 +1,7 @@
 # Bug 104: a hole in one member's log stopped every coordinator
 
+Found by the review of the catalog that examined bbc28c73.
+
 ## How it showed
 
 One block was zeroed in an earlier log file of one member of three. The member started, and every coordinator gave up the catalog while its

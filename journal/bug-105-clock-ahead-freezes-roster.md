@@ -1,5 +1,7 @@
 # Bug 105: a clock that was briefly ahead froze the roster, and later stopped every answer
 
+Found by the reviews of the limits that the documents admitted and of the simulation that examined bbc28c73.
+
 **How it showed.** A coordinator started with its clock a day ahead, and made one change of the roster. With every clock put right, a new server was
 not counted while the sum stayed bounded, retirements had no effect, and a query that it had acknowledged was never answered. After a snapshot and a
 restart nothing was answered at all.

@@ -1,5 +1,7 @@
 # Bug 108: one member on another catalog's folder erased the good copies
 
+Found by the review of the catalog that examined bbc28c73.
+
 ## How it showed
 
 A host that had run a catalog of one member replaced member 3, with its folder. At the next election it led, and every query was gone from all three.

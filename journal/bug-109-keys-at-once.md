@@ -1,5 +1,7 @@
 # Bug 109: `leeway keys` commands that ran at once lost changes
 
+Found by the review of the catalog that examined bbc28c73.
+
 ## How it showed
 
 Under `xargs -P`, tokens were printed and not saved, and revoked tokens stayed valid. Every command exited with 0.

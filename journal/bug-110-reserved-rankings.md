@@ -1,5 +1,7 @@
 # Bug 110: alerts overwrote and deleted a query named `servers-of:ID`
 
+Found by the reviews of alerts and clients and of membership and operations that examined bbc28c73.
+
 **How it showed.** A user's query of that name was replaced when the alert `ID` fired, and deleted a minute after it ended. The coordinators' own rankings also kept a restore that had broken off from being run again.
 
 **Cause.** Users and alerts shared one space of ids, and a restore took the rankings for a user's queries.

@@ -1,5 +1,7 @@
 # Bug 111: a change of the roster that was committed late took effect in the past
 
+Found by the review of the promises on real processes that examined bbc28c73.
+
 **How it showed.** A coordinator's path to the catalog stalled for 3.3 s while it ended a maintenance window. The reply said that the server counted from a
 beat for which two other coordinators had already given bounded answers without it.
 

@@ -1,5 +1,7 @@
 # Bug 112: after `accept-loss` one coordinator darkened zones and spoilt answers
 
+Found by the review of membership and operations that examined bbc28c73.
+
 ## How it showed
 
 Two members of three were lost with some writes, and one of two coordinators was restarted. The other's zones were silent for good. Once the new history had given the

@@ -1,5 +1,7 @@
 # Bug 113: a backup could not be restored as it was
 
+Found by the reviews of the catalog and of membership and operations that examined bbc28c73.
+
 **How it showed.** Ten queries of the greatest length made every restore fail as too large. A retired server that the inventory lists came back with its agent's old labels as the inventory's.
 
 **Cause.** Commands were filled by count and not by size. The backup had one entry for both what the inventory says of a server and what the roster has kept of it.

@@ -1,5 +1,7 @@
 # Bug 114: the upgrade from 0.1.0 deleted a query
 
+Found by the review of the catalog that examined bbc28c73.
+
 **How it showed.** 1,200 servers had their own label `instance`, with two values. After the upgrade, the acknowledged `max(m) by (instance) > 90` was gone.
 
 **Cause.** The put was still in the log, and its replay was judged by today's rules. `instance` is now the id, so it made over 1,000 groups and was refused.

@@ -1,5 +1,7 @@
 # Bug 115: a member did not start after a torn write
 
+Found by the review of the catalog that examined bbc28c73.
+
 ## How it showed
 
 After a new log file was left as zeros, or the last record was torn, a member exited at every start. The only advice was to empty its folder, which with one

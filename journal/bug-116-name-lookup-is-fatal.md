@@ -1,5 +1,7 @@
 # Bug 116: a name that could not be looked up stopped a process for good
 
+Found by the review of membership and operations that examined bbc28c73.
+
 ## How it showed
 
 With DNS down at a boot, or with one lost member's name removed, members and coordinators exited with 2. The systemd units never restart a process that does.

@@ -1,5 +1,7 @@
 # Bug 117: `apply --prune` on an empty file deleted every query
 
+Found by the review of membership and operations that examined bbc28c73.
+
 **How it showed.** A template failed and left an empty file. The command deleted every query and alert, and exited with 0.
 
 **Cause.** Nothing told an empty file from a wish to have no queries.

@@ -1,5 +1,7 @@
 # Bug 118: `accept-loss` waived too much
 
+Found by the review of the limits that the documents admitted that examined bbc28c73.
+
 ## How it showed
 
 It was found by reading, and the tests showed both halves. A member that had been told to accept the loss of one member also went on when a second fell silent.

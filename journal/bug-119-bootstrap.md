@@ -1,5 +1,7 @@
 # Bug 119: the packaged catalog founded an empty one if its volume was missing
 
+Found by the review of the catalog that examined bbc28c73.
+
 ## How it showed
 
 It was found by reading. The package's config kept `bootstrap = true`. With the data's volume missing at a boot, the member founded an empty catalog, and the next backup replaced the good one.

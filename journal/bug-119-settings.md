@@ -1,5 +1,7 @@
 # Bug 119: two changes of different settings lost one
 
+Found by the review of the catalog that examined bbc28c73.
+
 **How it showed.** It was found by reading. Two operators each changed one setting at the same time, both were acknowledged, and only one change remained.
 
 **Cause.** `leeway settings` read all the settings and wrote them all back.

@@ -1,5 +1,7 @@
 # Bug 120: the log ended at 2^31 entries
 
+Found by the review of the limits that the documents admitted that examined bbc28c73.
+
 ## How it showed
 
 It was found by reading. At ten entries a second the log would end after 6.8 years, and one write token at 700 a second would end it in 35 days.

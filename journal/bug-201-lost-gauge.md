@@ -1,5 +1,7 @@
 # Bug 201: a server that lost a gauge dropped out of bounded answers
 
+Found by the review of the promises on real processes that examined bbc28c73.
+
 ## How it showed
 
 One of three servers restarted without `load`. `sum(load)` was widened, but `sum(load * 8)` was bounded without the server, and `load > 90` was clear.

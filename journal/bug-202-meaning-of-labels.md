@@ -1,5 +1,7 @@
 # Bug 202: other servers decided what a query's labels meant
 
+Found by the reviews of the limits that the documents admitted and of security that examined bbc28c73.
+
 ## How it showed
 
 Most servers had a label `code`. `sum(requests{site="a", code!="200"})` was bounded at 1,007 for a true 7, since the one server in site a lacked the label and its series had it.

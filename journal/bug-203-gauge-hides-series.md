@@ -1,5 +1,7 @@
 # Bug 203: one server's gauge hid everyone's series
 
+Found by the reviews of the limits that the documents admitted and of security that examined bbc28c73.
+
 ## How it showed
 
 Two servers had the series `connections`, and one in another site had a gauge of that name. `sum(connections{site="a"})` was bounded at 0 for a true 1,000.

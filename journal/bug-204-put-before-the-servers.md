@@ -1,5 +1,7 @@
 # Bug 204: a query that was put before its servers dropped its tests of labels
 
+Found by the review of the simulation that examined bbc28c73.
+
 ## How it showed
 
 `max(disk_used{mount!="/tmp"} * 100)` was put on a new cluster. It was later bounded at 99, the value of `/tmp`, for a true 10.

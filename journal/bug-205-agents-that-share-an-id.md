@@ -1,5 +1,7 @@
 # Bug 205: several agents with one id were counted once
 
+Found by the reviews of the limits that the documents admitted and of membership and operations that examined bbc28c73.
+
 **How it showed.** With five agents named `a0`, half of the answers were bounded and counted one of them. Clones of a running machine were never
 found. A server with the id of one in another zone was left out for good: the sum was bounded at 200, and was truly 1,100.
 

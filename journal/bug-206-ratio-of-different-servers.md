@@ -1,5 +1,7 @@
 # Bug 206: an average or a ratio divided over different servers
 
+Found by the reviews of the promises on real processes and of the simulation that examined bbc28c73.
+
 ## How it showed
 
 Every server was at 0.04, and one lost its count of requests. The ratio was 0.08 with `act_on: reported`, and an alert at 0.05 fired. An average of series did the same while its count warmed up.

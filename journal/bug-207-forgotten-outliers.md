@@ -1,5 +1,7 @@
 # Bug 207: a silent server that had been heard outside its range was assumed to be inside
 
+Found by the reviews of intervals, of the limits that the documents admitted, of the simulation and of membership and operations that examined bbc28c73.
+
 **How it showed.** A widened interval missed the true value, and an alert cleared, when such a server went silent and:
 
 1. its gauge was back inside, while a window or an offset still showed the spike; or its series was infinite;

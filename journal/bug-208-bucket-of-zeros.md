@@ -1,5 +1,7 @@
 # Bug 208: a quantile of an exponential histogram was bounded at 0
 
+Found by the review of intervals that examined bbc28c73.
+
 **How it showed.** With two zones and no fault, a median moved from a negative bucket to a positive one. For four beats it was bounded at exactly 0, and was truly 1.04.
 
 **Cause.** A zone leaves out the buckets above its window, and covers them with one cell that starts at the first one's lower edge. That hides every higher edge, but not

@@ -1,5 +1,7 @@
 # Bug 209: a Java watch kept an expired answer
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** While the name server was silent, a bounded answer stood for 18 s past its expiry. After a listener threw an `Error`, other answers stood for good.
 
 **Cause.** The JDK looks up a name on the thread that begins an exchange, which was the one that withdraws answers. The token's supplier ran there too, and all listeners shared a few threads. Only a `RuntimeException` was caught.

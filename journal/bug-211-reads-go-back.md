@@ -1,5 +1,7 @@
 # Bug 211: reads over HTTP went back in time
 
+Found by the reviews of alerts and clients and of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** A read at a coordinator that was 0.3 s behind gave an answer a beat older than the read before it. A restarted one gave the time at which the query was put.
 
 **Cause.** A read returned whatever its coordinator had, and could not say what its client had seen.

@@ -1,5 +1,7 @@
 # Bug 212: a server whose enrolment was pending or refused was left out of bounded answers
 
+Found by the review of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** A second server started with a value of 500, and the sum stayed bounded at 100 for a beat or two. One whose labels its zone's pins ruled out was left out for good.
 
 **Cause.** A query's members were only those on the roster that counts at the instant, and a change of the roster counts from a beat at least a second ahead.

@@ -1,5 +1,7 @@
 # Bug 213: a YAML inventory was read with other labels than it has
 
+Found by the review of membership and operations that examined bbc28c73.
+
 **How it showed.** `rack: 010` became `8`, and an alias became its anchor's name. An expected server was then left out of a bounded answer. A file that was cut off before its labels did the same.
 
 **Cause.** Jackson's YAML tree gives types to scalars and does not resolve aliases. The check for a broken inventory compared only ids.

@@ -1,5 +1,7 @@
 # Bug 214: automatic retirement counted time in which nobody was looking
 
+Found by the review of membership and operations that examined bbc28c73.
+
 **How it showed.** A server was cut off for a few seconds at each end of a long outage of the catalog, and reported in between. It was retired within 10 s of its
 last report, although `retire-after` was 10 minutes, and the sum was bounded without it.
 

@@ -1,5 +1,7 @@
 # Bug 215: an infinite gauge gave finite bounded answers
 
+Found by the review of the promises on real processes that examined bbc28c73.
+
 ## How it showed
 
 With one gauge at infinity, `max(log10(m))` was bounded at about 308.

@@ -1,5 +1,7 @@
 # Bug 216: a bounded ranking listed too few leaders
 
+Found by the review of intervals that examined bbc28c73.
+
 **How it showed.** When its watched keys vanished, `topk(3, ...) within 1% or 50` was bounded with one leader of 22 groups, for two beats.
 
 **Cause.** A key under a ceiling only possibly exists, so it cannot lead. The answer was labelled by its widths alone, and the absolute bound was wider than the ceilings, so nothing was probed.

@@ -1,5 +1,7 @@
 # Bug 217: a coordinator that slept and was stepped back served an expired answer
 
+Found by the review of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** In seed 3500602571 a coordinator slept for 3.728 s, and its wall clock was set back by 3.693 s. It served a bounded answer 2.4 s after it had expired.
 
 **Cause.** It saw a step of 35 ms, which it tolerates. But a step is only the difference between a sleep and a correction, and says nothing of their size.

@@ -1,5 +1,7 @@
 # Bug 218: a ranking's leaders kept closed intervals without the catalog
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** Under `catalog_unconfirmed` the answer had open ends, but each leader kept its interval and a certain rank.
 
 **The cause.** `Result.unconfirmed` passed the ranking on as it was.

@@ -1,5 +1,7 @@
 # Bug 219: the Prometheus query API showed groups that an answer had dropped
 
+Found by the review of links that examined bbc28c73.
+
 **How it showed.** `topk(1, ...)` had two leaders, and a group of a clear alert was firing and then unknown for five minutes.
 
 **Cause.** A track that had stopped was taken for a query that had gone quiet.

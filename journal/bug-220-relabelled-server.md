@@ -1,5 +1,7 @@
 # Bug 220: a relabelled server counted under its old labels
 
+Found by the review of membership and operations that examined bbc28c73.
+
 ## How it showed
 
 A server moved to site b, which its zone's pins refused. `sum(x{site="a"})` stayed bounded, and included it.

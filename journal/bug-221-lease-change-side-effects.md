@@ -1,5 +1,7 @@
 # Bug 221: a change of the lease ended a window early, listed healthy servers as silent, and emptied a beat
 
+Found by the reviews of membership and operations and of a failed audit over lossy links that examined bbc28c73.
+
 | how it showed | cause | fix | test in `SettingsChangeTest` |
 | --- | --- | --- | --- |
 | After a longer lease, a server counted again 48 s before its maintenance ended. | The end is proposed a beat ahead, and counted from the next beat if that came first. | From version 6 it counts from the stated end. | `aLongerLeaseEndsNoMaintenanceWindowEarly` |

@@ -1,5 +1,7 @@
 # Bug 222: `missing` could be too high, or name too few
 
+Found by the reviews of the limits that the documents admitted and of the promises on real processes that examined bbc28c73.
+
 **How it showed.** A few widened answers named fewer members than they counted as missing. In a ratio, such members were counted once for each sum,
 so `act_on` could be withheld although the missing were within the tolerance.
 

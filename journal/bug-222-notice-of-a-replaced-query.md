@@ -1,5 +1,7 @@
 # Bug 222: a notice could be about a replaced query
 
+Found by the reviews of the limits that the documents admitted and of the promises on real processes that examined bbc28c73.
+
 **How it showed.** By reading: a notice had no revision. After an id was put again, a coordinator whose catalog lagged could tell a client that the alert was certainly firing, by its old condition.
 
 **The cause.** A notice does not wait for a confirmation of the queries, as an answer does, and nothing said which query it was about.

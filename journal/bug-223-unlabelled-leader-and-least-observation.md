@@ -1,5 +1,7 @@
 # Bug 223: a leader with no labels, and the least observation of differing histograms
 
+Found by the reviews of links and of intervals that examined bbc28c73.
+
 **How it showed.** The series that lack `customer` are one group of `topk(3, sum by (customer) (...))`. When it led, a scrape had no `leeway_query_lo` or `_hi` for it.
 Separately, `histogram_quantile(0, ...)` over zones with differing classic buckets had an interval where Prometheus gives NaN.
 

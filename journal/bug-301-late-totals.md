@@ -1,5 +1,7 @@
 # Bug 301: a total that appeared late counted as one step's rise
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** An OTLP callback found a disk that had read 1e9 bytes, and a true rate of 200 was bounded at 100 million for a window. A total sent as a
 StatsD gauge, and a Micrometer function whose first sample was discarded, did the same.
 

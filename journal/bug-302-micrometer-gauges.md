@@ -1,5 +1,7 @@
 # Bug 302: a Micrometer gauge that threw or hung was left out
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** A backlog of 5,000 could no longer be read. `max(backlog)` was bounded at 3, and its alert cleared. A gauge that hung from its first call
 left its server out of a bounded sum.
 

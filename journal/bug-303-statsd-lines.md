@@ -1,5 +1,7 @@
 # Bug 303: StatsD lines were dropped or misread
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** With `hits:1|c:1|c` among its lines, a rate of 50 was bounded at 10. In `calls,peer=10.0.0.1:8080:1|c` the port was counted as a value. Sets
 were reported as no series.
 

@@ -1,5 +1,7 @@
 # Bug 304: `[host]` counted one of two uplinks
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** A server sent 16.5 Mbit/s by a default route with two next hops, and `egress_mbps` was bounded at 9.5.
 
 **Cause.** `/proc/net/route` shows only the first next hop, and Java 17 cannot ask the kernel by netlink.

@@ -1,5 +1,7 @@
 # Bug 306: one wild value spoiled a total's rate for good
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** After one StatsD timing of the epoch in nanoseconds, the mean of timings of 1 ms was bounded at 0 or 0.0025 for as long as the series lived.
 
 **Cause.** The total was kept exactly, but was rounded to a double before its rise was taken.

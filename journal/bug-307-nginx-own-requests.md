@@ -1,5 +1,7 @@
 # Bug 307: `[nginx]` took clients' requests for its own
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** The status page was at `/` on a port of its own. 90% of responses were 502 for `/`, and `error_rate` was bounded at 0.
 
 **Cause.** Every logged request for the path of the status page was left out. So was every line that could not be read.

@@ -1,5 +1,7 @@
 # Bug 308: an input's own `up` series were dropped
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** A federation page had `up{job="db"} 0`, and a program pushed `up:0|g`. In both cases `up == 0` was clear.
 
 **Cause.** The name was kept for the series that the agent adds for each page.

@@ -1,5 +1,7 @@
 # Bug 309: dead or stale values stayed bounded
 
+Found by the reviews of the agent and of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** A process that had restarted was added to its successor for 12 s. A metric that its sender left out, or whose sender's clock went back, stood
 for as long. A sample that a page stamped an hour ago counted as current.
 

@@ -1,5 +1,7 @@
 # Bug 311: a slow exporter, a cut page, a page that was no page, many timers and an offset each gave a wrong value
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** A steady 1,000 a second was bounded at 930. An OpenMetrics page without its end gave 1 for 1,000. A page that said `OK` had no series, and
 was up. Among 15,000 timers a silent gauge was left out. An offset into an outage gave a sample from 5 s away.
 

@@ -1,5 +1,7 @@
 # Bug 312: a reload emptied every window
 
+Found by the reviews of the agent and of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** After a comment was added to the config, the server was missing for a whole window, and an alert with a tolerance was clear meanwhile.
 
 **Cause.** A reload replaced the whole daemon.

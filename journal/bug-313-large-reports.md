@@ -1,5 +1,7 @@
 # Bug 313: many grouped queries took a server out of every query
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** With 200 queries of 400 groups, an unrelated query of a gauge was bounded at 10% of beats.
 
 **Cause.** `ReadingsEncoder` encoded the whole report again for each expression that it dropped, on the thread that renews the lease.

@@ -1,5 +1,7 @@
 # Bug 314: inputs within the limits made the daemon run out of memory
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** An OTLP request of 2 KB with a million empty data points ended the daemon. So did StatsD names of 60 KB, and two honest pages of 19,600
 series with long labels.
 

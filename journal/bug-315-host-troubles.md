@@ -1,5 +1,7 @@
 # Bug 315: the library never recovered from a passing fault in its host
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** A heap that was full for 3 s ended the agent's threads, while it said that it was connected. A stack overflow inside `Gauge.set` left the
 gauge unknown for good. Labelled gauges that had been removed still filled their metric's limit.
 

@@ -1,5 +1,7 @@
 # Bug 316: `retire` reported a success that nobody had confirmed
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** A daemon that no relay had answered logged `Retired` after 0.1 s, and stayed on the roster.
 
 **Cause.** A source starts as not enrolled, which was taken for the confirmation.

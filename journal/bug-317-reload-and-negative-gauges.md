@@ -1,5 +1,7 @@
 # Bug 317: a reload could end the daemon, and negative DogStatsD gauges accumulated
 
+Found by the review of the agent that examined bbc28c73.
+
 **How it showed.** Both were found by reading. If an input had not stopped within two intervals, neither the new config nor the old could bind its port. A gauge
 that was sent `-3|g` twice was -6.
 

@@ -1,5 +1,7 @@
 # Bug 401: one exporter's label names stopped every page
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** An exporter served series with 720 label names that share one hash in Jackson's table of field names, and they fired an alert.
 From then on no coordinator sent any page, even after that server was retired. The same names broke Java watches, `leeway query list`, backup and restore.
 

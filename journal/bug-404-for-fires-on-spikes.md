@@ -1,5 +1,7 @@
 # Bug 404: `for` fired on single spikes
 
+Found by the reviews of alerts and clients and of the promises on real processes that examined bbc28c73.
+
 **How it showed.** A server was over the threshold at one beat in four, and was always heard. Bystanders took turns to lose a report, and `for 10s tolerate 1 missing` fired at the seventh spike.
 
 **The cause.** Every member that had reported was a witness, and any beat that lacked a witness was left out of the window, without limit. The window was also shifted in place,

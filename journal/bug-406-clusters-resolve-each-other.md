@@ -1,5 +1,7 @@
 # Bug 406: two clusters resolved each other's pages
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** One cluster had the labels `monitor=leeway`, and another `monitor=leeway,env=staging`. The first resolved the second's pages every 15 s.
 
 **The cause.** Alertmanager's filter matches any alert that has the labels, and a page with more labels was taken for one of the cluster's own from before a change.

@@ -1,5 +1,7 @@
 # Bug 407: an alert on each series with a `for` never fired in a wide incident
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** 400 noisy series stayed over `cpu > 90 for 20s` for two minutes, with nobody missing. The alert was unknown throughout, and nothing paged.
 
 **The cause.** An answer listed the 100 worst series, chosen afresh at each beat. A series that was off that list for one beat was unknown then, and its wait started again.

@@ -1,5 +1,7 @@
 # Bug 408: a coordinator without a catalog said that nothing was firing
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** A coordinator that could not load the catalog answered `/v1/alerts` and `/v1/unbounded` with empty lists, and sent no alert about itself.
 
 **The cause.** A copy of the catalog that has not been loaded looks like an empty one.

@@ -1,5 +1,7 @@
 # Bug 409: a page blamed servers by its former expression
 
+Found by the review of alerts and clients that examined bbc28c73.
+
 **How it showed.** An alert was put again with an expression that has no ranking. Its page went on naming servers that were no longer its members.
 
 **The cause.** The old ranking was used for as long as it existed, and kept for as long as the alert fired.

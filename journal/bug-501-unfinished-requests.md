@@ -1,5 +1,7 @@
 # Bug 501: unfinished requests with no token made a coordinator run out of memory
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** About 4,000 connections each sent a request line of 64 KB and 2,700 tiny headers, and never finished. A coordinator with a 2 GB heap ended with `OutOfMemoryError` in 27 s.
 
 **Cause.** The HTTP decoder kept half a megabyte for each, and `Connections` counted only bodies and replies. It also did not know whose a connection was, so whoever filled a limit cost the others their connections.

@@ -1,5 +1,7 @@
 # Bug 502: two datagrams under one server's key halted a relay
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** A server answered a challenge with a packet numbered -5. The relay, or the coordinator that had it built in, exited with status 70.
 
 **Cause.** A session's first packet was not checked against the replay window, which threw on a negative number. The ports caught only `MalformedMessageException`, so any other exception from a decoder halted the process.

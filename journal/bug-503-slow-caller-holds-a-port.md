@@ -1,5 +1,7 @@
 # Bug 503: one connection kept catalog members from rejoining
 
+Found by the reviews of security and of the catalog that examined bbc28c73.
+
 ## How it showed
 
 A stranger sent one byte a second to a member's status port. No other member could rejoin after a restart, and two restarts in turn ended the quorum.

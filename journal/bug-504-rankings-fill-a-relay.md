@@ -1,5 +1,7 @@
 # Bug 504: a dozen rankings made a relay run out of memory
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** With 200 servers of 500 series each, twelve queries `topk(3, ...)` ended a relay that had the packaged 256 MB, and again after each restart.
 
 **Cause.** A ranking's `Combiner` kept a new key for every series of every server, even for three leaders. The only limit was for each server, and none was for the zone.

@@ -1,5 +1,7 @@
 # Bug 505: admitted queries of one gauge made a relay run out of memory
 
+Found by the review of links that examined bbc28c73.
+
 **How it showed.** With 15,010 servers in one zone and 5,000 queries `count(m > N)`, a relay of 256 MB ended with `OutOfMemoryError`, and again after a restart.
 
 **Cause.** `Columns` indexed every subject by every member, and built a second copy at each change. Nothing limited how many members a zone's subjects had together.

@@ -1,5 +1,7 @@
 # Bug 506: an outage, long keys or a large plan made frames that broke healthy links
 
+Found by the reviews of links and of security that examined bbc28c73.
+
 **How it showed.** With 4,000 dead servers and 5,000 queries over them, a partial had 20 MB. Coordinators broke their links to each other, were evicted, and did so again. Long keys from one relay did the same, and so could a first plan.
 
 **Cause.** A partial listed each missing member for each term, a plan took a byte for each member of each group, and keys were limited in number and not in length. A link was broken as soon as 16 MiB were unsent, even before it had connected.

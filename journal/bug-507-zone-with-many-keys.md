@@ -1,5 +1,7 @@
 # Bug 507: a zone with many keys was missing for good
 
+Found by the review of intervals that examined bbc28c73.
+
 **How it showed.** With 12,000 small customers in one zone, a ranking stayed `warming_up`, with 30 healthy servers missing. With 4,000 full volumes, an alert on each series had no answer at all.
 
 **Cause.** A relay checks each claim against the true tally, and that was itself cut to the size of a summary. A true claim that listed a key which the cut had dropped failed the check.

@@ -1,5 +1,7 @@
 # Bug 508: a quantile with a large first summary was open for ever
 
+Found by the review of intervals that examined bbc28c73.
+
 **How it showed.** `quantile(0.5, bytes) within 5%` over 60,000 widely spread series was never bounded, with nobody missing. Nor were the quantiles of 400 classic histograms.
 
 **Cause.** A summary that is too large is cut, and anything left out opens a quantile. A window, which would make the summary small, comes only from a result that is not open.

@@ -1,5 +1,7 @@
 # Bug 509: one relay could fill every coordinator's heap through the roster
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** A relay applied for made-up servers that had 512 names of metrics each. Coordinators with a heap of 512 MB ran out of memory within minutes.
 
 **Cause.** An application could hold far more than an agent's hello, and only the rate of applications was limited. A relay got a fresh allowance by having its zone moved.

@@ -1,5 +1,7 @@
 # Bug 510: one relay could park 512 MB of frames on a coordinator
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** A zone's 16 links each sent two frames of 16 MiB after a gap that was never filled. A coordinator of 512 MB ended with `OutOfMemoryError`.
 
 **Cause.** The limit on frames that are out of order was for each link, and frames that were half sent had none.

@@ -1,5 +1,7 @@
 # Bug 511: one relay could hold its coordinator's thread for seconds
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** Three frames of 10,000 moves every 5 s made reads of a query over another zone take up to 2.3 s.
 
 **Cause.** `ZoneMoves` scanned every member of every max and min for each move, and the time was charged only afterwards.

@@ -1,5 +1,7 @@
 # Bug 512: a key that was never enrolled could be renewed through rotations
 
+Found by the reviews of security and of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** A server that was not enrolled made itself a join token for 50 years, and fetched its new key during a rotation.
 
 **Cause.** A token for one id was derived from that id's own key.

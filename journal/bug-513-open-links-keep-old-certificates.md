@@ -1,5 +1,7 @@
 # Bug 513: new pins and dropped keys did not apply to open links
 
+Found by the reviews of membership and operations and of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** After `leeway keys zone` changed a zone's pins, its coordinator went on admitting and refusing by the old ones until the relay reconnected. A thief's link outlived `rotate drop`.
 
 **Cause.** A link took its peer's identity from the handshake, once.

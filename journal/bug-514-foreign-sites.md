@@ -1,5 +1,7 @@
 # Bug 514: without security, the API obeyed any Host and Origin
 
+Found by the review of security that examined bbc28c73.
+
 **How it showed.** A write with the `Host` and `Origin` of another site got 200, so a web page in a browser on that machine had the whole API after DNS rebinding.
 
 **Cause.** Listening on loopback was the whole defence, and neither header was read.

@@ -1,5 +1,7 @@
 # Bug 515: deploy tokens could take a whole zone out of every query
 
+Found by the review of membership and operations that examined bbc28c73.
+
 **How it showed.** The servers of a zone retired as they stopped. A deploy token was granted windows for 8 of 8, where 2 are allowed. They came back still in maintenance,
 and the zone's sum was bounded at 0.
 

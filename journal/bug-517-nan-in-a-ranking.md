@@ -1,5 +1,7 @@
 # Bug 517: NaN broke the planning of a ranking for good
 
+Found by the review of intervals that examined bbc28c73.
+
 **How it showed.** After ten groups had been NaN for a beat, every plan threw `not a reach: NaN`, and the ranking was probed at every beat. Its answers stayed true.
 
 **Cause.** NaN is reported as the range of all numbers, whose middle is NaN. `Watchlist` stored a gap that came from that, and worked out each later gap from the stored one.

@@ -1,5 +1,7 @@
 # Bug 518: a relay is sent the answers of queries that include its zone
 
+Found by the review of security that examined bbc28c73.
+
 This bug is open.
 
 **How it shows.** Zone b's relay is sent the exact total of `sum(m)`, nearly all of which is zone a's. `RelayLearnsTest` shows it.

@@ -1,5 +1,7 @@
 # Bug 519: a watch hung on a refused token, or died for want of a thread
 
+Found by the reviews of alerts and clients and of links that examined bbc28c73.
+
 **How it showed.** `leeway watch` with a bad token ran for ever, and Python's iterator neither yielded nor raised. A Python watch also went silent for good after one thread could not start.
 
 **Cause.** A refusal was taken for an outage. An error in starting a probe ended the reader, and nothing told the iterator.

@@ -1,5 +1,7 @@
 # Bug 520: `inventory load --every` hung on one stalled reply
 
+Found by the review of membership and operations that examined bbc28c73.
+
 **How it showed.** After a server sent its headers and no body, there was no further load and no message.
 
 **Cause.** The JDK's timeout for a request ends at the headers.

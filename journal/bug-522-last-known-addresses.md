@@ -1,5 +1,7 @@
 # Bug 522: a failure of DNS or of a UDP port lasted longer than it had to
 
+Found by the review of links that examined bbc28c73.
+
 **How it showed.** By reading. While DNS was down, a broken link could not be dialled again, and an agent replaced its relays' good addresses with unresolved ones. One failure to open the links' UDP socket turned datagrams off until a restart.
 
 **Cause.** Nothing kept the last address, and nothing tried the socket again.

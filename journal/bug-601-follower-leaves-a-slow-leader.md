@@ -1,5 +1,7 @@
 # Bug 601: the catalog was slow to elect with a far member
 
+Found by the review of a failed audit over lossy links that examined bbc28c73.
+
 ## How it showed
 
 In the audit over lossy links, answers took up to 41 s to be bounded after a restart of everything, against a limit of 18. Followers logged that their leader refused the connection.

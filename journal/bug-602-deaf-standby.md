@@ -1,5 +1,7 @@
 # Bug 602: a relay was safe to restart although its partner could hear no agent
 
+Found by the review of membership and operations that examined bbc28c73.
+
 **How it showed.** A rotation's files never reached the standby. The status was healthy and called the active relay safe to restart. When that stopped, the whole zone was missing.
 
 **Cause.** No agent speaks to a standby, so it was judged only by its link to the coordinator. A stale key or a blocked port showed only when it took over.

@@ -1,5 +1,7 @@
 # Bug 604: with one of five members dead, no other could rejoin
 
+Found by the review of the limits that the documents admitted that examined bbc28c73.
+
 ## How it showed
 
 One of five members was dead, and two others were restarted in turn. Four ran, and nothing was answered until the fifth was back.

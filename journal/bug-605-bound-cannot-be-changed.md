@@ -1,5 +1,7 @@
 # Bug 605: a bound could not always be changed
 
+Found by the reviews of links and of membership and operations that examined bbc28c73.
+
 **How it showed.** With memory full, a change of bound was refused unless it came from the query's own token. And after a longer lease, a looser bound on a query with `every` was refused.
 
 **Cause.** `Admission` spared a put its checks only if the owner stayed the same. `Catalog.put` checked every limit again, whatever had changed.

@@ -1,5 +1,7 @@
 # Bug 608: an example that was never usable, and old figures
 
+Found by the reviews of the limits that the documents admitted and of the promises on real processes that examined bbc28c73.
+
 **How it showed.** The query that the README has a newcomer add to `./leeway up` was widened at every beat, with nothing to act on. The changelog said that the leaders of a gauge's ranking have labels, which they do not.
 
 **Cause.** That cluster keeps one server dead on purpose, and the example had no tolerance.

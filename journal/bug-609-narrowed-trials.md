@@ -1,5 +1,7 @@
 # Bug 609: the simulation had been narrowed, and never went where several bugs were
 
+Found by the review of the simulation that examined bbc28c73.
+
 **How it showed.** No seed failed although bugs 101, 105, 206 and 210 were there. A review that made the trials harsher found them all.
 
 **Cause.** The trials deleted no metric, never stopped both clocks of a host, and had series that changed at every page. They put a coordinator's

@@ -1,5 +1,7 @@
 # Bug 610: seeds that failed because a check was wrong
 
+Found by the review of the simulation that examined bbc28c73.
+
 **How it showed.** At `bbc28c73`, `simulate --seeds 1000` failed seeds 818, 878 and 886, and 34 of 15,564 new seeds failed the same check. Every answer was true.
 
 **Cause.** A value that jumps while its source's clock is in doubt is reported as both values, and no probe can narrow that. The check excused only jumps within 10 ms of the instant,

@@ -1,5 +1,7 @@
 # Bug 611: checks that found false offences
 
+Found by the reviews of a failed audit over lossy links and of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** Once any answer had a second instant, the judge found offences in alerts with `for` that were right: 41 on one seed of series.
 
 **Cause.** It counted back from every answer's timestamp in steps of a beat, and noted all those instants in every alert's window. A window has only beats, and its own instant.

@@ -1,5 +1,7 @@
 # Bug 612: a healthy server was called silent if its relay read its report late
 
+Found by the review of the limits that the documents admitted that examined bbc28c73.
+
 **How it showed.** A relay that was paused for 270 ms at a beat called all its servers silent for that beat. The answer was true, and its reason was not.
 
 **Cause.** `Lease` measured from one reading of the socket to the next. Reports are 1.8 s apart and the lease is 2 s, so 200 ms of waiting inside the relay used it up.

@@ -1,5 +1,7 @@
 # Bug 701: a member with no transaction log deleted its snapshots
 
+Found by a developer who was reviewing and attacking the fixes of the catalog.
+
 ## How it showed
 
 A review of [the fix of bug 115](bug-115-torn-write.md) found it, and no release had it. A member that has copied from a leader has only a snapshot until

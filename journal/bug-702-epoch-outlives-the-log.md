@@ -1,5 +1,7 @@
 # Bug 702: a member that had lost its last log could lead
 
+Found by a developer who was reviewing and attacking the fixes of the catalog.
+
 ## How it showed
 
 An attack on [the fix of bug 115](bug-115-torn-write.md) gave one member of three a short log, and the epoch of an election after which nothing had been written.

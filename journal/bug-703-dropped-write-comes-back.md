@@ -1,5 +1,7 @@
 # Bug 703: a member served a write that the others had dropped
 
+Found by a developer who was reviewing and attacking the fixes of the catalog.
+
 ## How it showed
 
 An attack on [the fix of bug 104](bug-104-hole-in-one-disk.md) returned a member whose snapshot held a write that the leader lacked. It logged that it was up to date, and

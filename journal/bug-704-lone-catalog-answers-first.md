@@ -1,5 +1,7 @@
 # Bug 704: a coordinator that had just started believed the odd member
 
+Found by a developer who was reviewing and attacking the fixes of the catalog.
+
 ## How it showed
 
 An attack on [the fix of bug 104](bug-104-hole-in-one-disk.md) ran a catalog of one member, which is the package's default, at the address of the third of three.

@@ -1,5 +1,7 @@
 # Bug 710: Java requests failed while the common pool was busy
 
+Found by a developer, when a test of the Java client failed.
+
 **How it showed.** A test made its writes from `CompletableFuture.runAsync`, and all failed with `no reply in time` although the coordinator had replied. A parallel stream would do the same.
 
 **Cause.** The JDK hands over the reply of `sendAsync` on the common pool, and every thread of that pool was waiting for a reply.

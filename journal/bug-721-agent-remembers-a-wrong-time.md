@@ -1,5 +1,7 @@
 # Bug 721: an agent that had been told a time far ahead had unknown values until that time came
 
+Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+
 **How it showed.** In a trial with `WRONG_CLOCKS`, two healthy servers stayed `value_unknown` after every clock had been put right.
 
 **Cause.** The fix of [bug 210](bug-210-slewed-and-paused-clocks.md) widens an instant by each correction of the clock that may have followed it. It judged that by the time

@@ -1,5 +1,7 @@
 # Bug 722: a notice could be dated in the future
 
+Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+
 **How it showed.** In two of 280 trials with `WRONG_CLOCKS`, a coordinator with a right clock gave a notice of a spike that was dated many minutes ahead.
 
 **Cause.** The relay and its agent still had their time from a coordinator whose clock was ahead, and nothing compared a spike's time with the present.

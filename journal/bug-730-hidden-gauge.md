@@ -1,5 +1,7 @@
 # Bug 730: another server changed a plain aggregate from a gauge to series
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 A server had the gauge `inflight` at 15, made from an exporter's two series of that name. `max(inflight)` was bounded at 15, and at 10 once a server without the gauge had joined.

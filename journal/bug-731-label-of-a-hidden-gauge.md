@@ -1,5 +1,7 @@
 # Bug 731: other servers' labels chose between a gauge and series of its name
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 A server has the gauge `inflight`, an exporter's series of that name with the label `code`, and no label `code` of its own. `sum(inflight{code!="500"})` was of its series while no server had that label,

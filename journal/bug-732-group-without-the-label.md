@@ -1,5 +1,7 @@
 # Bug 732: one server without a label stopped grouped quantiles and rankings
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 `quantile by (env) (0.5, requests)` was unavailable for as long as any server lacked the label `env`, although no series had it and nobody was missing.

@@ -1,5 +1,7 @@
 # Bug 733: servers without a gauge diluted a tolerated share
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 Two of five servers had the gauge `gpu`. With one of the two cut off, `sum(gpu) within 1 tolerate 25% missing` was usable, at 10 for a true 100.

@@ -1,5 +1,7 @@
 # Bug 734: an alert's groups changed their labels when a server joined
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 `max by (id) (load) > 500` was firing for `id="a"`. Once a server without the gauge had joined, that group was gone and `instance="a"` was firing, which to Alertmanager is another alert.

@@ -1,5 +1,7 @@
 # Bug 740: a relabelled server counted under its old labels between beats
 
+Found by the simulation, as a developer ran it.
+
 **How it showed.** Seed 49 of `simulate --series` gave a `reported` that was not the value by the roster's labels. In a script, `sum(x{pool="old"}) every 1s` stayed bounded with a server that had left that pool.
 
 **Cause.** The fix of [220](bug-220-relabelled-server.md) has the relay compare an agent's labels with its session's. After a beat's deadline the session has the next roster, while the instants before that beat still go by the old one.

@@ -1,5 +1,7 @@
 # Bug 800: one server without a gauge opened the sum for every silent server
 
+Found by the independent check of the promises, with the audit.
+
 ## How it showed
 
 In the [audit](../docs/audit.md), one agent without `load` joined a fleet of 300 that had it. From then on a silent server that did have the gauge left `sum(load)` open above, and an average or a count too.

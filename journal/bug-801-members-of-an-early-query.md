@@ -1,5 +1,7 @@
 # Bug 801: a query that was put before its servers had every server as a member
 
+Found by the independent check of the promises, with the audit.
+
 ## How it showed
 
 The [audit](../docs/audit.md) put `max(temperature{site="z2"})` on a new cluster, before its metric was declared. It then had 300 members for a true 75, so a silent server in any other site widened it.

@@ -1,5 +1,7 @@
 # Bug 835: an overflow could outlast its incident for good
 
+Found by a developer who was attacking the fixes of pages.
+
 **How it showed.** 2,100 groups of a sum fired at one site. A server of another site, which had no part in that, went silent before the first site had wholly recovered. The alert stayed unknown until it returned.
 With 2,000 groups it was clear. By the same rule, while some group always lacked a server or was undecided, the overflow never ended, and each new episode of the query excused only whom the overflow did.
 

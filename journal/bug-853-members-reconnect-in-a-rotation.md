@@ -1,5 +1,7 @@
 # Bug 853: a rotation breaks the connections between the catalog's members
 
+Found by a developer who was attacking the limits and the keys.
+
 This bug is open.
 
 **How it shows.** SECURITY.md promises that a rotation breaks no connection. After `switch`, each follower hangs up on its leader, and so on its clients, and connects again.

@@ -1,5 +1,7 @@
 # Bug 854: alerts with many groups that fired at once held the coordinator's thread
 
+Found by a developer who was attacking the fixes of pages.
+
 **How it showed.** Fifty alerts of 500 groups began to fire together. The first four beats took 19 times the work of later ones, and over 30 s in the simulation. No token was charged for it.
 
 **Cause.** Their episodes take dozens of writes, each with a few changes of every query. After each write, `EpisodeRecorder` held every such query's whole answer against the catalog again.

@@ -1,5 +1,7 @@
 # Bug 860: one server without a label widened healthy queries of other servers
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 There were 300 queries such as `sum(requests{rack="r7"})`. Once a server without a rack had joined, those that it had no room for were widened for good with `over_limit`, although none of its series had that label.

@@ -1,5 +1,7 @@
 # Bug 861: one server without a label made a group usable with half of its servers missing
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 ## How it showed
 
 Two of six servers had `env="prod"`, and two more had no such label. With one of the first two cut off, that group of `sum by (env) (requests) within 1 tolerate 25% missing` was usable, at 10 for a true 100.

@@ -1,5 +1,7 @@
 # Bug 862: a missing server without a label stopped every group of a quantile
 
+Found by a developer who was attacking the fixes of schemas and formulas.
+
 It withheld answers, and made none wrong. A part is open.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 872: with a long lease, a stand-in that was alone in its zone never went
 
+Found by the simulation, as a developer ran it.
+
 **How it showed.** Seed 8722016 of `simulate --series` did not recover. Its lease was 32 s, and three stand-ins still widened the answers six minutes after their servers had stopped. No answer was wrong.
 
 **Cause.** The fix of [205](bug-205-agents-that-share-an-id.md) has the active relay retire a stand-in after two leases without its server. But a coordinator replaces a relay that passes on no report,

@@ -1,5 +1,7 @@
 # Bug 915: each server that joined opened its sums at both ends
 
+Found by a developer who was attacking the fixes of joining.
+
 **Part of this is open.** Every answer was true.
 
 **How it showed.** In the simulation a server joined every 0.7 s. All 36 answers of a sum over the fleet were open at both ends, and all 36 of a firing alert and of a clear one were unknown,

@@ -1,5 +1,7 @@
 # Bug 916: a retired server's old application silenced a healthy zone
 
+Found by a developer who was attacking the fixes of joining.
+
 **How it showed.** In a script, a relay that had been cut off returned with the application of a server that had since been retired. The zone's queries were then widened, though its other relay was active and all its servers reported. No answer was wrong.
 
 **Cause.** Two fixes met. That of [212](bug-212-pending-and-refused-servers.md) passes on no evidence of a zone, for up to two leases, while the catalog lacks an application that a newly arrived relay has sent.

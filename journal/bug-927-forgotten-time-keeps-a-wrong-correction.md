@@ -1,5 +1,7 @@
 # Bug 927: an agent that was told a time far ahead, and then forgot the time, had unknown values until that time came
 
+Found by the simulation, in the hands of a developer who was attacking the fixes of clocks.
+
 **How it showed.** A trial with seed 927007 and `WRONG_CLOCKS,FROZEN_CLOCKS` never recovered. A healthy server stayed `value_unknown` after every clock had been put right. No answer was wrong.
 
 **Cause.** The fix of [bug 721](bug-721-agent-remembers-a-wrong-time.md) relies on the right time being a correction too. Here the agent's wall clock was stepped in between, so it forgot the time, and the right one contradicted nothing.

@@ -1,5 +1,7 @@
 # Bug 930: a relay gave up on a report while it was checking the report's time
 
+Found by a run of `storm` at full size, which recorded what the fixes cost.
+
 **How it showed.** After the fix of [bug 210](bug-210-slewed-and-paused-clocks.md), a full-size run of `storm` was 98.76% bounded away from faults, against 100% before. Two beats around a surge were widened.
 
 **Cause.** A replay of `storm` with 2,000 sources gives the same answers and recoveries before and after the fixes. Computing is free there, so the loss comes from delay in busy processes.

@@ -1,5 +1,7 @@
 # Bug 950: an episode without its list ended while a server at fault was silent
 
+Found by a developer who was attacking the fixes of pages.
+
 **How it showed.** The catalog was more than half full, and so kept an episode without its list of the excused. Both coordinators saw it begin, but only one heard a certain server. That server fell silent, and the page was resolved.
 
 **The cause.** The fix of [402](bug-402-silence-resolves-a-page.md). A coordinator opens an episode again if its end overlooked a member that it heard. This end listed nobody, which was taken to mean that it overlooked nobody.

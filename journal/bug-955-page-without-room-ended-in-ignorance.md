@@ -1,5 +1,7 @@
 # Bug 955: a page without room stayed resolved while a server at fault was silent
 
+Found by a developer who was attacking the fixes of pages.
+
 **How it showed.** The catalog had no room for an episode. Two servers were at fault, and only one coordinator heard the first, which then fell silent. The second recovered, and the other coordinator ended the page
 before the first one's write was committed. The alert was unknown from then on, but its page never came back.
 

@@ -1,5 +1,7 @@
 # Bug 956: a post left after its answer had expired
 
+Found by a developer who was attacking the fixes of pages.
+
 **How it showed.** A review of [bug 405](bug-405-expired-verdicts.md) found that a sender looked at the time before it made its connection, which may take up to 10 s as a partition heals.
 So it could start a page that had ended, with no proxy in the way.
 

@@ -1,5 +1,7 @@
 # Bug 957: a server stayed innocent although a coordinator had heard it at fault again
 
+Found by a developer who was attacking the fixes of pages.
+
 **How it showed.** One silent server held the page of a max. Both coordinators heard another to be well. Only one of them heard it at fault next, and then it fell silent.
 That coordinator was restarted. When the first server returned, the other answered `clear` and resolved the page.
 

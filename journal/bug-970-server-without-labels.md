@@ -1,5 +1,7 @@
 # Bug 970: a server with no labels and no gauges widened the queries of every zone
 
+Found by the independent check of the promises, with the audit.
+
 **How it showed.** In the audit's upheavals, with seed 9103, the holder of one key in zone z2 said hello with no labels and no gauges, and was refused. Its stand-in was then a missing member
 of every query of gauges that selected by rack or pool, in any zone, and added a group to those by site. At the first beat hundreds of healthy servers were called silent. A key should cost only the queries that include its server.
 

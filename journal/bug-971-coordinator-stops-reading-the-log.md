@@ -1,5 +1,7 @@
 # Bug 971: a coordinator stopped following the catalog just after it had compacted the log
 
+Found by the independent check of the promises, with the audit.
+
 **How it showed.** Once, in the audit's applications with seed 9107 at 3b92dbec, with no fault under way. A coordinator stored a snapshot and dropped 500 entries. From then on it saw no new entry,
 so it appended one write again every 0.3 s, refused reads, stood down and was evicted. Its links were up, its confirmations were written, and it logged no cause. The run ended 4.5 s later. No answer was wrong, and no write was lost.
 

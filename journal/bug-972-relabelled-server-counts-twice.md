@@ -1,5 +1,7 @@
 # Bug 972: a relabelled server counted twice for a beat
 
+Found by the independent check of the promises, with its record of real clients.
+
 **How it showed.** In the recorder's seed 9108, at 3b92dbec, a server restarted with its pool changed from p0 to p1. At the next beat, `avg(g{site="a"}) by (pool)` and other such queries had one member too many.
 The server counted with its value in p0, which was bounded, and was a missing member of p1. The answer named it as missing. The intervals held the real values, but p0's would not hold if the server that was named as missing were anywhere in its range.
 

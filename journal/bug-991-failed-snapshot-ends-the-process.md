@@ -1,5 +1,7 @@
 # Bug 991: closing a member during a snapshot ended the process
 
+Found by a developer, when the server's tests died.
+
 **How it showed.** The JVM of the server's tests died once, with exit code 10.
 
 **Cause.** That is ZooKeeper's code for a snapshot that failed, which it answers with `System.exit`. A member that is closed interrupts its threads, and an interrupted sync fails.
