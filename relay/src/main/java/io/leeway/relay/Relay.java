@@ -184,7 +184,7 @@ public final class Relay implements StateMachine, Link.Listener {
     List<String> unclaimed =
         assignment == null ? List.of() : standIns.poll(sourceTable, assignment, nowUs);
     if (assignedOnThisLink && !unclaimed.isEmpty()) {
-      uplink.send(new RosterRequests(List.of(), unclaimed));
+      rosterBatcher.send(new RosterRequests(List.of(), unclaimed));
     }
     if (assignment != null && assignedOnThisLink) {
       nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));

@@ -172,8 +172,8 @@ final class RosterBatcher {
     hasApplication = false;
   }
 
-  /** Says when each applicant was last heard, so that no request undoes a later retirement. */
-  private void send(RosterRequests requests) {
+  /** Says when each applicant was last heard, so that no request undoes a later retirement, and dates the retirements, so that none undoes a later return. */
+  void send(RosterRequests requests) {
     TimeFix now = time.read();
     Map<String, Long> heardByUs = new HashMap<>();
     for (Member member : requests.joining()) {
@@ -181,6 +181,9 @@ final class RosterBatcher {
       if (now != null && source != null) {
         heardByUs.put(member.id(), now.at(source.heardAtUs()).latestUs());
       }
+    }
+    if (now != null) {
+      requests.leaving().forEach(id -> heardByUs.put(id, now.time().latestUs()));
     }
     long doubtUs = now == null ? 0 : now.time().latestUs() - now.time().earliestUs();
     new RosterRequests(requests.joining(), requests.leaving(), heardByUs, doubtUs)

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Agents that ask to be enrolled, relabelled or retired. Repeated until the roster shows it.
  *
  * @param heardByUs by id, the time by which the relay last heard each applicant, if it knows. A
- *     request may be repeated, or wait on its link, long after that
+ *     request may be repeated, or wait on its link, long after that. For those that are leaving, it is when the relay asked
  * @param doubtUs how much earlier than those times it may have been, by the relay's clock
  * @param twins agents that share the id of an enrolled source, which may need a stand-in for one of
  *     them. They are not sent before version 6
@@ -80,6 +80,11 @@ public record RosterRequests(
     return byUs == null ? Long.MAX_VALUE : byUs - doubtUs;
   }
 
+  /** Returns the time by which the relay asked for the retirements, or the end of time. */
+  public long leavingByUs() {
+    return leaving.isEmpty() ? Long.MAX_VALUE : heardByUs.getOrDefault(leaving.get(0), Long.MAX_VALUE);
+  }
+
   /** The same requests in frames that a coordinator accepts; none if there are no requests. */
   public List<RosterRequests> split() {
     List<RosterRequests> frames = new ArrayList<>();
@@ -88,7 +93,7 @@ public record RosterRequests(
       frames.add(new RosterRequests(joining.subList(from, to), List.of(), heardByUs, doubtUs));
     }
     if (!leaving.isEmpty()) {
-      frames.add(new RosterRequests(List.of(), leaving));
+      frames.add(new RosterRequests(List.of(), leaving, heardByUs, doubtUs));
     }
     return frames;
   }
@@ -99,6 +104,9 @@ public record RosterRequests(
     if (out.version() >= Versions.V6) {
       joining.forEach(member -> out.signed(heardByUs.getOrDefault(member.id(), Long.MAX_VALUE)));
       out.unsigned(doubtUs).list(twins, Member::write);
+      if (!leaving.isEmpty()) {
+ out.signed(leavingByUs());
+}
     }
   }
 
@@ -117,6 +125,10 @@ public record RosterRequests(
         in.version() >= Versions.V6
             ? in.list(MAX_JOINING - joining.size(), Member::read)
             : List.of();
+    long leavingByUs = in.version() >= Versions.V6 && !leaving.isEmpty() ? in.signed() : Long.MAX_VALUE;
+    if (leavingByUs != Long.MAX_VALUE) {
+      leaving.forEach(id -> heardByUs.put(id, leavingByUs));
+    }
     return new RosterRequests(joining, leaving, heardByUs, doubtUs, twins, Map.of(), List.of());
   }
 }

@@ -97,7 +97,7 @@ public final class Fleet {
    */
   public @Nullable Member afterEnrolment(Member applicant, String zone) {
     if (!rosters.isEnrolled(applicant.id())) {
-      return applicant;
+      return inheriting(applicant, zone);
     }
     Member old = requireNonNull(rosters.member(applicant.id()));
     Member next =
@@ -106,6 +106,19 @@ public final class Fleet {
     return requireNonNull(rosters.zoneOf(old.id())).name().equals(zone) && !next.equals(old)
         ? next
         : null;
+  }
+
+  /** A server and the stand-in for its refused new labels pass their metrics on to each other. */
+  private Member inheriting(Member applicant, String zone) {
+    String server = StandIns.serverOf(applicant.id());
+    Member earlier = rosters.member(StandIns.idOf(server, zone, Cause.NEW_LABELS));
+    if (earlier == null && StandIns.causeOf(applicant.id()) == Cause.NEW_LABELS) {
+      earlier = rosters.member(server);
+    }
+    return earlier == null
+        ? applicant
+        : applicant.withMetrics(
+            applicant.metrics().keeping(earlier.metrics(), rosters.latest().metrics()));
   }
 
   Outcome declare(Metric metric, Effect effect) {
@@ -195,7 +208,7 @@ public final class Fleet {
 
   /** Whether a zone's annex would change if it were given a member that does not fit the zone. */
   public boolean isNewsToAnnex(Member member, String zone) {
-    Member standIn = StandIns.inAnnex(member, zone);
+    Member standIn = StandIns.inAnnex(inheriting(member, zone), zone);
     Member old = rosters.member(standIn.id());
     Zone annex = rosters.zoneNamed(StandIns.annexOf(zone));
     return old != null
@@ -206,7 +219,7 @@ public final class Fleet {
   private void putInAnnex(Member member, String zone, RosterEdit edit) {
     String annex = StandIns.annexOf(zone);
     if (isNewsToAnnex(member, zone) && edit.open(annex)) {
-      edit.put(annex, StandIns.inAnnex(member, zone), StandIns.MAX_IN_ANNEX);
+      edit.put(annex, StandIns.inAnnex(inheriting(member, zone), zone), StandIns.MAX_IN_ANNEX);
     }
   }
 

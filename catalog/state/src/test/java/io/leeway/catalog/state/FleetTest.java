@@ -34,6 +34,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import io.leeway.protocol.datagram.Names;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
@@ -436,6 +438,41 @@ class FleetTest {
     apply(new FleetChange.RestoreSources("z0", List.of(standIn)));
     assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
     assertThat(members("sum(load{site='new'})")).isZero();
+  }
+
+  @Test
+  void aStandInIsSelectedByItsServersId() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    for (StandIns.Cause cause : StandIns.Cause.values()) {
+      String server = "me@" + cause;
+      apply(new Enrol("z0", List.of(StandIns.of(agent(server, "z0", "load"), "z0", cause))));
+
+      assertThat(members("sum(load{instance='" + server + "'})")).isOne();
+      assertThat(members("sum(load{id=~'z0-1|" + server + "'})")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("bug 1150: a stand-in whose id is a hash does not name its server")
+  void aStandInIsSelectedByItsServersIdHoweverLong() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    Member server = agent("s".repeat(Names.MAX_LENGTH), "z0", "load");
+    apply(new Enrol("z0", List.of(StandIns.of(server, "z0", StandIns.Cause.LABELS))));
+
+    assertThat(members("sum(load{instance='" + server.id() + "'})")).isOne();
+  }
+
+  @Test
+  void aServerKeepsItsGaugesThroughARefusalOfItsLabels() {
+    apply(new Command.Announce("c", "c:1", "c:2"));
+    apply(new Enrol("z0", List.of(agent("one", "new", "load"))));
+    Member without = agent("one", "new", "other");
+
+    apply(new Enrol("z0", List.of(StandIns.of(without, "z0", StandIns.Cause.NEW_LABELS))));
+    assertThat(members("sum(load{site='new'})")).isOne();
+
+    apply(new Enrol("z0", List.of(without)));
+    assertThat(members("sum(load{site='new'})")).isOne();
   }
 
   private Catalog withEveryZoneOpen() {

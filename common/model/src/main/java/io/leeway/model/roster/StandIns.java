@@ -97,6 +97,12 @@ public final class StandIns {
     return null;
   }
 
+  /** Returns the id of the server that a stand-in's id names. Any other id is returned as it is. */
+  public static String serverOf(String id) {
+    int end = id.lastIndexOf('@');
+    return end > 0 && isStandIn(id) ? id.substring(0, end) : id;
+  }
+
   /** Names the server and its zone, or is a hash of both if they are too long for an id. */
   public static String idOf(String source, String zone, Cause cause) {
     String id = source + "@" + zone + cause.suffix;

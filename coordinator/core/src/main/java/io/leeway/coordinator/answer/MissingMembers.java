@@ -14,6 +14,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import io.leeway.model.roster.StandIns;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -55,6 +57,8 @@ public final class MissingMembers {
 
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
+
+  private volatile @Nullable Set<String> servers;
 
   /**
    * Lists them at once.
@@ -104,9 +108,18 @@ public final class MissingMembers {
         : parts.get().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
   }
 
-  /** Whether a source is among them, or could be one of those that are not listed. */
+  /** Whether a source or its stand-in is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
-    return !areAllListed() || lacking().containsKey(source);
+    return !areAllListed() || servers().contains(source);
+  }
+
+  private Set<String> servers() {
+    Set<String> known = servers;
+    if (known == null) {
+      known = sources().stream().map(StandIns::serverOf).collect(Collectors.toSet());
+      servers = known;
+    }
+    return known;
   }
 
   /** A partial may count a member without naming it. */

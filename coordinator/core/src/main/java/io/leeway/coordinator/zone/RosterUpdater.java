@@ -135,6 +135,10 @@ public final class RosterUpdater {
         propose(asOwnerOf(zone, full), full.applicants());
       }
     }
+    // A server may have come back while its request waited. If not, it asks again or stays missing.
+    if (applications.leavingByUs() < now.time().earliestUs() - Timetable.LONGEST_ROUND_TRIP_US) {
+      return;
+    }
     List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
     for (Retire retire : inBatches(leaving, Retire::new)) {
       if (allowance.tryTake(retire, nowUs)) {

@@ -190,6 +190,24 @@ class RosterRequestFloodTest {
     assertThat(replica.poll(0)).isGreaterThan(smallUs + 1_000_000);
   }
 
+  @Test
+  void aRequestToLeaveThatHasWaitedIsIgnoredUntilItIsRepeated() {
+    apply("z", "s", 0);
+    applyAllEntries();
+
+    rosterUpdater.onApplications("z", leaving("s", 1_000_000), at(8_000_000));
+    applyAllEntries();
+    assertThat(replica.catalog().rosters().isEnrolled("s")).isTrue();
+
+    rosterUpdater.onApplications("z", leaving("s", 9_000_000), at(9_200_000));
+    applyAllEntries();
+    assertThat(replica.catalog().rosters().isEnrolled("s")).isFalse();
+  }
+
+  private static RosterRequests leaving(String id, long askedUs) {
+    return new RosterRequests(List.of(), List.of(id), Map.of(id, askedUs), 0).split().get(0);
+  }
+
   private static RosterRequests applications(
       String prefix, int count, SortedMap<String, String> labels) {
     return new RosterRequests(

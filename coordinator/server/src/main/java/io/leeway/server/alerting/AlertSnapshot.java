@@ -6,6 +6,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.StandIns;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -85,7 +86,7 @@ public record AlertSnapshot(
   /** False of a server that has been retired, or is in maintenance. */
   boolean isMember(String server) {
     return roster.zones().stream()
-        .anyMatch(zone -> zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server));
+        .anyMatch(zone -> (zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server)) || zone.positionOf(StandIns.idOf(server, zone.name(), StandIns.Cause.NEW_LABELS)) >= 0);
   }
 
   /** Alertmanager gives times back in whole milliseconds. */
