@@ -387,3 +387,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1092](bug-1092-judge-refuses-two-open-ends.md) | A check rejected two more right open ends. |
 | [1093](bug-1093-declarations-outlast-the-faults.md) | A check took a long row of writes for one that was unacknowledged. |
 | [1094](bug-1094-unchecked-marks-of-another-metric.md) | A metric that was declared again had another metric's unchecked servers. |
+| [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |

@@ -14,3 +14,9 @@ This covers enrolments, stand-ins, retirements on request and for silence, the k
 
 **Cost.** A new command, and a number for each zone in snapshots. A request that meets a change of owner waits for the relay to repeat it to the new one. A server that has stopped by then stays missing until it is retired.
 The guard begins when the catalog reaches version 6, because coordinators of version 5 could not apply it.
+
+## An owner that keeps its zone
+
+Found by a tester of this fix, with real processes. A sole coordinator was paused for 7 s, kept its zone, and retired a restarted server on its old request, which had no time.
+In version 6 a relay now dates its requests for retirements, and the owner ignores one that is certainly older than the longest round trip, 0.4 s. An agent that is still leaving asks again, and one that has stopped stays missing until it is retired.
+`RosterRequestFloodTest.aRequestToLeaveThatHasWaitedIsIgnoredUntilItIsRepeated` shows it. The date does not cover a pause that begins after the owner has read the request, nor a relay that does not know the time.
