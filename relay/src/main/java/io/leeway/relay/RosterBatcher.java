@@ -172,7 +172,10 @@ final class RosterBatcher {
     hasApplication = false;
   }
 
-  /** Says when each applicant was last heard, so that no request undoes a later retirement, and dates the retirements, so that none undoes a later return. */
+  /**
+   * Says when each applicant was last heard, so that no request undoes a later retirement, and
+   * dates the retirements, so that none undoes a later return.
+   */
   void send(RosterRequests requests) {
     TimeFix now = time.read();
     Map<String, Long> heardByUs = new HashMap<>();

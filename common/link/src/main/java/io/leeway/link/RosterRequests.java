@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * Agents that ask to be enrolled, relabelled or retired. Repeated until the roster shows it.
  *
  * @param heardByUs by id, the time by which the relay last heard each applicant, if it knows. A
- *     request may be repeated, or wait on its link, long after that. For those that are leaving, it is when the relay asked
+ *     request may be repeated, or wait on its link, long after that. For those that are leaving, it
+ *     is when the relay asked
  * @param doubtUs how much earlier than those times it may have been, by the relay's clock
  * @param twins agents that share the id of an enrolled source, which may need a stand-in for one of
  *     them. They are not sent before version 6
@@ -82,7 +83,9 @@ public record RosterRequests(
 
   /** Returns the time by which the relay asked for the retirements, or the end of time. */
   public long leavingByUs() {
-    return leaving.isEmpty() ? Long.MAX_VALUE : heardByUs.getOrDefault(leaving.get(0), Long.MAX_VALUE);
+    return leaving.isEmpty()
+        ? Long.MAX_VALUE
+        : heardByUs.getOrDefault(leaving.get(0), Long.MAX_VALUE);
   }
 
   /** The same requests in frames that a coordinator accepts; none if there are no requests. */
@@ -105,8 +108,8 @@ public record RosterRequests(
       joining.forEach(member -> out.signed(heardByUs.getOrDefault(member.id(), Long.MAX_VALUE)));
       out.unsigned(doubtUs).list(twins, Member::write);
       if (!leaving.isEmpty()) {
- out.signed(leavingByUs());
-}
+        out.signed(leavingByUs());
+      }
     }
   }
 
@@ -125,7 +128,8 @@ public record RosterRequests(
         in.version() >= Versions.V6
             ? in.list(MAX_JOINING - joining.size(), Member::read)
             : List.of();
-    long leavingByUs = in.version() >= Versions.V6 && !leaving.isEmpty() ? in.signed() : Long.MAX_VALUE;
+    long leavingByUs =
+        in.version() >= Versions.V6 && !leaving.isEmpty() ? in.signed() : Long.MAX_VALUE;
     if (leavingByUs != Long.MAX_VALUE) {
       leaving.forEach(id -> heardByUs.put(id, leavingByUs));
     }

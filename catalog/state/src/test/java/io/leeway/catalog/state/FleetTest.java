@@ -25,6 +25,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
 import java.util.Arrays;
@@ -33,8 +34,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.leeway.protocol.datagram.Names;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetTest {

@@ -65,7 +65,10 @@ public record Member(
     return metric.assumedRange(limits);
   }
 
-  /** The labels {@code id} and {@code instance} are its id, whatever labels it claims. A stand-in has its server's, so that it is missed wherever that would count. */
+  /**
+   * The labels {@code id} and {@code instance} are its id, whatever labels it claims. A stand-in
+   * has its server's, so that it is missed wherever that would count.
+   */
   public String label(String name) {
     boolean isId = name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
     return isId ? StandIns.serverOf(id) : labels.getOrDefault(name, "");

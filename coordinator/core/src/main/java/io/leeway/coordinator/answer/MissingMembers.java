@@ -4,6 +4,7 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.Collections;
@@ -14,9 +15,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import io.leeway.model.roster.StandIns;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,9 @@ public final class MissingMembers {
         : parts.get().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
   }
 
-  /** Whether a source or its stand-in is among them, or could be one of those that are not listed. */
+  /**
+   * Whether a source or its stand-in is among them, or could be one of those that are not listed.
+   */
   public boolean mayInclude(String source) {
     return !areAllListed() || servers().contains(source);
   }

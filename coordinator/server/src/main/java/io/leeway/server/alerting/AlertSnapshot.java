@@ -86,7 +86,12 @@ public record AlertSnapshot(
   /** False of a server that has been retired, or is in maintenance. */
   boolean isMember(String server) {
     return roster.zones().stream()
-        .anyMatch(zone -> (zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server)) || zone.positionOf(StandIns.idOf(server, zone.name(), StandIns.Cause.NEW_LABELS)) >= 0);
+        .anyMatch(
+            zone ->
+                (zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server))
+                    || zone.positionOf(
+                            StandIns.idOf(server, zone.name(), StandIns.Cause.NEW_LABELS))
+                        >= 0);
   }
 
   /** Alertmanager gives times back in whole milliseconds. */
