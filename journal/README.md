@@ -388,3 +388,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1093](bug-1093-declarations-outlast-the-faults.md) | A check took a long row of writes for one that was unacknowledged. |
 | [1094](bug-1094-unchecked-marks-of-another-metric.md) | A metric that was declared again had another metric's unchecked servers. |
 | [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |
+| [1140](bug-1140-doubt-includes-the-covered-time.md) | A check took the 15 ms that every reading covers for an agent's doubt. |
+| [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.* |
