@@ -369,7 +369,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1073](bug-1073-own-twin-for-good.md) | A server whose twin had gone stayed missing as a duplicate for good. |
 | [1100](bug-1100-relay-forgets-the-newest-labels.md) | A relay forgot a server's newest labels. |
 | [1101](bug-1101-restore-hides-a-reinstalled-server.md) | A restore hid a server that had been reinstalled with other labels. |
-| [1102](bug-1102-slow-round-trip-widens-readings.md) | A slow round trip widened what readings cover more than it had to. |
+| [1102](bug-1102-slow-round-trip-widens-readings.md) | A slow round trip widens what readings cover. It is a cost of bug 210's fix. |
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
 | [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
 | [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |

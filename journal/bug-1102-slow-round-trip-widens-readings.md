@@ -10,11 +10,5 @@ Found by the audit, seed 9205. The fix of [210](bug-210-slewed-and-paused-clocks
   The audit now takes those 15 ms off the span, and keeps its 25 ms clear of them. The limit is still 12 ms, and a span that lacks the 15 ms does not count. With that alone, the same seed passed `everything_recovers`, and `doubt_recovers` failed for 20 agents.
 - *An agent* dated its reports by its latest round trip, however slow, and its relay forgave 15 ms on top of that. A reading must cover all that is forgiven. On a busy machine it began 25 to 40 ms before the beat.
 
-**Fix.** The first 10 ms of a round trip's slowness come out of the 15 ms (`ClockSync.datingFix`). A report is dated and its readings are covered by the same time, so no lag can hide.
-
-**Test.** `SmallLagTest.aSlightlySlowPathDoesNotWidenWhatAReadingCovers`.
-
-**Cost.** After a slow round trip, a report that is over 5 ms slower still is dated again, where 15 ms were allowed. One that is within 15 ms of the usual delay counts as before.
-
-**The audit has not confirmed it.** The seed ran once with the fix, while a build shared its cores and the machine's load was over 100. `doubt_recovers` still **failed**, for 41 agents, and the other 73 checks passed.
-Slowness beyond 10 ms is still covered, and a stalled fleet's phase looks like doubt too. The seed needs a run on four idle cores.
+**An attempt, which was undone.** Up to 10 ms of a slow round trip were taken out of the 15. Its test passed without it too, and the audit failed as before, on crowded cores. It touched the soundness of bug 210's fix, so it was not kept.
+The wider readings are true, and are a cost of that fix. The audit's `doubt_recovers` still fails by them.

@@ -249,13 +249,13 @@ public final class ClockSync {
   public long coverFromUs(long instantUs, TimeFix now) {
     long fromUs = forInstant(instantUs, now).monotonicBefore(instantUs);
     if (!believesWall()) {
-      fromUs = Math.min(fromUs, datingFix().monotonicBefore(instantUs));
+      fromUs = Math.min(fromUs, requireNonNull(latestEcho).monotonicBefore(instantUs));
     }
     return fromUs - ClockTimes.UNSEEN_LAG_US;
   }
 
   /**
-   * Dates a report of an instant that is sent at this moment. The latest time follows the latest
+   * Dates a report of an instant that is sent at this moment. The latest time is that of the latest
    * round trip, which includes the delay of a message to the relay, so a slow path is not taken for
    * a lag. Nor is the earliest time later than the relay's own can be.
    *
@@ -267,28 +267,13 @@ public final class ClockSync {
     TimeInterval told =
         new TimeFix(echo.monotonicUs(), new TimeInterval(earliestOfTeller, echo.time().latestUs()))
             .at(sentAtUs);
-    long latestUs = datingFix().at(sentAtUs).latestUs();
     TimeInterval sent =
-        new TimeInterval(Math.min(now.at(sentAtUs).earliestUs(), told.earliestUs()), latestUs);
+        new TimeInterval(
+            Math.min(now.at(sentAtUs).earliestUs(), told.earliestUs()), told.latestUs());
     if (latestAskedAtUs >= now.monotonicAfter(instantUs)) {
       return new Dating(sent, Dating.Basis.CONFIRMED);
     }
     return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);
-  }
-
-  /**
-   * Returns the latest round trip, less the part of its slowness that any report is forgiven. To
-   * forgive that twice would only widen what a reading has to cover.
-   */
-  private TimeFix datingFix() {
-    TimeFix echo = requireNonNull(latestEcho);
-    if (believesWall()) {
-      return echo;
-    }
-    TimeInterval known = requireNonNull(measured).at(echo.monotonicUs());
-    long latestUs =
-        Math.max(known.latestUs(), echo.time().latestUs() - ClockTimes.FORGIVEN_SLOWNESS_US);
-    return new TimeFix(echo.monotonicUs(), new TimeInterval(echo.time().earliestUs(), latestUs));
   }
 
   private boolean believesWall() {

@@ -48,12 +48,6 @@ public final class ClockTimes {
    */
   public static final long UNSEEN_LAG_US = ReportTimes.SITE_ROUND_TRIP_US;
 
-  /**
-   * So much of that is spent on a path that has become slower, before readings cover more. The rest
-   * is left for a report that is slower still than the latest round trip.
-   */
-  public static final long FORGIVEN_SLOWNESS_US = 10_000;
-
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 

@@ -43,21 +43,6 @@ class SmallLagTest {
   }
 
   @Test
-  void aSlightlySlowPathDoesNotWidenWhatAReadingCovers() {
-    Host server = startSharpSource();
-    scene.world.network().impair((from, to) -> from == server, Conditions.delayed(10_000, 0));
-    scene.run(8 * BEAT_US);
-
-    for (int beat = 1; beat <= 3; beat++) {
-      scene.runPastBeat(-25_000);
-      scene.set("new", 300 * beat);
-      assertThat(answersTo("sharp", scene.run(BEAT_US / 2)))
-          .extracting(Answer::status)
-          .containsOnly(Status.BOUNDED);
-    }
-  }
-
-  @Test
   void aFreshAnswerDoesNotCoverAValueFromBeforeItWasAskedFor() {
     startSharpSource();
     scene.runPastBeat(BEAT_US / 2 - 10_000);
