@@ -15,3 +15,5 @@ Found by two testers, of alerts and of the core, with real processes.
 **Changed checks.** `OwnRanges` allows those open ends (`NarrowedRanges`), and `SeriesPathTest`, which wanted a new range to be assumed of a dead server's series, now wants that only after it has been heard again.
 
 **Attack.** A tester showed that a gauge's remembered last value also vouched for its windows, so that a page of `max_over_time` was resolved. Queries of series now have two marks of their own, which only a report clears. The tester also showed that an unknown value of another metric kept a server unchecked, which it no longer does (`narrowed-range-of-a-window.test`). The first cases no longer show the bug.
+
+**A second attack** showed the same of the gauge's present value, when the server returned and its window was still unknown. Those marks now stay until every value of that metric is known.

@@ -108,12 +108,10 @@ public final class OutlierRegistry {
         Outliers ofGauges = found.besides(withoutGauge(found, inSession, metrics.get(metric)));
         recorded.update(inSession, ofGauges, measured, found.and(check.inSeries()));
         Metric declared = metrics.get(metric);
+        BitSet ofGaugesAlone = (BitSet) check.measured().clone();
+        ofGaugesAlone.or(check.remembered());
         recorded.onChecked(
-            inSession,
-            metric,
-            declared,
-            () -> heard(evidence, declared, check),
-            check.remembered());
+            inSession, metric, declared, () -> heard(evidence, declared, check), ofGaugesAlone);
       }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));
@@ -185,15 +183,15 @@ public final class OutlierRegistry {
     return known == null ? unchecked : known.and(unchecked);
   }
 
-  /**
-   * A source with the gauge must have given its value, and any other all that was asked of that
-   * metric.
-   */
+  /** A source must have given all that was asked of the metric, and its gauge if it has one. */
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
     List<Member> members = evidence.relaySession().zone().members();
-    BitSet heard = (BitSet) check.measured().clone();
+    BitSet heard = new BitSet();
     evidence.fullyKnownIn(metric.name()).stream()
-        .filter(source -> !members.get(source).metrics().includes(metric.name()))
+        .filter(
+            source ->
+                check.measured().get(source)
+                    || !members.get(source).metrics().includes(metric.name()))
         .forEach(heard::set);
     return heard;
   }

@@ -122,16 +122,16 @@ public final class RecordedOutliers {
    * Notes that some sources have been compared with a range, unless it is no longer the latest at
    * that index. Any that was outside gets its mark in the same change.
    *
-   * @param remembered those of which only the gauge's last value has been
+   * @param ofGauges those whose gauge's present or last value has been
    */
-  void onChecked(Zone zone, int index, Metric metric, Supplier<BitSet> heard, BitSet remembered) {
+  void onChecked(Zone zone, int index, Metric metric, Supplier<BitSet> heard, BitSet ofGauges) {
     forgetChecksOfOldRanges();
     if (checkedAgainst.indexOf(metric) == index
         && NARROWINGS.stream().anyMatch(mark -> !having(zone, mark.bitFor(index)).isEmpty())) {
       BitSet checked = heard.get();
       update(zone, Mark.UNHEARD_ABOVE.bitFor(index), new BitSet(), checked);
       update(zone, Mark.UNHEARD_BELOW.bitFor(index), new BitSet(), checked);
-      checked.or(remembered);
+      checked.or(ofGauges);
       update(zone, Mark.UNCHECKED_ABOVE.bitFor(index), new BitSet(), checked);
       update(zone, Mark.UNCHECKED_BELOW.bitFor(index), new BitSet(), checked);
     }
