@@ -264,7 +264,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
 | [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
-| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1 of classic histograms.* |
+| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1 of classic histograms.*. |
 | [608](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. |
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
 | [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
@@ -326,8 +326,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
-| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.* |
-| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
+| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.*. |
+| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.*. |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
 | [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |
@@ -343,7 +343,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
 | [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
 | [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. |
-| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a tenth.* |
+| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a tenth.*. |
 | [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
 | [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
 | [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
@@ -356,37 +356,37 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
 | [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. |
-| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |
+| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.*. |
 | [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
+| [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
+| [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
+| [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
 | [1060](bug-1060-excused-forgotten.md) | A correction of its query made a long-dead server hold a page. |
 | [1061](bug-1061-sum-of-no-members.md) | A group vanished when its query came to be read as series. |
 | [1062](bug-1062-restore-undoes-labels.md) | A restore undid labels that were newer than its backup. |
 | [1063](bug-1063-metric-deleted-in-use.md) | A metric could be deleted while queries of series used it. |
 | [1064](bug-1064-old-deletion-ends-a-page.md) | A coordinator that was catching up ended a page for an old deletion. |
-| [1070](bug-1070-former-owner-writes.md) | A coordinator that resumed after its eviction retired or relabelled a server on an old request. |
-| [1071](bug-1071-refused-relabelling.md) | A server whose new labels were refused counted under its old ones for good. |
-| [1072](bug-1072-only-the-standby-hears.md) | A server that reached only the standby relay was left out of bounded answers. |
-| [1073](bug-1073-own-twin-for-good.md) | A server whose twin had gone stayed missing as a duplicate for good. |
-| [1100](bug-1100-relay-forgets-the-newest-labels.md) | A relay forgot a server's newest labels. |
-| [1101](bug-1101-restore-hides-a-reinstalled-server.md) | A restore hid a server that had been reinstalled with other labels. |
-| [1102](bug-1102-slow-round-trip-widens-readings.md) | A slow round trip widens what readings cover. It is a cost of bug 210's fix. |
-| [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
-| [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
-| [1052](bug-1052-groups-made-equal.md) | Groups that `label_replace` made equal had the reason `division_by_zero`. |
 | [1065](bug-1065-narrowed-range-of-a-silent-server.md) | A new or narrower range was assumed of a server that had been silent since before it. |
 | [1066](bug-1066-expected-server-applies.md) | A server of the inventory was held to the usual range after it had told of more. |
 | [1067](bug-1067-culprit-excused.md) | The first fix of 1060 excused the server at fault. |
 | [1068](bug-1068-page-outlasts-its-members.md) | The page of a condition beside `absent` outlasted all its members. |
-| [1120](bug-1120-rolling-fleet-has-no-answers.md) | A growing or rolling fleet had no answers, and its alerts did not fire. |
-| [1121](bug-1121-joins-with-a-far-catalog.md) | With a far catalog, steady joins made tolerant queries unavailable. |
-| [1130](bug-1130-copies-fill-an-agent.md) | The fix of 1050 let one token's queries fill an agent's heap. |
-| [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
-| [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |
+| [1070](bug-1070-former-owner-writes.md) | A coordinator that resumed after its eviction retired or relabelled a server on an old request. |
+| [1071](bug-1071-refused-relabelling.md) | A server whose new labels were refused counted under its old ones for good. |
+| [1072](bug-1072-only-the-standby-hears.md) | A server that reached only the standby relay was left out of bounded answers. |
+| [1073](bug-1073-own-twin-for-good.md) | A server whose twin had gone stayed missing as a duplicate for good. |
 | [1090](bug-1090-pause-without-a-witness.md) | An alert skipped its wait after the servers at fault had left. |
 | [1091](bug-1091-query-dated-ahead-at-relays.md) | A query that a wrong clock had dated ahead was never answered. |
 | [1092](bug-1092-judge-refuses-two-open-ends.md) | A check rejected two more right open ends. |
 | [1093](bug-1093-declarations-outlast-the-faults.md) | A check took a long row of writes for one that was unacknowledged. |
 | [1094](bug-1094-unchecked-marks-of-another-metric.md) | A metric that was declared again had another metric's unchecked servers. |
-| [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |
+| [1100](bug-1100-relay-forgets-the-newest-labels.md) | A relay forgot a server's newest labels. |
+| [1101](bug-1101-restore-hides-a-reinstalled-server.md) | A restore hid a server that had been reinstalled with other labels. |
+| [1102](bug-1102-slow-round-trip-widens-readings.md) | A slow round trip widens what readings cover. It is a cost of bug 210's fix. |
+| [1120](bug-1120-rolling-fleet-has-no-answers.md) | A growing or rolling fleet had no answers, and its alerts did not fire. |
+| [1121](bug-1121-joins-with-a-far-catalog.md) | With a far catalog, steady joins made tolerant queries unavailable. |
+| [1130](bug-1130-copies-fill-an-agent.md) | The fix of 1050 let one token's queries fill an agent's heap. |
+| [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
+| [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |
 | [1140](bug-1140-doubt-includes-the-covered-time.md) | A check took the 15 ms that every reading covers for an agent's doubt. |
-| [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.* |
+| [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.*. |
+| [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |

@@ -68,7 +68,9 @@ final class Installation {
   }
 
   void declare(Metric metric) {
-    metrics.add(metric.name());
+    if (!metrics.contains(metric.name())) {
+      metrics.add(metric.name());
+    }
     submit(new Command.DeclareMetric(metric));
   }
 
