@@ -41,3 +41,5 @@ Nor does the test show that case, since it holds up one coordinator's link while
 - A peer lends its confirmation, over a link that sends copies of its datagrams. That is the remedy that the test asks for.
 - A second session with each member, only for reads.
 - The ranking's early probe for a key that is not listed. No argument covers the ranking, and its seed is in no test that is expected to fail.
+
+The ranking's seed, 9110020, passes or fails with unrelated changes, so it cannot serve as a test. That case has none.

@@ -79,3 +79,5 @@ The reviewer of the changes above wrote these, so another must read them.
 A second reader checked the four changes that the reviewer made. 055acac3 allows an open end only for an applicant that was really heard above its limit, as is promised.
 f6a91a26 starts the ten beats of a recovery no sooner than the operator's last declaration begins, since the old check waited for writes that had yet to be made. A write that stalls still fails it.
 caa08f68 follows the catalog, which ignores a retired source's marks. 5fc8d257 is stricter than what it replaced.
+
+4ff3eede was undone with the fix of bug 402 that it tested, and the earlier expected failure is back.

@@ -69,10 +69,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Observer observer;
   private final Versions supported;
   private final Deque<Write> waiting = new ArrayDeque<>();
-
-  /** These go ahead of all that are {@link #waiting}. */
-  private final Deque<Write> urgent = new ArrayDeque<>();
-
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
   private final CatalogWaits waits = new CatalogWaits();
@@ -81,7 +77,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RoundTrip writeTime = new RoundTrip();
   private Catalog catalog;
   private long ticket;
-  private int urgentInFlight;
   private long appendAgainAtUs;
   private long lastToken;
   private long confirmedToken;
@@ -133,15 +128,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-    submit(key, command, done, waiting);
-  }
-
-  /** For a write that answers wait for. It goes ahead of all that have not been sent yet. */
-  public void submitUrgently(Command command, Consumer<Outcome> done) {
-    submit(WriteKey.unchecked(""), command, done, urgent);
-  }
-
-  private void submit(WriteKey key, Command command, Consumer<Outcome> done, Deque<Write> queue) {
     Request request = new Request(key, command);
     WireWriter encoded = new WireWriter(supported.newest());
     request.write(encoded);
@@ -150,19 +136,19 @@ public final class CatalogReplica implements CatalogLog.Listener {
       done.accept(NEEDS_UPGRADE);
     } else if (bytes > MAX_BATCH_BYTES) {
       done.accept(Outcome.failed(Kind.INVALID, "the write is too large; split it"));
-    } else if (queue.size() >= MAX_WAITING) {
+    } else if (waiting.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
     } else {
-      enqueueIfReadable(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done), queue);
+      enqueueIfReadable(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done));
     }
   }
 
   /** An entry that cannot be read would stop every coordinator, and again at each restart. */
-  private void enqueueIfReadable(Write write, Deque<Write> queue) {
+  private void enqueueIfReadable(Write write) {
     LogEntry alone = new LogEntry(0, 0, List.of(write.request()));
     try {
       LogEntry.decode(alone.encode(writtenVersion()), supported);
-      queue.add(write);
+      waiting.add(write);
     } catch (MalformedMessageException e) {
       write.done().accept(Outcome.failed(Kind.INVALID, "it cannot be stored: " + e.getMessage()));
     }
@@ -229,15 +215,13 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (!inFlight.isEmpty() && nowUs < appendAgainAtUs) {
       return appendAgainAtUs;
     }
-    if (inFlight.stream().anyMatch(write -> write.deadlineUs() <= nowUs)) {
+    if (!inFlight.isEmpty() && inFlight.get(0).deadlineUs() <= nowUs) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
-        (i < urgentInFlight ? urgent : waiting).addFirst(inFlight.remove(i));
+        waiting.addFirst(inFlight.remove(i));
       }
     }
-    for (Deque<Write> queue : List.of(urgent, waiting)) {
-      while (!queue.isEmpty() && queue.element().deadlineUs() <= nowUs) {
-        queue.remove().done().accept(NO_QUORUM);
-      }
+    while (!waiting.isEmpty() && waiting.element().deadlineUs() <= nowUs) {
+      waiting.remove().done().accept(NO_QUORUM);
     }
     if (inFlight.isEmpty()) {
       fillBatch();
@@ -257,25 +241,19 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private void fillBatch() {
-    fillBatchFrom(urgent);
-    urgentInFlight = inFlight.size();
-    fillBatchFrom(waiting);
-    if (!inFlight.isEmpty()) {
-      compaction.onProposed(ticket);
-    }
-  }
-
-  private void fillBatchFrom(Deque<Write> queue) {
-    int bytes = inFlight.stream().mapToInt(Write::bytes).sum();
+    int bytes = 0;
     int clientBytes = 0;
-    while (!queue.isEmpty()
+    while (!waiting.isEmpty()
         && clientBytes < MAX_CLIENT_BYTES
         && inFlight.size() < MAX_BATCH_WRITES
-        && bytes + queue.element().bytes() <= MAX_BATCH_BYTES) {
-      bytes += queue.element().bytes();
-      clientBytes += queue.element().request().key().isEmpty() ? 0 : queue.element().bytes();
-      inFlight.add(queue.remove());
+        && bytes + waiting.element().bytes() <= MAX_BATCH_BYTES) {
+      bytes += waiting.element().bytes();
+      clientBytes += waiting.element().request().key().isEmpty() ? 0 : waiting.element().bytes();
+      inFlight.add(waiting.remove());
       ticket = random.nextLong();
+    }
+    if (!inFlight.isEmpty()) {
+      compaction.onProposed(ticket);
     }
   }
 

@@ -3,7 +3,6 @@ package io.leeway.coordinator.delivery;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Reason;
@@ -11,11 +10,8 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -27,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LatestAnswers {
   private final AnswerListener answerListener;
-  private final List<AnswerRecorder> recorders;
+  private final List<AnswerListener> others;
   private final Map<String, Answer> latest = new HashMap<>();
   private final Clock clock;
   private final IntSupplier steps;
@@ -36,10 +32,6 @@ public final class LatestAnswers {
   /** By query, on the monotonic clock, so that setting the wall clock back revives no answer. */
   private final Map<String, Long> expiresAtUs = new HashMap<>();
 
-  /** By query, a firing answer that the recorders may hold back, and those that came after it. */
-  private final Map<String, Deque<Answer>> waiting = new LinkedHashMap<>();
-
-  private List<Answer> unrecorded = new ArrayList<>();
   private List<Answer> batch = new ArrayList<>();
 
   /** The latest timestamp given to any deleted query, since its id may be put again. */
@@ -49,12 +41,12 @@ public final class LatestAnswers {
 
   /**
    * Creates one that keeps no answer current through a step of the clock, which it counts by {@code
-   * steps}. The listener is the clients'.
+   * steps}. The first listener is the clients'. The others are told only of answers and deletions.
    */
   public LatestAnswers(
-      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerRecorder... recorders) {
+      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerListener... others) {
     this.steps = steps;
-    this.recorders = List.of(recorders);
+    this.others = List.of(others);
     this.clock = clock;
     this.answerListener = answerListener;
   }
@@ -87,7 +79,7 @@ public final class LatestAnswers {
 
   /** Whether the query's latest answer, however old, is widened or unavailable. */
   public boolean fellShort(String query) {
-    Answer last = lastOffered(query);
+    Answer last = latest.get(query);
     return last != null && last.status() != Status.BOUNDED;
   }
 
@@ -96,7 +88,6 @@ public final class LatestAnswers {
    * is dated before the last answer to the former question, which must not pass for current.
    */
   public void withdraw(StandingQuery query) {
-    waiting.remove(query.id());
     Answer last = latest.get(query.id());
     if (last != null && last.timestampUs() >= query.sinceUs()) {
       latest.put(
@@ -109,15 +100,14 @@ public final class LatestAnswers {
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
-    waiting.remove(query);
     floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     answerListener.onDeleted(query);
-    recorders.forEach(recorder -> recorder.onDeleted(query));
+    others.forEach(other -> other.onDeleted(query));
   }
 
   /** Whether the latest answer is for the query's present expression, and is available. */
   public boolean hasInterval(StandingQuery query) {
-    Answer last = lastOffered(query.id());
+    Answer last = latest.get(query.id());
     return last != null
         && last.timestampUs() >= query.sinceUs()
         && last.status() != Status.UNAVAILABLE;
@@ -125,7 +115,7 @@ public final class LatestAnswers {
 
   /** Whether there is such an answer, and it had no member missing. */
   public boolean hadAllMembers(StandingQuery query) {
-    return hasInterval(query) && requireNonNull(lastOffered(query.id())).missing() == 0;
+    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
   }
 
   /** Returns the latest timestamp of any answer that has been given. */
@@ -138,80 +128,22 @@ public final class LatestAnswers {
   }
 
   public void offer(Answer answer) {
-    if (follows(answer, lastOffered(answer.query()))) {
-      unrecorded.add(answer);
-      if (answer.result().alert() == AlertState.FIRING || waiting.containsKey(answer.query())) {
-        waiting.computeIfAbsent(answer.query(), unused -> new ArrayDeque<>()).add(answer);
-      } else {
-        give(answer);
-      }
+    Answer last = latest.get(answer.query());
+    if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {
+      latest.put(answer.query(), answer);
+      batch.add(answer);
+      latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
     }
   }
 
-  /**
-   * Tells of the answers that need not wait, and returns when to be called again.
-   *
-   * @param deliveryUs how long before an answer expires the next must be on its way to clients
-   */
-  public long flush(TimeFix now, long deliveryUs) {
+  public void flush(TimeFix now) {
     expireAllIfStepped();
-    if (!unrecorded.isEmpty()) {
-      List<Answer> answers = unrecorded;
-      unrecorded = new ArrayList<>();
-      recorders.forEach(recorder -> recorder.onAnswers(answers));
-    }
-    long nextUs = Long.MAX_VALUE;
-    for (Deque<Answer> answers : waiting.values()) {
-      nextUs = Math.min(nextUs, release(answers, now, deliveryUs));
-    }
-    waiting.values().removeIf(Deque::isEmpty);
     if (!batch.isEmpty()) {
       batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
+      others.forEach(other -> other.onAnswers(batch));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }
-    return nextUs;
-  }
-
-  /** Gives those of a query's waiting answers that may be told, and returns when the rest must. */
-  private long release(Deque<Answer> answers, TimeFix now, long deliveryUs) {
-    answers.removeIf(answer -> answer.expiresUs() <= now.time().latestUs());
-    while (!answers.isEmpty()) {
-      long dueAtUs = dueAtUs(answers.getLast(), now, deliveryUs);
-      if (now.monotonicUs() < dueAtUs
-          && recorders.stream().anyMatch(recorder -> recorder.holdsBack(answers.element()))) {
-        return dueAtUs;
-      }
-      Answer answer = answers.remove();
-      if (follows(answer, latest.get(answer.query()))) {
-        give(answer);
-      }
-    }
-    return Long.MAX_VALUE;
-  }
-
-  /** A far catalog must not make a firing alert lapse at every beat, so no wait may cause that. */
-  private long dueAtUs(Answer next, TimeFix now, long deliveryUs) {
-    Answer last = latest.get(next.query());
-    long lapsesAtUs = expiresAtUs.getOrDefault(next.query(), Long.MIN_VALUE);
-    return last != null && last.expiresUs() < next.expiresUs() && now.monotonicUs() < lapsesAtUs
-        ? lapsesAtUs - deliveryUs
-        : Long.MAX_VALUE;
-  }
-
-  private void give(Answer answer) {
-    latest.put(answer.query(), answer);
-    batch.add(answer);
-    latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
-  }
-
-  private @Nullable Answer lastOffered(String query) {
-    Deque<Answer> answers = waiting.get(query);
-    return answers == null ? latest.get(query) : answers.getLast();
-  }
-
-  private boolean follows(Answer answer, @Nullable Answer last) {
-    return last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last);
   }
 
   /** The host may have slept for any time, and neither clock need show how long. */
@@ -219,7 +151,6 @@ public final class LatestAnswers {
     if (stepsSeen != steps.getAsInt()) {
       stepsSeen = steps.getAsInt();
       expiresAtUs.replaceAll((query, atUs) -> Long.MIN_VALUE);
-      waiting.clear();
     }
   }
 

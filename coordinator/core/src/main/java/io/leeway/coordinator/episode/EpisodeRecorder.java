@@ -7,34 +7,30 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.Episodes;
-import io.leeway.catalog.state.Firing;
-import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RecordEpisodes.Change;
-import io.leeway.catalog.state.RecordEpisodes.Lifting;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.AnswerListener;
+import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.coordinator.delivery.AnswerRecorder;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.random.RandomGenerator;
 
 /**
  * Writes to the catalog what this coordinator's answers show of episodes. Every coordinator does,
  * and all but the first proposal of a change do nothing. A change that is lost is proposed again
- * with the next answer. A firing waits among the {@link UntoldFirings} until it has been written.
+ * with the next answer.
  */
-public final class EpisodeRecorder implements AnswerRecorder {
+public final class EpisodeRecorder implements AnswerListener {
   /** One write is under way at a time, and it takes no more changes once it has this much. */
   private static final long BYTES_PER_WRITE = 40_000;
 
@@ -43,7 +39,6 @@ public final class EpisodeRecorder implements AnswerRecorder {
 
   private final CatalogReplica replica;
   private final Clock clock;
-  private final UntoldFirings untold;
   private final Map<String, Latest> latest = new HashMap<>();
   private final Map<String, QueryEpisodes> byQuery = new HashMap<>();
 
@@ -55,13 +50,12 @@ public final class EpisodeRecorder implements AnswerRecorder {
 
   private boolean isWriting;
 
-  public EpisodeRecorder(CatalogReplica replica, Clock clock, RandomGenerator random) {
-    this.untold = new UntoldFirings(random);
+  public EpisodeRecorder(CatalogReplica replica, Clock clock) {
     this.replica = replica;
     this.clock = clock;
   }
 
-  /** Takes the answers that clients are to be given. A draft may fire and then be overturned. */
+  /** Takes the answers that clients are given. A draft may fire and then be overturned. */
   @Override
   public void onAnswers(List<Answer> answers) {
     Catalog catalog = replica.catalog();
@@ -73,9 +67,7 @@ public final class EpisodeRecorder implements AnswerRecorder {
           answer.result().alert() == null ? null : catalog.queries().get(answer.query());
       if (query != null && answer.timestampUs() >= query.sinceUs()) {
         latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
-        untold.add(query, answer, clock.monotonicUs());
-        propose(query, answer);
-        untold.review(query, answer, catalog.episodes());
+        propose(query, changesBy(answer, query));
       }
     }
     maybeWrite();
@@ -89,45 +81,27 @@ public final class EpisodeRecorder implements AnswerRecorder {
   public void onRecorded(RecordEpisodes recorded) {
     Catalog catalog = replica.catalog();
     long nowUs = clock.monotonicUs();
-    Set<String> changed = new LinkedHashSet<>();
-    recorded.changes().forEach(change -> changed.add(change.query()));
-    Set<String> dated = new LinkedHashSet<>();
-    recorded.firings().forEach(firing -> dated.add(firing.query()));
-    Set<String> touched = new LinkedHashSet<>(changed);
-    touched.addAll(dated);
-    recorded.liftings().forEach(lifting -> touched.add(lifting.query()));
-    for (String id : touched) {
+    for (String id : recorded.changes().stream().map(Change::query).distinct().toList()) {
       StandingQuery query = catalog.queries().get(id);
       Latest last = latest.get(id);
-      if (query == null || last == null || last.answer().timestampUs() < query.sinceUs()) {
-        continue;
+      if (query != null
+          && last != null
+          && !(carriedOver.contains(id) && due.containsKey(id))
+          && last.answer().revision() == query.revision()
+          && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs()) {
+        propose(query, changesBy(last.answer(), query));
       }
-      boolean isCurrent =
-          last.answer().revision() == query.revision()
-              && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs();
-      // A firing gives its episodes new versions, which the changes that are due do not follow.
-      boolean isOvertaken = dated.contains(id) && untold.hasUnwritten(id);
-      boolean waits = carriedOver.contains(id) && due.containsKey(id);
-      if (isCurrent && (isOvertaken || (changed.contains(id) && !waits))) {
-        propose(query, last.answer());
-      } else if (changed.contains(id)) {
-        untold.setUnwritten(id, true);
-      }
-      untold.review(query, last.answer(), catalog.episodes());
     }
     maybeWrite();
   }
 
   @Override
-  public boolean holdsBack(Answer answer) {
-    return untold.contains(answer);
-  }
+  public void onNotice(Notice notice) {}
 
   @Override
   public void onDeleted(String query) {
     byQuery.remove(query);
     latest.remove(query);
-    untold.forget(query);
     due.remove(query);
   }
 
@@ -164,12 +138,7 @@ public final class EpisodeRecorder implements AnswerRecorder {
   }
 
   /** The changes replace those that are still due, which were decided on less. */
-  private void propose(StandingQuery query, Answer answer) {
-    List<Change> changes = changesBy(answer, query);
-    untold.setUnwritten(
-        query.id(),
-        answer.reason() == Reason.CATALOG_UNCONFIRMED
-            || changes.stream().anyMatch(change -> change.episode().isOpen()));
+  private void propose(StandingQuery query, List<Change> changes) {
     if (changes.isEmpty()) {
       due.remove(query.id());
     } else {
@@ -179,11 +148,8 @@ public final class EpisodeRecorder implements AnswerRecorder {
 
   /** A query that does not fit in one write goes to the back, so that it holds up no other. */
   private void maybeWrite() {
-    if (isWriting) {
-      return;
-    }
     List<Change> changes = new ArrayList<>();
-    for (long bytes = 0; !due.isEmpty() && bytes < BYTES_PER_WRITE; ) {
+    for (long bytes = 0; !isWriting && !due.isEmpty() && bytes < BYTES_PER_WRITE; ) {
       String query = due.keySet().iterator().next();
       Iterator<Change> rest = Objects.requireNonNull(due.remove(query));
       Change change = rest.next();
@@ -193,20 +159,15 @@ public final class EpisodeRecorder implements AnswerRecorder {
         due.put(query, rest);
       }
     }
-    List<Firing> firings = untold.nextFirings(replica.catalog(), due.keySet(), clock.monotonicUs());
-    List<Lifting> liftings = untold.nextLiftings();
-    if (!changes.isEmpty() || !firings.isEmpty() || !liftings.isEmpty()) {
+    if (!changes.isEmpty()) {
       isWriting = true;
       carriedOver = changes.stream().map(Change::query).filter(due::containsKey).collect(toSet());
-      replica.submitUrgently(new RecordEpisodes(changes, firings, liftings), this::onWritten);
+      replica.submit("", new RecordEpisodes(changes), outcome -> onWritten());
     }
   }
 
-  /** A write that is refused at once must not be tried again for ever. */
-  private void onWritten(Outcome outcome) {
+  private void onWritten() {
     isWriting = false;
-    if (outcome.kind() == Outcome.Kind.DONE || !due.isEmpty()) {
-      maybeWrite();
-    }
+    maybeWrite();
   }
 }

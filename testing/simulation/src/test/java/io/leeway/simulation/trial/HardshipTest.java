@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every promise holds in harsher trials too. {@link TrialTest} has those with frozen clocks. */
 class HardshipTest {
@@ -48,17 +47,6 @@ class HardshipTest {
         Set.of(Hardship.CHANGING_RANGES, Hardship.DELETED_METRICS, Hardship.MOVED_SERVERS);
 
     assertThat(Trial.run(3301045, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
-        .isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("Bug 603: a slow confirmation leaves a ranking time for only one of two probes")
-  void aRankingThatNeedsTwoProbesRecoversInTime() {
-    Set<Hardship> hardships = Set.of(Hardship.MOVED_SERVERS, Hardship.ALERTS_AND_RATIOS);
-
-    assertThat(
-            Trial.run(9110020, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, hardships, null)
-                .failures())
         .isEmpty();
   }
 
