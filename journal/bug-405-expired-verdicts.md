@@ -30,7 +30,7 @@ Each of the 31 that can start a page also started one that had ended.
 
 - A late start cannot be prevented. A page must outlast the coordinators' silence, so some post must keep it for hours, and that post can be the one that is held. No label changes that.
 - A late end could be prevented by a label for each episode. But all coordinators must agree on the label before the first post, or each pages by itself. So a page would wait for the catalog, which
-  [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#the-crash-of-the-only-coordinator-that-heard-a-server) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
+  [lost half of the short alerts of a wide incident](bug-402-silence-resolves-a-page.md#why-the-rest-cannot-be-mended) when it was tried. Pages without room would have no such label, and every page would be doubled during an upgrade.
   A late start would then also open a second page. The label itself was not tried. The bug resolves a page until the next post, and loses none.
 
 **The other half.** Alertmanager knows an alert by its labels alone, and the trial shows that any end closes any page with the same labels. So there are only three ways to keep a held end from the next page.
