@@ -389,7 +389,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |
 | [1140](bug-1140-doubt-includes-the-covered-time.md) | A check took the 15 ms that every reading covers for an agent's doubt. |
 | [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.*. |
-| [1142](bug-1142-backups-compared-with-episodes.md) | A check of the audit compares backups that now hold episodes. |
+| [1142](bug-1142-backups-compared-with-episodes.md) | A check of the audit compared backups that now hold episodes. |
 | [1143](bug-1143-false-twin-after-an-outage.md) | A server that was relabelled during an outage had a stand-in for a twin. |
 | [1144](bug-1144-deep-queries-silence-agents.md) | One token's deep queries keep healthy servers silent for minutes. |
 | [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |

@@ -1,6 +1,8 @@
 """Promises about holders of valid credentials. The other checks judge the answers meanwhile."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+
+from .results import results
 
 DEPLOY_SHARE_OF_ZONE = 0.25
 DEPLOY_SHARE_OF_FLEET = 0.1
@@ -15,9 +17,45 @@ def attacks_get_their_due_reply(record):
 
 
 def refused_attacks_change_nothing(record):
+    """Other clients put queries meanwhile, and alerts fire and clear. A backup leaves out a part
+    that is empty."""
     before, after = (state["backup"] for state in record.states)
-    for part in before.keys() - {"revision", "queries"}:
-        yield before[part] == after[part], (part, before[part], after[part])
+    for part in (before.keys() | after.keys()) - {"revision", "queries", "episodes"}:
+        yield before.get(part) == after.get(part), (part, before.get(part), after.get(part))
+    yield from _episodes_follow_answers(record, *map(_episodes_in, (before, after)))
+
+
+def _episodes_follow_answers(record, before, after):
+    """One may begin only where an answer fired, and end only if a later one was clear."""
+    instants = defaultdict(list)
+    for r in results(record, "bounded", "widened"):
+        if "alert" in r.said and r.at_us < record.states[-1]["at_us"]:
+            instants[r.answer["data"]["query"], _group_of(r.said), r.said["alert"]].append(r.at_us)
+    rewritten = {id for id, writes in record.writes.items() if len(writes) > 1}
+    for key in before.keys() | after.keys():
+        id, group, fired_us = key
+        if key in before and key in after:
+            is_due = before[key] == after[key]
+        elif key in after:
+            is_due = fired_us in instants[id, group, "firing"]
+        else:
+            is_due = any(fired_us < at_us for at_us in instants[id, group, "clear"])
+        yield is_due or id in rewritten, (key, before.get(key), after.get(key))
+
+
+def _episodes_in(backup):
+    """By query, group and beginning. An overflow has no group, so no answer accounts for it."""
+    episodes = {}
+    for saved in backup.get("episodes", ()):
+        for each in saved["groups"]:
+            episodes[saved["query"], _group_of(each), each["fired_us"]] = saved["owner"], each
+        for each in saved["overflows"]:
+            episodes[saved["query"], None, each["episode"]["fired_us"]] = saved["owner"], each
+    return episodes
+
+
+def _group_of(said):
+    return tuple(sorted(said.get("labels", {}).items()))
 
 
 def deploys_keep_their_limits(record):
