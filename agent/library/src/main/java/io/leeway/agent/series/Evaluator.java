@@ -47,7 +47,7 @@ final class Evaluator {
     this.onNewMetrics = onNewMetrics;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
-    this.graph = new Graph(clock, server, budget, Map.of());
+    this.graph = new Graph(clock, server, budget);
   }
 
   /** Sets the expressions, and takes no lock to do so. */
@@ -201,7 +201,8 @@ final class Evaluator {
         .logs()
         .forEach(
             (expression, log) ->
-                roots.computeIfAbsent(log, first -> new Root(expression, graph, server, log)));
+                roots.computeIfAbsent(
+                    log, first -> new Root(expression, graph.nodesOf(expression), server, log)));
     roots.keySet().retainAll(new HashSet<>(request.logs().values()));
     graph.keepOnly(roots.values());
   }

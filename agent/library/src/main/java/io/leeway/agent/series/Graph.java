@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
@@ -28,25 +26,12 @@ final class Graph {
   private final Labels server;
   private final WorkBudget budget;
   private final Map<ServerExpression, Node> nodes = new HashMap<>();
-
-  /** A cache, since a key may take patterns to work out, and each evaluation asks again. */
-  private final Map<ServerExpression, ServerExpression> keys = new HashMap<>();
-
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
 
-  /** The parts whose values come from elsewhere, so that their operands need no nodes. */
-  private final Map<ServerExpression, Node> given;
-
-  Graph(Clock clock, Labels server, WorkBudget budget, Map<ServerExpression, Node> given) {
+  Graph(Clock clock, Labels server, WorkBudget budget) {
     this.clock = clock;
     this.server = server;
     this.budget = budget;
-    this.given = given;
-  }
-
-  /** Returns the node of a part of some expression that is being evaluated. */
-  Node get(ServerExpression part) {
-    return requireNonNull(nodes.get(keys.computeIfAbsent(part, this::keyOf)));
   }
 
   long nowUs() {
@@ -88,15 +73,9 @@ final class Graph {
     Set<Node> used = new HashSet<>();
     roots.forEach(root -> used.addAll(root.nodes()));
     nodes.values().retainAll(used);
-    keys.clear();
   }
 
   private Node nodeOf(ServerExpression expression, Set<Node> parts) {
-    Node known = given.get(expression);
-    if (known != null) {
-      parts.add(known);
-      return known;
-    }
     List<Node> operands =
         expression instanceof WindowCall
             ? List.of()
@@ -120,7 +99,8 @@ final class Graph {
     return part instanceof SeriesSelector selector ? selector.onServer(server::get) : part;
   }
 
-  private Node create(ServerExpression expression, List<Node> operands) {
+  /** Makes the node of a part, which no other expression will share. */
+  Node create(ServerExpression expression, List<Node> operands) {
     if (expression instanceof SeriesSelector selector) {
       return leafOf(expression, selector);
     }

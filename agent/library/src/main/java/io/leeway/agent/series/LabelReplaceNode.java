@@ -23,6 +23,11 @@ final class LabelReplaceNode extends Node {
     this.budget = budget;
   }
 
+  /** Counts the steps that it took to compile the pattern. */
+  int compilingWork() {
+    return pattern.size();
+  }
+
   @Override
   void bind() {
     Labels[] labels = new Labels[operand.series.length];

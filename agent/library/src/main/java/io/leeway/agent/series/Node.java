@@ -78,6 +78,11 @@ abstract class Node {
     return isDue ? work : 0;
   }
 
+  /** Returns the node of its expression's operand that has this position. */
+  final Node operand(int index) {
+    return operands[index];
+  }
+
   /** Whether its value depends on the present value of a gauge. */
   boolean readsGauge() {
     return readsGauge;

@@ -5,7 +5,8 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.time.Clock;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,17 +25,19 @@ final class Operands {
   private record Part(Labels[] series, Values values, SelectorNode.@Nullable Gauge gauge) {}
 
   private final ServerExpression expression;
-  private final Map<ServerExpression, Part> parts = new HashMap<>();
 
-  /** Copies them from the graph, which must have just evaluated the expression. */
-  Operands(ServerExpression expression, Graph graph) {
+  /** By identity, since to hash a part is to walk all that is inside it. */
+  private final Map<ServerExpression, Part> parts = new IdentityHashMap<>(2);
+
+  /** Copies them from below the expression's node, which must have just been evaluated. */
+  Operands(ServerExpression expression, Node top, long nowUs) {
     this.expression = expression;
-    add(expression, graph);
+    add(expression, top, nowUs);
   }
 
   /** Returns the result for an instant, or null if the gauges then had their sampled values. */
   @Nullable ExpressionReading evaluate(Reading reading, long fromUs, long untilUs) {
-    Map<ServerExpression, Node> given = new HashMap<>();
+    Map<ServerExpression, Node> given = new IdentityHashMap<>();
     boolean hasChanged = false;
     for (Map.Entry<ServerExpression, Part> entry : parts.entrySet()) {
       Part part = entry.getValue();
@@ -58,28 +61,51 @@ final class Operands {
   private ExpressionReading evaluate(Map<ServerExpression, Node> given, Reading reading) {
     WorkBudget budget = reading.budget();
     ResultLog log = new ResultLog(reading.clock());
-    Graph graph = new Graph(reading.clock(), reading.server(), budget, given);
-    Root root = new Root(expression, graph, reading.server(), log);
+    Graph graph = new Graph(reading.clock(), reading.server(), budget);
+    List<Node> nodes = new ArrayList<>();
     budget.beginTurn(false, reading.clock().monotonicUs());
     try {
-      for (Node node : root.nodes()) {
-        budget.spend(node.pendingWork());
-        node.update();
-      }
+      compute(expression, given, graph, budget, nodes);
     } catch (WorkBudget.Overrun e) {
       return ExpressionReading.unknown(Unknown.TOO_MUCH_WORK);
     }
-    root.logResult(graph);
+    new Root(expression, nodes, reading.server(), log).logResult(graph);
     return log.between(Long.MAX_VALUE, Long.MAX_VALUE, null);
   }
 
-  private void add(ServerExpression part, Graph graph) {
-    Node node = graph.get(part);
+  /** Computes a part from those that are given, and lists each node after its operands. */
+  private static Node compute(
+      ServerExpression part,
+      Map<ServerExpression, Node> given,
+      Graph graph,
+      WorkBudget budget,
+      List<Node> nodes) {
+    Node node = given.get(part);
+    if (node == null) {
+      List<Node> operands = new ArrayList<>();
+      for (ServerExpression operand : part.operands()) {
+        operands.add(compute(operand, given, graph, budget, nodes));
+      }
+      node = graph.create(part, operands);
+    }
+    if (node instanceof LabelReplaceNode replace) {
+      budget.spend(replace.compilingWork());
+    }
+    budget.spend(node.pendingWork());
+    node.update();
+    nodes.add(node);
+    return node;
+  }
+
+  private void add(ServerExpression part, Node node, long nowUs) {
     if (node instanceof SelectorNode || !node.readsGauge()) {
       SelectorNode.Gauge gauge = node instanceof SelectorNode leaf ? leaf.gauge() : null;
-      parts.put(part, new Part(node.series, node.sharedCopy(graph.nowUs()), gauge));
+      parts.put(part, new Part(node.series, node.sharedCopy(nowUs), gauge));
     } else {
-      part.operands().forEach(operand -> add(operand, graph));
+      List<ServerExpression> operands = part.operands();
+      for (int i = 0; i < operands.size(); i++) {
+        add(operands.get(i), node.operand(i), nowUs);
+      }
     }
   }
 

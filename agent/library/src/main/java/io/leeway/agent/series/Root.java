@@ -39,9 +39,9 @@ final class Root {
   private boolean logged;
   private boolean hasHadAValue;
 
-  Root(ServerExpression expression, Graph graph, Labels server, ResultLog log) {
+  Root(ServerExpression expression, List<Node> nodes, Labels server, ResultLog log) {
     this.expression = expression;
-    this.nodes = graph.nodesOf(expression);
+    this.nodes = nodes;
     this.server = server;
     this.log = log;
   }
@@ -104,7 +104,7 @@ final class Root {
     } else if (!findKeys(top, count)) {
       log.addUnknown(Unknown.AMBIGUOUS);
     } else {
-      Operands operands = top.readsGauge() ? new Operands(expression, graph) : null;
+      Operands operands = top.readsGauge() ? new Operands(expression, top, graph.nowUs()) : null;
       log.add(keys, top.values, top.freshUntilUs, operands);
       hasHadAValue = true;
     }

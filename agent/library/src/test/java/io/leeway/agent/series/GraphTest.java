@@ -6,12 +6,10 @@ import io.leeway.protocol.expression.Constant;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.time.Clock;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class GraphTest {
-  private final Graph graph =
-      new Graph(Clock.SYSTEM, Labels.of("site", "ams"), new WorkBudget(0), Map.of());
+  private final Graph graph = new Graph(Clock.SYSTEM, Labels.of("site", "ams"), new WorkBudget(0));
 
   @Test
   void onlyAPatternThatCostsLittleIsTriedBeforeAnyBudgetIsCharged() {

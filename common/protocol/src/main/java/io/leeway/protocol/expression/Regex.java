@@ -51,6 +51,11 @@ public final class Regex {
     return new RegexCompiler(pattern).compile();
   }
 
+  /** The length of its program, which the work of compiling it grows with. */
+  public int size() {
+    return program.size();
+  }
+
   public boolean matches(String text) {
     return groups(text) != null;
   }
