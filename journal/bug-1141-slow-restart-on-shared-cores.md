@@ -9,4 +9,6 @@ The page did come, the three alerts without `for` had paged before the kill, and
 The first bounded answers were of 15.5 s after the start, and the alert then needed two more beats. That points to a wait for processors, but there was no control on more cores, and it is not known whether the latest fixes made a start slower.
 The same cluster passed with seed 9206 at 5e2392cb. Four coordinators were as late on three cores ([bug 210](bug-210-slewed-and-paused-clocks.md#a-lag-of-under-15-ms)).
 
-**What was tried.** No fix. **Test.** Only the audit shows it. A test that is expected to fail must fail every time, and this depends on the speed of the machine.
+**What was tried.** No fix: a start would have to take less of a processor.
+
+**Test.** `CrowdedStartIT` starts three members and seven coordinators on one busy core, and is expected to fail. Given all the time that they needed, they were ready after 50 s, so a faster machine fails it too.

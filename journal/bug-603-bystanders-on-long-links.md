@@ -40,6 +40,7 @@ Nor does the test show that case, since it holds up one coordinator's link while
 
 - A peer lends its confirmation, over a link that sends copies of its datagrams. That is the remedy that the test asks for.
 - A second session with each member, only for reads.
-- The ranking's early probe for a key that is not listed. No argument covers the ranking, and its seed is in no test that is expected to fail.
+- The ranking's early probe for a key that is not listed. No argument covers the ranking.
 
-The ranking's seed, 9110020, passes or fails with unrelated changes, so it cannot serve as a test. That case has none.
+The ranking's seed, 9110020, passes or fails with unrelated changes, so it cannot serve as a test. `CostOfPrecisionTest.aRankingIsBoundedOverLongLinksWhenAnUnwatchedKeyJumpsCloseToItsLeaders` arranges such a key by script, and is expected to fail.
+Of eight such jumps, six cost one beat at round trips of 300 or 340 ms, and none did on short links.

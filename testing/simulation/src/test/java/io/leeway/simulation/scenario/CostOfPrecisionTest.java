@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Healthy fleets whose queries need more polls or probes than usual. */
 class CostOfPrecisionTest {
@@ -66,6 +67,30 @@ class CostOfPrecisionTest {
     }
 
     assertThat(answers.subList(10, 30)).map(Answer::status).containsOnly(Status.BOUNDED);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 603: there is no time for all the probes that an unwatched key needs")
+  void aRankingIsBoundedOverLongLinksWhenAnUnwatchedKeyJumpsCloseToItsLeaders() {
+    fleet
+        .world
+        .network()
+        .impair(
+            (from, to) -> from instanceof CoordinatorHost || to instanceof CoordinatorHost,
+            Conditions.delayed(170_000, 0));
+    Map<String, Double> bytes = new HashMap<>(Map.of("first", 1_000.0, "second", 900.0));
+    IntStream.range(0, 100).forEach(customer -> bytes.put("c" + customer, 10.0 + customer));
+    List<SourceHost> servers =
+        IntStream.range(0, 6).mapToObj(n -> fleet.addServer("s" + n, "site" + n % 3)).toList();
+    servers.forEach(server -> fleet.show(server, "bytes", "customer", bytes));
+    fleet.runBeats(10);
+    fleet.put("top", "topk(2, sum by (customer) (bytes)) within 0.1%");
+    fleet.runBeats(15);
+
+    bytes.put("c0", servers.size() * 895.0);
+    fleet.show(servers.get(0), "bytes", "customer", bytes);
+
+    assertThat(fleet.answers("top", 4)).map(Answer::status).containsOnly(Status.BOUNDED);
   }
 
   private final class ReportCounter implements Wiretap {
