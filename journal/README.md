@@ -296,7 +296,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
 | [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
-| [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.*. |
+| [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.* |
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
@@ -327,7 +327,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
 | [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.*. |
-| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.*. |
+| [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
 | [992](bug-992-tolerant-ratio-between-beats.md) | A check called a tolerant ratio too wide when its readings forced that width. |
@@ -356,7 +356,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
 | [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. |
-| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.*. |
+| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |
 | [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
 | [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
@@ -388,7 +388,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
 | [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |
 | [1140](bug-1140-doubt-includes-the-covered-time.md) | A check took the 15 ms that every reading covers for an agent's doubt. |
-| [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.*. |
+| [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.* |
 | [1142](bug-1142-backups-compared-with-episodes.md) | A check of the audit compared backups that now hold episodes. |
 | [1143](bug-1143-false-twin-after-an-outage.md) | A server that was relabelled during an outage had a stand-in for a twin. |
 | [1144](bug-1144-deep-queries-silence-agents.md) | One token's deep queries keep healthy servers silent for minutes. |

@@ -81,3 +81,5 @@ f6a91a26 starts the ten beats of a recovery no sooner than the operator's last d
 caa08f68 follows the catalog, which ignores a retired source's marks. 5fc8d257 is stricter than what it replaced.
 
 4ff3eede was undone with the fix of bug 402 that it tested, and the earlier expected failure is back.
+
+**`refused_attacks_change_nothing` (bug 1142).** Someone who did not write the replacement read it. It is as strict: every part but the episodes must still be equal, a part that only one backup has now counts, and each change of an episode needs an answer that accounts for it.
