@@ -55,6 +55,9 @@ final class AlertStates {
   /** The open episodes that only pages show, by the labels of those. */
   private Map<Map<String, String>, RecordEpisodes.Change> shown = LabelOrder.newMap();
 
+  /** The dates of the ends that were last to be sent, by the labels of their alerts. */
+  private Map<Map<String, String>, Instant> endsSent = Map.of();
+
   private String alertmanagerStart = "";
 
   /** Since when this coordinator has been without the catalog, if it is. */
@@ -171,6 +174,18 @@ final class AlertStates {
         .flatMap(QueryAlerts::labelsOfOpenPages)
         .forEach(labels -> stillOpen.computeIfAbsent(labels, delivered::get));
     delivered = stillOpen;
+  }
+
+  void onEnds(Map<Map<String, String>, Instant> ends) {
+    endsSent = ends;
+  }
+
+  /**
+   * Returns the date with which an alert that is still active was ended the last time. Alertmanager
+   * ignores an end that its own clock has not reached, so one that moved on might never be taken.
+   */
+  Optional<Instant> endSentFor(AlertmanagerAlert alert) {
+    return Optional.ofNullable(endsSent.get(alert.labels())).filter(alert.startsAt()::isBefore);
   }
 
   boolean wasDelivered(AlertmanagerAlert page) {

@@ -2,6 +2,7 @@ package io.leeway.server.alerting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactory.Feature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -48,13 +49,20 @@ final class AlertmanagerClient implements AutoCloseable {
       Map<String, String> labels,
       @Nullable Map<String, String> annotations,
       String startsAt,
-      String endsAt) {
+      String endsAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String generatorURL) {
     static AlertJson of(AlertmanagerAlert alert) {
       return new AlertJson(
           alert.labels(),
           alert.annotations(),
           alert.startsAt().toString(),
-          alert.endsAt().toString());
+          alert.endsAt().toString(),
+          null);
+    }
+
+    /** Prometheus links each of its alerts to its rule, and no release of Leeway has done so. */
+    boolean isOfAnotherProgram() {
+      return generatorURL != null && !generatorURL.isEmpty();
     }
 
     AlertmanagerAlert toAlert() {
@@ -97,7 +105,8 @@ final class AlertmanagerClient implements AutoCloseable {
 
   /**
    * This cluster's alerts that have not ended, silenced and inhibited ones too. One that names no
-   * sender is from an earlier release, and counts if it has the labels.
+   * sender is from an earlier release, and counts if it has the labels, unless another program
+   * shows that it sent it.
    */
   List<AlertmanagerAlert> active() throws IOException, InterruptedException {
     String filters =
@@ -106,6 +115,7 @@ final class AlertmanagerClient implements AutoCloseable {
             .collect(Collectors.joining("&"));
     byte[] reply = get("alerts?" + filters);
     return Arrays.stream(JSON.readValue(reply, AlertJson[].class))
+        .filter(alert -> !alert.isOfAnotherProgram())
         .map(AlertJson::toAlert)
         .filter(alert -> alert.annotations().getOrDefault(SENDER, sender).equals(sender))
         .toList();

@@ -58,6 +58,7 @@ final class Reconciler {
     Map<Map<String, String>, AlertmanagerAlert> firing = LabelOrder.newMap();
     known.firing(activeByLabels, now).forEach(alert -> firing.put(alert.labels(), alert));
     List<AlertmanagerAlert> changes = new ArrayList<>();
+    Map<Map<String, String>, Instant> ends = LabelOrder.newMap();
     Map<Map<String, String>, Integer> undecided = LabelOrder.newMap();
     for (AlertmanagerAlert alert : active) {
       if (firing.containsKey(alert.labels())) {
@@ -73,7 +74,9 @@ final class Reconciler {
       Duration validity = AlertMessages.isLeewaysOwn(alert) ? VALIDITY : PAGE_VALIDITY;
       // Another coordinator may have started it by a later answer than this one has yet.
       if (verdict.state() == AlertState.CLEAR && verdict.at().isAfter(alert.startsAt())) {
-        changes.add(alert.endingAt(verdict.at()));
+        Instant end = known.endSentFor(alert).orElse(verdict.at());
+        ends.put(alert.labels(), end);
+        changes.add(alert.endingAt(end));
         continue;
       }
       AlertmanagerAlert current = known.withHolders(alert);
@@ -81,6 +84,7 @@ final class Reconciler {
         changes.add(current.endingAt(now.plus(validity)));
       }
     }
+    known.onEnds(ends);
     for (AlertmanagerAlert page :
         isConfirmed ? known.undecidedPages() : List.<AlertmanagerAlert>of()) {
       if (!activeByLabels.containsKey(page.labels())

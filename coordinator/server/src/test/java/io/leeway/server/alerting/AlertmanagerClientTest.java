@@ -1,5 +1,6 @@
 package io.leeway.server.alerting;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -71,6 +72,33 @@ class AlertmanagerClientTest {
 
     assertThat(client.post(pages, () -> true)).isTrue();
     assertThat(received).containsExactly("a");
+  }
+
+  @Test
+  void anAlertOfPrometheusIsNotTakenForOneOfAnEarlierRelease() throws Exception {
+    String alert =
+        """
+        {"labels": {"alertname": "%s", "query": "hot"}, %s
+         "startsAt": "2030-01-01T00:00:00Z", "endsAt": "2030-01-02T00:00:00Z"}""";
+    String alerts =
+        List.of(
+                alert.formatted("earlier", ""),
+                alert.formatted("foreign", "\"generatorURL\": \"http://prometheus/graph\","))
+            .toString();
+    server.createContext(
+        "/api/v2/alerts",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(alerts.getBytes(UTF_8));
+          exchange.close();
+        });
+    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+
+    try (AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
+      assertThat(client.active())
+          .map(active -> active.labels().get("alertname"))
+          .containsExactly("earlier");
+    }
   }
 
   /** What Alertmanager has no room to receive waits in the sender's kernel, as in a partition. */

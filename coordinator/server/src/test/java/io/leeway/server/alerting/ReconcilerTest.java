@@ -79,6 +79,29 @@ class ReconcilerTest {
     assertThat(changes(102)).containsExactly(ACTIVE.endingAt(at(102)));
   }
 
+  /** Alertmanager ignores an end that is still to come by its own clock. */
+  @Test
+  void anEndThatAlertmanagerHasNotTakenIsSentAgainWithItsFirstDate() {
+    see(102, answer(102, "ams", AlertState.CLEAR), null);
+    changes(102);
+
+    see(117, answer(117, "ams", AlertState.CLEAR), null);
+
+    assertThat(changes(117)).containsExactly(ACTIVE.endingAt(at(102)));
+  }
+
+  @Test
+  void aPageThatHasBegunAgainDoesNotKeepTheDateOfItsEarlierEnd() {
+    see(102, answer(102, "ams", AlertState.CLEAR), null);
+    changes(102);
+    AlertmanagerAlert again = new AlertmanagerAlert(LABELS, Map.of(), at(110), ACTIVE.endsAt());
+
+    see(117, answer(117, "ams", AlertState.CLEAR), null);
+
+    assertThat(Reconciler.changes(states, List.of(again), true, at(117)))
+        .containsExactly(again.endingAt(at(117)));
+  }
+
   @Test
   void anAnswerOlderThanTheAlertDoesNotEndIt() {
     see(100, answer(99, "ams", AlertState.CLEAR), null);
