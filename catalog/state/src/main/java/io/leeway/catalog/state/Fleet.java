@@ -132,15 +132,33 @@ public final class Fleet {
     if (old == null) {
       outliers.forgetMetric(index);
     }
+    List<String> heard = enrolledOrRetired();
     if (effect.version() >= Versions.V6 && (old == null || metric.max() < old.max())) {
-      outliers.markAll(Mark.UNCHECKED_ABOVE, index, rosters.latest());
-      outliers.markAll(Mark.UNHEARD_ABOVE, index, rosters.latest());
+      outliers.markAll(Mark.UNCHECKED_ABOVE, index, heard);
+      outliers.markAll(Mark.UNHEARD_ABOVE, index, heard);
     }
     if (effect.version() >= Versions.V6 && (old == null || metric.min() > old.min())) {
-      outliers.markAll(Mark.UNCHECKED_BELOW, index, rosters.latest());
-      outliers.markAll(Mark.UNHEARD_BELOW, index, rosters.latest());
+      outliers.markAll(Mark.UNCHECKED_BELOW, index, heard);
+      outliers.markAll(Mark.UNHEARD_BELOW, index, heard);
     }
     return outcome;
+  }
+
+  /** Those on the roster that an agent has spoken for, and not only the inventory. */
+  private List<String> enrolledOrRetired() {
+    return rosters.latest().zones().stream()
+        .flatMap(zone -> zone.members().stream())
+        .map(Member::id)
+        .filter(id -> rosters.isEnrolled(id) || retiredButExpected(id) != null)
+        .toList();
+  }
+
+  /** Returns the entry of an expected source, if it has more than the inventory gave it. */
+  private @Nullable Member retiredButExpected(String source) {
+    Member expected = rosters.isEnrolled(source) ? null : inventory.get(source);
+    return expected == null || expected.equals(rosters.member(source))
+        ? null
+        : rosters.member(source);
   }
 
   Outcome enrol(Enrol enrol, Effect effect) {
@@ -158,7 +176,7 @@ public final class Fleet {
         removeStandIn(member.id(), zone, edit, effect);
         date(member.id(), Math.min(enrol.receivedUs(), effect.stampUs()), effect);
         if (!rosters.isEnrolled(member.id())) {
-          outliers.forgetSource(member.id());
+          outliers.onEnrolment(member.id(), rosters.member(member.id()) != null);
           joining.add(member.id());
         }
         retirements.onReturned(member.id());
@@ -279,9 +297,10 @@ public final class Fleet {
     RosterEdit edit = new RosterEdit(rosters);
     List<Member> fitting = new ArrayList<>();
     for (Member member : expected) {
+      Member entry = effect.version() >= Versions.V6 ? entryFor(member) : member;
       if (rosters.isEnrolled(member.id())
-          || member.equals(rosters.member(member.id()))
-          || edit.putUnenrolled(member)) {
+          || entry.equals(rosters.member(member.id()))
+          || edit.putUnenrolled(entry)) {
         fitting.add(member);
       } else if (effect.version() >= Versions.V6) {
         return FULL;
@@ -293,6 +312,18 @@ public final class Fleet {
     }
     Outcome outcome = commit(edit, effect);
     return fitting.size() == expected.size() ? outcome : FULL;
+  }
+
+  /** A retired source keeps what its agent had added to the inventory's earlier labels. */
+  private Member entryFor(Member expected) {
+    Member retired = retiredButExpected(expected.id());
+    if (retired == null) {
+      return expected;
+    }
+    SortedMap<String, String> own = new TreeMap<>(retired.labels());
+    own.keySet().removeAll(requireNonNull(inventory.get(expected.id())).labels().keySet());
+    return new Member(retired.id(), own, retired.limits(), retired.metrics(), retired.salt())
+        .withLabels(expected.labels());
   }
 
   Outcome restoreSources(String zone, List<Member> saved, Effect effect) {

@@ -85,7 +85,7 @@ public final class OutlierMarks {
   void apply(List<Change> all, RosterHistory rosters) {
     changes++;
     for (Change change : all) {
-      if (rosters.isEnrolled(change.source())) {
+      if (rosters.member(change.source()) != null) {
         BitSet marks = bySource.computeIfAbsent(change.source(), first -> new BitSet());
         marks.andNot(change.cleared());
         marks.or(change.set());
@@ -95,24 +95,18 @@ public final class OutlierMarks {
       }
     }
     if (bySource.size() > rosters.sources() + SPARE_SOURCES) {
-      bySource.keySet().removeIf(source -> !rosters.isEnrolled(source));
+      bySource.keySet().removeIf(source -> rosters.member(source) == null);
     }
   }
 
-  /** Marks every enrolled source, since any may last have been heard outside a narrower range. */
-  void markAll(Mark mark, int metric, Roster roster) {
+  /** Marks these sources, since any may last have been heard outside a narrower range. */
+  void markAll(Mark mark, int metric, List<String> sources) {
     changes++;
-    roster.zones().stream()
-        .filter(zone -> !zone.isOfUnenrolled())
-        .flatMap(zone -> zone.members().stream())
-        .forEach(
-            member ->
-                bySource
-                    .computeIfAbsent(member.id(), first -> new BitSet())
-                    .set(mark.bitFor(metric)));
+    sources.forEach(
+        source -> bySource.computeIfAbsent(source, first -> new BitSet()).set(mark.bitFor(metric)));
   }
 
-  /** Returns the marks of enrolled sources in declared metrics, for a backup. */
+  /** Returns the marks of the roster's sources in declared metrics, for a backup. */
   public List<Saved> save(RosterHistory rosters) {
     Roster roster = rosters.latest();
     Map<Integer, String> names = new HashMap<>();
@@ -124,7 +118,7 @@ public final class OutlierMarks {
         (source, marks) -> {
           for (int bit : marks.stream().toArray()) {
             String metric = names.get(bit / Mark.COUNT);
-            if (metric != null && rosters.isEnrolled(source)) {
+            if (metric != null && rosters.member(source) != null) {
               saved.add(new Saved(source, metric, Mark.values()[bit % Mark.COUNT]));
             }
           }
@@ -145,10 +139,22 @@ public final class OutlierMarks {
     apply(additions, rosters);
   }
 
-  /** A source that enrols anew starts without marks. */
-  void forgetSource(String source) {
-    if (bySource.remove(source) != null) {
-      changes++;
+  /**
+   * A source that enrols anew starts without marks. One that the inventory has kept on the roster
+   * is missing until it is heard, so it keeps those that a report will clear.
+   */
+  void onEnrolment(String source, boolean wasOnRoster) {
+    BitSet marks = bySource.get(source);
+    if (marks == null) {
+      return;
+    }
+    changes++;
+    for (int metric = 0; metric * Mark.COUNT < marks.length(); metric++) {
+      marks.clear(Mark.WAS_ABOVE.bitFor(metric));
+      marks.clear(Mark.WAS_BELOW.bitFor(metric));
+    }
+    if (!wasOnRoster || marks.isEmpty()) {
+      bySource.remove(source);
     }
   }
 

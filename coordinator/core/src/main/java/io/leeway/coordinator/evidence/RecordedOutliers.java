@@ -198,7 +198,7 @@ public final class RecordedOutliers {
 
   private static Map<Integer, BitSet> index(Zone zone, OutlierMarks marks) {
     Map<Integer, BitSet> byBit = new HashMap<>();
-    for (int position = 0; position < zone.size() && !zone.isOfUnenrolled(); position++) {
+    for (int position = 0; position < zone.size(); position++) {
       BitSet ofSource = marks.of(zone.members().get(position).id());
       for (int bit : ofSource == null ? new int[0] : ofSource.stream().toArray()) {
         byBit.computeIfAbsent(bit, first -> new BitSet()).set(position);

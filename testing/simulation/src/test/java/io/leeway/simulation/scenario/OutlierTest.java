@@ -7,10 +7,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,6 +50,59 @@ class OutlierTest {
                 .filter(Objects::nonNull))
         .isNotEmpty()
         .allMatch(range -> range.hi() == Double.POSITIVE_INFINITY && range.lo() >= 0);
+  }
+
+  @Test
+  void anOutlierOfTheInventoryIsRememberedFromItsRetirementUntilItIsHeardInside() {
+    SourceHost source = scene.startRun("a3", "a", 1, 60_000);
+    expect("a3", "a");
+    scene.run(4 * BEAT_US);
+    source.kill();
+    scene.submit(new Command.Retire(List.of("a3")));
+    assertThat(upperEnds("all", 4)).containsOnly(Double.POSITIVE_INFINITY);
+
+    source.start();
+    assertThat(upperEnds("all", 4)).allMatch(hi -> hi > 60_000);
+
+    scene.set("a3", 100);
+    scene.run(2 * BEAT_US);
+    source.kill();
+    scene.submit(new Command.Retire(List.of("a3")));
+    assertThat(upperEnds("all", 4)).allMatch(Double::isFinite);
+  }
+
+  @Test
+  void aNarrowedRangeIsAssumedOnlyOfThoseOfTheInventoryThatWereNeverHeard() {
+    SourceHost source = scene.startRun("a3", "a", 1, 900);
+    expect("a3", "a");
+    expect("b9", "b");
+    scene.run(4 * BEAT_US);
+    source.kill();
+    scene.submit(new Command.Retire(List.of("a3")));
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 500, 0.1)));
+    scene.run(3 * BEAT_US);
+
+    assertThat(upperEnds("a", 2)).containsOnly(Double.POSITIVE_INFINITY);
+    assertThat(upperEnds("b", 2)).allMatch(Double::isFinite);
+  }
+
+  @Test
+  void aRetiredServerKeepsItsOwnLimitWhenTheInventoryChanges() {
+    SourceHost source = scene.startWithLimit("a3", "a", 5_000, 4_000);
+    expect("a3", "a");
+    scene.run(4 * BEAT_US);
+    source.kill();
+    scene.submit(new Command.Retire(List.of("a3")));
+
+    expect("a3", "b");
+    scene.run(2 * BEAT_US);
+
+    assertThat(upperEnds("b", 2)).containsOnly(5_000.0);
+  }
+
+  private void expect(String id, String site) {
+    Member member = new Member(id, new TreeMap<>(Map.of("site", site)));
+    scene.submit(new FleetChange.Expect(List.of(member)));
   }
 
   /** The new limit counts from the next beat, and until then a query is answered by the old. */

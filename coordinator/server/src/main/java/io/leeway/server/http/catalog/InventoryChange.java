@@ -117,10 +117,12 @@ final class InventoryChange {
         warnings());
   }
 
+  /** A retired source has its agent's other labels too, which is no reason to expect it anew. */
   private boolean isNews(Member member) {
     Member expected = unenrolled.get(member.id());
     return !member.equals(current.inventory().get(member.id()))
-        || (expected != null && !expected.labels().equals(member.labels()));
+        || (expected != null
+            && !expected.labels().entrySet().containsAll(member.labels().entrySet()));
   }
 
   /** One for each label on which agents and the inventory differ, with an example. */
