@@ -6,7 +6,7 @@ Found by a tester of queries and alerts, with real processes.
 
 **Cause.** A notifier looked at the latest answers every half second.
 
-**Fix.** It also looks as soon as any group begins to fire, with 50 ms of rest between looks. An episode that has ended before Alertmanager replies is still not sent, as for one that is out of reach.
+**Fix.** It also looks as soon as any group begins to fire, with 50 ms of rest between looks. An episode that has ended before Alertmanager replies is still not sent, which is [bug 1280](bug-1280-brief-firing-during-a-read.md).
 
 **Test.** `ActiveAlertsTest.eachBeginningOfAFiringIsToldAtOnce`.
 

@@ -44,6 +44,11 @@ final class FakeAlertmanager implements AutoCloseable {
     return posted.stream().filter(alert -> isActive(alert, name)).count();
   }
 
+  /** Whether an alert of this name has been posted at all, as active or as ended. */
+  boolean hasReceived(String name) {
+    return posted.stream().anyMatch(alert -> alert.at("/labels/alertname").asText().equals(name));
+  }
+
   /** Takes each end of the alert again, as if delayed on its way, and says what is then active. */
   synchronized List<JsonNode> activeAfterLateEnds(String name) {
     posted.stream()

@@ -108,6 +108,28 @@ class PageDeliveryTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 1280: a firing that ends during a read of Alertmanager is never posted")
+  void aBriefFiringReachesAnAlertmanagerThatIsSlowToBeRead() throws Exception {
+    CoordinatorHost host = cluster.coordinator("c1");
+    LeewayClient client = cluster.client(host);
+    client.putMetric(Cluster.LOAD);
+    Agent hot = cluster.agent("hot", cluster.relay("ams", host).address(), 100);
+    Incident incident = new Incident(client, hot);
+    client.putQuery(HOT, "max(load) > 900 every 200ms");
+    incident.setLoad(100, Alert.CLEAR);
+    alertmanager.readsResume = new CompletableFuture<>();
+    client.putQuery("Other", "max(load) > 1 every 200ms");
+    await(() -> alertmanager.isStalled, stalled -> stalled);
+    incident.setLoad(950, Alert.FIRING);
+    incident.setLoad(100, Alert.CLEAR);
+
+    alertmanager.readsResume.complete(null);
+
+    await(() -> alertmanager.active("Other"), active -> !active.isEmpty());
+    assertThat(alertmanager.hasReceived(HOT)).isTrue();
+  }
+
+  @Test
   @ExpectedToFail("Bug 405: Alertmanager takes an end that was delayed on its way")
   void anEndThatArrivesLateLeavesTheNextPageOpen() throws Exception {
     Incident incident = fire(cluster);
