@@ -397,3 +397,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |
 | [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |
 | [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. |
+| [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |

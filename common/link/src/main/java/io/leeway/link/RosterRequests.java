@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  *     sent: the receiving end of the link adds them
  * @param refused the applicants that it took out for their labels, each with allowed values in
  *     place of the others
+ * @param forbidden the same applicants, as they describe themselves
  */
 public record RosterRequests(
     List<Member> joining,
@@ -33,7 +35,8 @@ public record RosterRequests(
     long doubtUs,
     List<Member> twins,
     Map<String, Set<String>> pins,
-    List<Member> refused)
+    List<Member> refused,
+    List<Member> forbidden)
     implements Frame {
   /** The most members in one frame, so that reading it holds the coordinator only briefly. */
   public static final int MAX_JOINING = 600;
@@ -44,7 +47,7 @@ public record RosterRequests(
 
   public RosterRequests(
       List<Member> joining, List<String> leaving, Map<String, Long> heardByUs, long doubtUs) {
-    this(joining, leaving, heardByUs, doubtUs, List.of(), Map.of(), List.of());
+    this(joining, leaving, heardByUs, doubtUs, List.of(), Map.of(), List.of(), List.of());
   }
 
   /** Returns the frames that tell of twins. */
@@ -52,14 +55,31 @@ public record RosterRequests(
     List<RosterRequests> frames = new ArrayList<>();
     for (int from = 0; from < twins.size(); from += MAX_JOINING) {
       List<Member> some = twins.subList(from, Math.min(twins.size(), from + MAX_JOINING));
-      frames.add(new RosterRequests(List.of(), List.of(), Map.of(), 0, some, Map.of(), List.of()));
+      frames.add(
+          new RosterRequests(
+              List.of(), List.of(), Map.of(), 0, some, Map.of(), List.of(), List.of()));
     }
     return frames;
   }
 
   public RosterRequests withoutLeaving(Predicate<String> stays) {
     List<String> others = leaving.stream().filter(stays.negate()).toList();
-    return new RosterRequests(joining, others, heardByUs, doubtUs, twins, pins, refused);
+    return new RosterRequests(joining, others, heardByUs, doubtUs, twins, pins, refused, forbidden);
+  }
+
+  /** Returns the same requests with some of the refused joining, as they describe themselves. */
+  public RosterRequests admitting(Predicate<Member> isAdmitted) {
+    List<Member> admitted = forbidden.stream().filter(isAdmitted).toList();
+    Set<String> ids = admitted.stream().map(Member::id).collect(Collectors.toSet());
+    return new RosterRequests(
+        Stream.concat(joining.stream(), admitted.stream()).toList(),
+        leaving,
+        heardByUs,
+        doubtUs,
+        twins,
+        pins,
+        refused.stream().filter(member -> !ids.contains(member.id())).toList(),
+        forbidden.stream().filter(member -> !ids.contains(member.id())).toList());
   }
 
   /** Returns the same requests with some of the applicants among the twins instead. */
@@ -72,7 +92,8 @@ public record RosterRequests(
         doubtUs,
         Stream.concat(twins.stream(), moved).toList(),
         pins,
-        refused.stream().filter(isTwin.negate()).toList());
+        refused.stream().filter(isTwin.negate()).toList(),
+        forbidden.stream().filter(isTwin.negate()).toList());
   }
 
   /** Returns the earliest that an applicant can have last been heard, or the end of time. */
@@ -133,6 +154,7 @@ public record RosterRequests(
     if (leavingByUs != Long.MAX_VALUE) {
       leaving.forEach(id -> heardByUs.put(id, leavingByUs));
     }
-    return new RosterRequests(joining, leaving, heardByUs, doubtUs, twins, Map.of(), List.of());
+    return new RosterRequests(
+        joining, leaving, heardByUs, doubtUs, twins, Map.of(), List.of(), List.of());
   }
 }

@@ -132,21 +132,24 @@ final class LinkAuthorization {
                   refused(requests.twins(), sender).stream())
               .toList(),
           pins,
-          refused(requests.joining(), sender));
+          refused(requests.joining(), sender),
+          forbidden(requests.joining(), sender));
     }
     return frame;
   }
 
-  /** Returns the others, with the first allowed value in place of each that is forbidden. */
+  private static List<Member> forbidden(List<Member> joining, Identity relay) {
+    return joining.stream().filter(member -> !relay.mayVouchFor(member.labels())).toList();
+  }
+
+  /** Returns those, with the first allowed value in place of each that is forbidden. */
   private List<Member> refused(List<Member> joining, Identity relay) {
     List<Member> refused = new ArrayList<>();
-    for (Member member : joining) {
-      if (!relay.mayVouchFor(member.labels())) {
-        try {
-          refused.add(member.withLabels(allowedValues(member, relay.pins())));
-        } catch (IllegalArgumentException e) {
-          links.loops().malformedInput().note(relay, new MalformedMessageException(e.toString()));
-        }
+    for (Member member : forbidden(joining, relay)) {
+      try {
+        refused.add(member.withLabels(allowedValues(member, relay.pins())));
+      } catch (IllegalArgumentException e) {
+        links.loops().malformedInput().note(relay, new MalformedMessageException(e.toString()));
       }
     }
     return refused;

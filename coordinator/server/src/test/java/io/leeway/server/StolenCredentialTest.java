@@ -15,7 +15,9 @@ import io.leeway.agent.series.Scrape.Family;
 import io.leeway.client.Answer;
 import io.leeway.client.Interval;
 import io.leeway.client.Inventory;
+import io.leeway.client.Metric;
 import io.leeway.protocol.time.Clock;
+import io.leeway.security.Identity.Pin;
 import io.leeway.server.alerting.AlertingOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -150,6 +152,43 @@ class StolenCredentialTest {
     }
   }
 
+  @Test
+  void newPinsTakeNoServerOutOfTheQueriesOfItsOwnLabels() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load{site=\"%s\"}) within 1".formatted(ZONE));
+      cluster.admin.putMetric(new Metric("extra", "", 0, 10, 1));
+      join(cluster, "own", 1);
+      Agent first = startWithKey(cluster, "old", ZONE);
+      awaitBoundedOverTwo(cluster);
+      cluster.authority.issueRelay(ZONE, List.of(new Pin("site", "renamed")));
+      await(startWithKey(cluster, "new", "renamed")::isEnrolled, Boolean::booleanValue);
+
+      first.close();
+      Agent second =
+          cluster.own(Agent.start(configOf(cluster, "old", ZONE).gauges("extra").build()));
+      second.gauge(LOAD.name()).set(100);
+      second.gauge("extra").set(5);
+
+      cluster.admin.putQuery("extra", "sum(extra) within 1");
+      Answer extra =
+          await(
+              () -> cluster.admin.answer("extra"),
+              sum -> sum.bounded().filter(value -> value.hi() >= 5).isPresent());
+      Answer all =
+          await(
+              () -> cluster.admin.answer("all"),
+              sum -> sum.timestampUs() >= extra.timestampUs() && sum.bounded().isPresent());
+      assertThat(all.members()).isEqualTo(2);
+
+      second.close();
+      startWithKey(cluster, "old", "lon");
+      String standIn = "old@" + ZONE + "~relabelled";
+      await(
+          cluster.admin::status,
+          now -> now.warnings().stream().anyMatch(line -> line.startsWith(standIn)));
+    }
+  }
+
   private static void awaitBoundedOverTwo(SecureCluster cluster) throws Exception {
     await(
         () -> cluster.admin.answer("all"),
@@ -169,15 +208,18 @@ class StolenCredentialTest {
 
   private static Agent startWithKey(SecureCluster cluster, String id, String site)
       throws IOException {
-    SourceConfig.Builder config =
-        SourceConfig.builder(id)
-            .keyFile(cluster.authority.issueSource(ZONE, id))
-            .label("site", site)
-            .relay(cluster.relay.address())
-            .gauges(LOAD.name());
-    Agent agent = cluster.own(Agent.start(config.build()));
+    Agent agent = cluster.own(Agent.start(configOf(cluster, id, site).build()));
     agent.gauge(LOAD.name()).set(100);
     return agent;
+  }
+
+  private static SourceConfig.Builder configOf(SecureCluster cluster, String id, String site)
+      throws IOException {
+    return SourceConfig.builder(id)
+        .keyFile(cluster.authority.issueSource(ZONE, id))
+        .label("site", site)
+        .relay(cluster.relay.address())
+        .gauges(LOAD.name());
   }
 
   private Agent join(SecureCluster cluster, String id, double load) throws IOException {

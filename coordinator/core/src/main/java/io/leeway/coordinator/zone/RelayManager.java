@@ -312,10 +312,11 @@ public final class RelayManager {
 
   /** Those that a new owner is sent at first may have waited for as long as the zone had none. */
   private void onApplications(
-      OwnedZone ownedZone, RelayConnection connection, RosterRequests applications, TimeFix now) {
+      OwnedZone ownedZone, RelayConnection connection, RosterRequests requests, TimeFix now) {
     String zone = connection.hello().zone();
     Catalog catalog = replica.catalog();
     Zone roster = catalog.rosters().latest().zones().get(ownedZone.number());
+    RosterRequests applications = requests.admitting(member -> keepsItsLabels(member, roster));
     RosterRequests toRecord =
         catalog.version() >= Versions.V6
             ? ownedZone.doubtRelabellings(applications, roster, now)
@@ -337,6 +338,12 @@ public final class RelayManager {
     if (health.isHealthy() && catalog.placement().owns(self, ownedZone.number())) {
       rosterUpdater.onApplications(zone, toRecord, now);
     }
+  }
+
+  /** Pins that came after a server's enrolment do not take it out of its queries. */
+  private static boolean keepsItsLabels(Member applicant, Zone roster) {
+    int position = roster.positionOf(applicant.id());
+    return position >= 0 && roster.members().get(position).labels().equals(applicant.labels());
   }
 
   private void onOwnedZoneFrame(
