@@ -6,7 +6,7 @@
 
 **The fix.** That refusal is `Kind.UNAVAILABLE`, and exit code 5, which leave the outcome open. It is still not retried. The Python client makes none of the writes that can be refused so.
 
-**The test.** `UnfinishedUpgradeTest.aChangeOfTheSettingsThatCouldLoseAnotherIsRefused`, which had asserted the wrong kind.
+**The test.** `UnfinishedUpgradeTest.aChangeOfTheSettingsThatCouldLoseAnotherIsRefused`, which had asserted the wrong kind. A reviewer took the client's fix out, and it failed on the kind. It does not run the command line.
 
 **The cost.** A load, a restore or a change of the settings that an unfinished upgrade refuses also exits with 5.
 

@@ -10,7 +10,7 @@ Found by two testers, of alerts and of the core, with real processes.
 
 **Tests.** `narrowed-range.test` and `OutlierTest.norIsOneWhoseValueNoRelayRemembers`.
 
-**Cost.** A server that has been missing since a range was declared or narrowed is open on that side until it is heard or retired, unless its relay remembers a gauge that was inside. So is one that goes missing in the beat or two before its mark is cleared. Each such declaration costs one write for every 300 sources. Version 6 has four more marks for each metric, and a digest names the silent sources whose last values were compared.
+**Cost.** A server that has been missing since a range was declared or narrowed is open on that side until it is heard or retired, unless its relay remembers a gauge that was inside. So is one that goes missing in the beat or two before its mark is cleared. In queries of series the mark stays until all that they ask of that metric is known, which can take as long as their longest window. Each such declaration costs one write for every 300 sources. Version 6 has four more marks for each metric, and a digest names the silent sources whose last values were compared.
 
 **Changed checks.** `OwnRanges` allows those open ends (`NarrowedRanges`), and `SeriesPathTest`, which wanted a new range to be assumed of a dead server's series, now wants that only after it has been heard again.
 

@@ -8,7 +8,7 @@ Found by a tester who attacked the fixes of the agent, with real processes.
 
 **Fix.** Expressions share one copy of each value, and a node is charged for the copies of the last 3 s. Older results let go of theirs.
 
-**Test.** `GraphTest.expressionsShareOneCopyOfAValueAndEachRecentCopyIsCharged`.
+**Test.** `GraphTest.expressionsShareOneCopyOfAValueAndEachRecentCopyIsCharged`. A reviewer saw it fail when copies are not shared, and again when they are not charged. It calls `Node` directly, so it does not show that `Operands` uses the shared copy, or that older results let go of theirs.
 
 **Cost.** Expressions that mix gauges with large metrics reach the agent's limit on memory sooner.
 

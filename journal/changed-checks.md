@@ -83,3 +83,17 @@ caa08f68 follows the catalog, which ignores a retired source's marks. 5fc8d257 i
 4ff3eede was undone with the fix of bug 402 that it tested, and the earlier expected failure is back.
 
 **`refused_attacks_change_nothing` (bug 1142).** Someone who did not write the replacement read it. It is as strict: every part but the episodes must still be equal, a part that only one backup has now counts, and each change of an episode needs an answer that accounts for it.
+
+## The changes from 3e9b6334 to 14a42718
+
+A reviewer who wrote none of them read each.
+
+| change | verdict |
+| --- | --- |
+| `NarrowedRanges` ignores the marks of a retired server (caa08f68). | Right, since `OutlierMarks` ignores them too. **Looser** only about an open end in that server's last beat. No check of a value changed. |
+| The audit's Python client shares a session again, and an applicant has 2 ms on every link (e56ce73a). | **Stricter.** Both are as they first were. |
+| `FiringRacesTest`, `FiringBeforeCrashTest` and one case of `EpisodesTest` are gone (fec408ec). | They went with the third attempt at bug 402. `EpisodeRacesTest` and `ScriptedCluster` are exactly as before it. **Looser:** three expected failures went too, and one came back. No test now shows that bug for a max that was firing already, or for an episode or a list without room. |
+| The expected failure of a ranking that needs two probes is gone (fec408ec). | It was wrong, since its seed passed or failed with unrelated changes. Nothing replaced it then. That part of bug 603 has since been given another expected failure (872d0414), which this review did not read. |
+| A case of `SmallLagTest` is gone (79290288). | It went with the attempt at bug 1102, and had passed without it. The file is as it was before that attempt. |
+| A script may declare a metric twice (a80d3a03), and `narrowed-range-of-a-window.test` has one more step (b5dce433). | **Stricter.** Every earlier expectation is kept. |
+| `FleetTest` and `RosterRequestFloodTest` (e41ca8d3, 9c285168). | They only gained cases. |
