@@ -257,7 +257,7 @@ class ApplicantsTest {
         .allMatch(answer -> answer.members() == 10 && answer.result().actOn() == null);
     assertThat(answersTo("runs", told))
         .isNotEmpty()
-        .allMatch(answer -> isBounded(answer) && answer.members() == 2)
+        .allMatch(answer -> answer.members() == 2 && answer.missingSources().equals(List.of("a3")))
         .allMatch(answer -> answer.groups().size() == 2);
     Result second = answersTo("second", told).get(0).groups().get(0).result();
     assertThat(second.reason()).isEqualTo(Reason.NOT_ENROLLED);
