@@ -43,13 +43,28 @@ The recorder's seed 10201, with joins, retirements and relabellings six times as
 
 After a join, `every` pauses and a fresh read waits for up to a beat, in the queries that select the server. With a join in every beat they are answered only at beats. With a lease of over 3 s such a read can get a 503.
 
+## Gauges that counted under the old labels
+
+Found by the recorder, with real processes. In its seed 9310 a server restarted in pool p1 during an outage, and nine seconds later its gauges were still in bounded answers about p0.
+The fix of [220](bug-220-relabelled-server.md) had made such a server missing only from queries of series.
+
+An assignment now has a checksum of each source's labels, and `Column` takes no gauge from an agent whose labels differ. So the server is missing until the roster has its new labels. A change of only its limits or gauges costs nothing.
+Between beats the relay may already have the next roster ([740](bug-740-relabelled-between-beats.md)), so a query of gauges that has the server by a label that is changing gives no answer until the beat, as after a join.
+
+`RelabelledServerTest.itsGaugesNeverCountUnderItsOldLabels` fails without the fix at each of its four phases of the beat.
+
+Each relabelling now costs the queries that select the server one missing member for a beat or two, as a join does, or for as long as the catalog is down. If a whole fleet changes a label at once, all of it is missing for that time.
+An assignment is up to five bytes longer for each source, and a relay of version 5 is sent the whole roster at a failover. Such a relay, or one whose owner has version 5, counts the gauges as before.
+
+The recorder's 50 intervals that missed its truth in that seed had another cause. At that beat its list of servers had this one twice, once as the false stand-in of bug 1143.
+
 ## Still open
 
 A query with no other member in the zone does not wait for it, so one coordinator may answer before the news comes and another afterwards. The same holds if one has given up on a silent zone.
 The recorder's seed 10202 showed that at one of 125 beats, while coordinators answered over 2 s late. Both answers were widened.
 That is the first open part of [212](bug-212-pending-and-refused-servers.md), with the same test and the same argument.
 
-A relabelled server counts under its old labels for a beat or two, and is meanwhile a missing member of the queries that only its new ones select. Every interval holds, but `members` has it in both.
+A relabelled server is a missing member under its old labels for a beat or two, and meanwhile also of the queries that only its new ones select. Every interval holds, but `members` has it in both.
 `ArrivalsTest.aRelabelledServerIsNeverAMemberUnderBothItsLabels` is expected to fail. To make those queries unavailable mended it, and caused [bug 1120](bug-1120-rolling-fleet-has-no-answers.md), which was worse.
 To leave the server out of them would bring back the bounded answers of 212. To miss it there without counting it in `members` has not been tried.
 

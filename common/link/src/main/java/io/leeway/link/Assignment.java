@@ -43,6 +43,7 @@ public record Assignment(
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
    * @param series the declared metrics that it is known to have as series
    * @param salt that of the key that it enrolled with
+   * @param fingerprintOfLabels zero if the zone's owner has version 5, and so does not tell it
    */
   public record Enrolled(
       String id,
@@ -50,16 +51,17 @@ public record Assignment(
       Limits limits,
       List<String> lostGauges,
       List<String> series,
-      long salt) {
+      long salt,
+      long fingerprintOfLabels) {
     /** Of a source that has lost no gauge, and has no series of a declared metric. */
     public Enrolled(String id, long fingerprint, Limits limits) {
-      this(id, fingerprint, limits, List.of(), List.of(), 0);
+      this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
     }
 
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
       if (out.version() >= Versions.V6) {
-        out.texts(lostGauges).texts(series).unsigned(salt);
+        out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
       }
     }
 
@@ -70,6 +72,7 @@ public record Assignment(
           Limits.read(in),
           in.version() >= Versions.V6 ? in.texts() : List.of(),
           in.version() >= Versions.V6 ? in.texts() : List.of(),
+          in.version() >= Versions.V6 ? in.unsigned() : 0,
           in.version() >= Versions.V6 ? in.unsigned() : 0);
     }
   }

@@ -32,7 +32,8 @@ public record ShortAssignment(String rosterHash, Assignment rest) implements Fra
                 source ->
                     !source.lostGauges().isEmpty()
                         || !source.series().isEmpty()
-                        || source.salt() != 0);
+                        || source.salt() != 0
+                        || source.fingerprintOfLabels() != 0);
     WireWriter out = new WireWriter(isNewer ? Versions.V6 : Versions.BASELINE);
     byte[] encoded = out.list(roster, Enrolled::write).toBytes();
     return HexFormat.of().formatHex(Sha256.of(encoded), 0, HASH_BYTES);

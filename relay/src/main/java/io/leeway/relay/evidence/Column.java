@@ -91,7 +91,9 @@ final class Column {
   @Nullable ExpressionReading read(
       SourceReport said, Map<Long, ExpressionReading> evaluated, Enrolled enrolled) {
     if (gauge != null) {
-      return ofGauge(said.gauge(gauge));
+      return isRelabelled(said, enrolled)
+          ? ExpressionReading.unknown(Unknown.INVALID_KEY)
+          : ofGauge(said.gauge(gauge));
     }
     if (namesAnyOf(enrolled.lostGauges())) {
       // The agent would say that it has no such series, and so shrink a sum.
@@ -132,6 +134,13 @@ final class Column {
   private boolean namesAnyOf(List<String> metrics) {
     return !metrics.isEmpty()
         && (expression == null || !Collections.disjoint(expression.metrics(), metrics));
+  }
+
+  /** The roster chose it as a member by labels that its gauges no longer have. */
+  private static boolean isRelabelled(SourceReport said, Enrolled enrolled) {
+    return said.fingerprint() != enrolled.fingerprint()
+        && enrolled.fingerprintOfLabels() != 0
+        && enrolled.fingerprintOfLabels() != said.member().fingerprintOfLabels();
   }
 
   /**

@@ -138,6 +138,24 @@ public final class Applicants {
         || (this != NONE && expression.terms().stream().anyMatch(this::maySelectSeries));
   }
 
+  /** Whether a term of a gauge counts an enrolled server by a label that is changing. */
+  public boolean areRelabelledIn(Expression expression) {
+    if (newcomers.cardinality() == zone.size()) {
+      return false;
+    }
+    BitSet leaving = new BitSet();
+    for (Term term : expression.terms()) {
+      if (term.isOfGauge()) {
+        List<String> labels = new ArrayList<>(expression.by());
+        term.selector().matchers().forEach(matcher -> labels.add(matcher.label()));
+        countedBy(List.of(term)).stream()
+            .filter(position -> labels.stream().anyMatch(label -> changes(position, label)))
+            .forEach(leaving::set);
+      }
+    }
+    return leaving.stream().anyMatch(position -> !isExpected(position));
+  }
+
   /**
    * Returns the positions of those that one of an expression's groups counts already, and that are
    * moving to another.

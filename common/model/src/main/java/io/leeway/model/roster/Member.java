@@ -84,6 +84,15 @@ public record Member(
     if (salt != 0) {
       out.unsigned(salt);
     }
+    return checksumOf(out);
+  }
+
+  /** Lets a relay tell an agent with other labels from one with only other gauges or limits. */
+  public long fingerprintOfLabels() {
+    return checksumOf(new WireWriter().labels(labels));
+  }
+
+  private static long checksumOf(WireWriter out) {
     CRC32C checksum = new CRC32C();
     checksum.update(out.toBytes());
     return checksum.getValue();

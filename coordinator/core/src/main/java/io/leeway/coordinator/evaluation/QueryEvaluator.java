@@ -326,7 +326,8 @@ public final class QueryEvaluator {
 
     StandingQuery standing = query.standing();
     Expression expression = standing.query().expression();
-    if (certifier.gainsAMemberBetweenBeats(expression)) {
+    if (certifier.gainsAMemberBetweenBeats(expression)
+        || certifier.mayLoseAMemberBetweenBeats(expression)) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
     } else if (certifier.awaitsAnApplication(expression)) {

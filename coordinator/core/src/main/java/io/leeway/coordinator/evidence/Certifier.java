@@ -166,6 +166,14 @@ public final class Certifier {
     return arrivals.sinceBeat().areMissedBy(expression);
   }
 
+  /**
+   * Whether this instant is between beats, and it has a member by a label that is changing. The
+   * relay may have the next beat's roster by now, and so count that member's gauges.
+   */
+  public boolean mayLoseAMemberBetweenBeats(Expression expression) {
+    return !timetable.isBeat(instantUs) && arrivals.applicants().areRelabelledIn(expression);
+  }
+
   private void onReply(boolean current, Consumer<Roster> done) {
     Roster confirmed = view.catalog().rosters().at(instantUs);
     boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);

@@ -383,7 +383,8 @@ public final class OwnedZone {
                         member.limits(),
                         member.metrics().former().stream().filter(declared::contains).toList(),
                         member.metrics().series(),
-                        member.salt()))
+                        member.salt(),
+                        member.fingerprintOfLabels()))
             .toList();
     return new Assignment(
         requireNonNull(relaySession).id(),

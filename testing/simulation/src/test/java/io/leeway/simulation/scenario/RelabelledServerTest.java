@@ -1,13 +1,20 @@
 package io.leeway.simulation.scenario;
 
+import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
+import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.SourceHost;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RelabelledServerTest {
   /** The long lease keeps the roster from changing while the query is answered. */
@@ -26,5 +33,44 @@ class RelabelledServerTest {
     fleet.runBeats(3);
 
     assertThat(fleet.answers("pools", 20)).isNotEmpty().allMatch(answer -> answer.members() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000, 700_000, 1_300_000, 1_700_000})
+  void itsGaugesNeverCountUnderItsOldLabels(long phaseUs) {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 1);
+    scene.run(3 * BEAT_US);
+    scene.put("old", "sum(load{run=\"r1\"}) within 1 tolerate 1 missing");
+    scene.put("often", "sum(load{run=\"r1\"}) within 1 tolerate 1 missing every 300ms");
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(phaseUs);
+    long startUs = scene.nowUs();
+    before.kill();
+    scene.startRun("a3", "a", 2, 500);
+
+    List<Told> told = scene.run(4 * BEAT_US);
+    for (String query : List.of("old", "often")) {
+      assertThat(answersTo(query, told))
+          .filteredOn(answer -> answer.timestampUs() > startUs)
+          .allMatch(answer -> answer.members() - answer.missing() == 1)
+          .allMatch(answer -> answer.result().actOn() != null)
+          .anyMatch(answer -> answer.status() == Status.BOUNDED);
+    }
+  }
+
+  @Test
+  void aServerThatChangesOnlyItsLimitGoesOnCounting() {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startWithLimit("a3", "a", 600, 100);
+    scene.run(5 * BEAT_US);
+    scene.runPastBeat(BEAT_US / 2);
+    before.kill();
+    scene.startWithLimit("a3", "a", 700, 100);
+
+    assertThat(answersTo("all", scene.run(3 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
   }
 }
