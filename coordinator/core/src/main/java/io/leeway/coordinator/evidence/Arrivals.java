@@ -19,11 +19,16 @@ import java.util.function.Predicate;
  * @param unrecorded those whose applications have reached their owners, and not yet the catalog
  * @param belated those whose applications came so late that the catalog dates them after the
  *     instant
+ * @param crowds those for whose applications there is no room
  */
 record Arrivals(
-    Applicants applicants, Applicants sinceBeat, Applicants unrecorded, Applicants belated) {
+    Applicants applicants,
+    Applicants sinceBeat,
+    Applicants unrecorded,
+    Applicants belated,
+    List<Crowd> crowds) {
   static final Arrivals NONE =
-      new Arrivals(Applicants.NONE, Applicants.NONE, Applicants.NONE, Applicants.NONE);
+      new Arrivals(Applicants.NONE, Applicants.NONE, Applicants.NONE, Applicants.NONE, List.of());
 
   static Arrivals at(long instantUs, Roster counting, Certifier.CatalogView view) {
     Catalog catalog = view.catalog();
@@ -43,11 +48,14 @@ record Arrivals(
         Applicants.beyond(latest, unrecorded, catalog.rosters()::zoneOf),
         told.keySet().stream().anyMatch(isBelated)
             ? Applicants.between(counting, latest, isBelated.negate())
-            : Applicants.NONE);
+            : Applicants.NONE,
+        view.pendingApplications().crowds());
   }
 
   /** Whether an expression may include a server that has applied, and is not an applicant. */
   boolean areUncountedIn(Expression expression) {
-    return unrecorded.mayBeMissedBy(expression) || belated.mayBeMissedBy(expression);
+    return unrecorded.mayBeMissedBy(expression)
+        || belated.mayBeMissedBy(expression)
+        || crowds.stream().anyMatch(crowd -> crowd.mayBeSelectedBy(expression));
   }
 }

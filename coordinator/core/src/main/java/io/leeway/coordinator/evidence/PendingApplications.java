@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.evidence.Applications.Application;
 import io.leeway.model.roster.Member;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,10 @@ public final class PendingApplications {
   /** Its expiry is on the monotonic clock, so that a wrong wall clock cannot prolong it. */
   record Pending(Member member, long appliedUs, long toldAtUs, boolean isRecorded) {}
 
+  private record ToldCrowd(Crowd crowd, long toldAtUs) {}
+
   private final Map<String, Map<String, Pending>> byZone = new TreeMap<>();
+  private final Map<String, ToldCrowd> crowdsByZone = new TreeMap<>();
   private long changes;
 
   /* A coordinator polls very often, and a whole fleet may apply at once. */
@@ -64,7 +70,34 @@ public final class PendingApplications {
       }
     }
     changes += taken.size();
-    return new Applications(applications.zone(), taken);
+    if (applications.crowd() != null) {
+      keep(applications.zone(), applications.crowd(), nowUs);
+    }
+    return new Applications(applications.zone(), taken, applications.crowd());
+  }
+
+  /**
+   * Adds to a zone's crowd those of some servers that it has not taken, and returns the news with
+   * that crowd.
+   *
+   * @param taken what {@link #add} has returned
+   * @param unrecordable the applicants that the catalog has no room for
+   */
+  public Applications addCrowd(
+      Applications taken, List<Member> unrecordable, Set<String> pinned, long nowUs) {
+    Set<String> told = taken.all().stream().map(one -> one.member().id()).collect(toSet());
+    List<Crowd> parts =
+        unrecordable.stream().filter(one -> !told.contains(one.id())).map(Crowd::of).toList();
+    if (parts.isEmpty()) {
+      return taken;
+    }
+    ToldCrowd earlier = crowdsByZone.get(taken.zone());
+    Crowd crowd = earlier == null ? parts.get(0) : earlier.crowd();
+    for (Crowd part : parts) {
+      crowd = crowd.and(part, pinned);
+    }
+    keep(taken.zone(), crowd, nowUs);
+    return new Applications(taken.zone(), taken.all(), crowd);
   }
 
   /** Notes those that the catalog has, and forgets those that are no longer repeated. */
@@ -83,6 +116,9 @@ public final class PendingApplications {
           byId.replaceAll((id, one) -> checked(one, zone, catalog));
         });
     byZone.values().removeIf(Map::isEmpty);
+    if (crowdsByZone.values().removeIf(one -> one.toldAtUs() < oldestUs)) {
+      changes++;
+    }
     checkedIn = catalog.rosters().latest();
     changesChecked = changes;
     checkAtUs = now.monotonicUs() + ReportTimes.ROSTER_BATCH_US;
@@ -101,6 +137,15 @@ public final class PendingApplications {
         .filter(one -> one.appliedUs() <= instantUs)
         .forEach(one -> byId.putIfAbsent(one.member().id(), one));
     return byId;
+  }
+
+  List<Crowd> crowds() {
+    return crowdsByZone.values().stream().map(ToldCrowd::crowd).toList();
+  }
+
+  private void keep(String zone, Crowd crowd, long nowUs) {
+    crowdsByZone.put(zone, new ToldCrowd(crowd, nowUs));
+    changes++;
   }
 
   private Pending checked(Pending one, String zone, Catalog catalog) {

@@ -322,8 +322,12 @@ public final class RelayManager {
             ? ownedZone.doubtRelabellings(applications, roster, now)
             : applications;
     Applications news =
-        pendingApplications.add(rosterUpdater.newsIn(zone, toRecord, now), now.monotonicUs());
-    if (!news.all().isEmpty()) {
+        pendingApplications.addCrowd(
+            pendingApplications.add(rosterUpdater.newsIn(zone, toRecord, now), now.monotonicUs()),
+            rosterUpdater.unrecordableIn(zone, toRecord, now),
+            toRecord.pins().keySet(),
+            now.monotonicUs());
+    if (!news.all().isEmpty() || news.crowd() != null) {
       peers.broadcast(news);
     }
     long servedForUs =

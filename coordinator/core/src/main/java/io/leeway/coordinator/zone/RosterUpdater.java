@@ -150,7 +150,31 @@ public final class RosterUpdater {
   /** Returns the first of the applications that the catalog lacks, for the other coordinators. */
   Applications newsIn(String zone, RosterRequests applications, TimeFix now) {
     return new Applications(
-        zone, lackingFromCatalog(zone, applications, now).limit(Applications.MAX_IN_ZONE).toList());
+        zone,
+        lackingFromCatalog(zone, applications, now).limit(Applications.MAX_IN_ZONE).toList(),
+        null);
+  }
+
+  /**
+   * Returns the applicants that the catalog lacks, and has no room for even in the zone's annex.
+   */
+  List<Member> unrecordableIn(String zone, RosterRequests applications, TimeFix now) {
+    Zone known = rosters().zoneNamed(zone);
+    boolean isFull = known != null && (known.size() >= Zone.MAX_SOURCES || limits.isFull(known));
+    if (!isFull || replica.catalog().version() < Versions.V6) {
+      return List.of();
+    }
+    return lackingFromCatalog(zone, applications, now)
+        .map(Application::member)
+        .filter(member -> !isOnRosterAsDescribed(StandIns.inAnnex(member, zone)))
+        .filter(member -> !hasRoomFor(member, zone, now.monotonicUs()) && !fitsAnnex(member, zone))
+        .toList();
+  }
+
+  private boolean fitsAnnex(Member member, String zone) {
+    return replica.catalog().version() >= Versions.V6
+        && replica.catalog().fleet().isNewsToAnnex(member, zone)
+        && !limits.fittingAnnexOf(zone, List.of(member)).isEmpty();
   }
 
   /** Whether the catalog lacks an application, and can take the server or its stand-in. */
@@ -160,10 +184,7 @@ public final class RosterUpdater {
             ? toEnrol(withSeriesThatCount(applicant), zone, applications.pins(), now.monotonicUs())
             : null;
     return member != null
-        && (hasRoomFor(member, zone, now.monotonicUs())
-            || (replica.catalog().version() >= Versions.V6
-                && replica.catalog().fleet().isNewsToAnnex(member, zone)
-                && !limits.fittingAnnexOf(zone, List.of(member)).isEmpty()));
+        && (hasRoomFor(member, zone, now.monotonicUs()) || fitsAnnex(member, zone));
   }
 
   /** Each has the server, or its stand-in if it is refused. */

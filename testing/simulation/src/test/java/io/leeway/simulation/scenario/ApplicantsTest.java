@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a server between its first hello and the beat from which it counts. */
 class ApplicantsTest {
@@ -359,7 +358,6 @@ class ApplicantsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: the room for applications that the catalog cannot take has an end too")
   void aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex() {
     ExporterFleet fleet = withFullZone();
     fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
@@ -370,6 +368,34 @@ class ApplicantsTest {
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
 
     assertThat(fleet.answers("site", 3).get(2).reason()).isEqualTo(Reason.NOT_ENROLLED);
+  }
+
+  @Test
+  void serversBeyondAllRoomCostOnlyTheQueriesThatMaySelectThemAndOnlyWhileTheyApply() {
+    ExporterFleet fleet = withFullZone(2);
+    fleet.addServer("db", "b", config -> config.label("pool", "db").gauges("load")).set(0, 10);
+    fleet.addServer("web", "b", config -> config.label("pool", "web").gauges("load")).set(0, 10);
+    fleet.put("db", "sum(load{pool=\"db\"}) within 1");
+    fleet.put("web", "sum(load{pool=\"web\"}) within 1");
+    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
+    for (int index = 0; index < Applications.MAX_IN_ZONE; index++) {
+      fleet.addServer("idle" + index, "a", config -> config.label("pool", "idle").gauges("other"));
+    }
+    fleet.runBeats(3);
+    SourceHost late =
+        fleet.addServer("late", "a", config -> config.label("pool", "web").gauges("load"));
+    fleet.runBeats(1);
+
+    assertThat(fleet.answers("web", 5))
+        .isNotEmpty()
+        .allMatch(answer -> answer.reason() == Reason.NOT_ENROLLED);
+    assertThat(fleet.world.coordinators())
+        .allMatch(host -> fleet.latestAt(host, "web").reason() == Reason.NOT_ENROLLED);
+    assertThat(fleet.answers("db", 3)).isNotEmpty().allMatch(ApplicantsTest::isBounded);
+
+    late.source().leave();
+    fleet.runBeats(5);
+    assertThat(fleet.answers("web", 3)).isNotEmpty().allMatch(ApplicantsTest::isBounded);
   }
 
   @Test
@@ -388,7 +414,11 @@ class ApplicantsTest {
 
   /** The query "site" selects one server of the zone, and any that is added. */
   private static ExporterFleet withFullZone() {
-    ExporterFleet fleet = new ExporterFleet(1);
+    return withFullZone(1);
+  }
+
+  private static ExporterFleet withFullZone(int coordinators) {
+    ExporterFleet fleet = new ExporterFleet(coordinators);
     fleet.declare(new Metric("load", "", 0, 100, 1));
     fleet.addServer("first", "a", config -> config.gauges("load")).set(0, 10);
     fleet.put("site", "sum(load{site=\"a\"}) within 1");

@@ -16,6 +16,7 @@ import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
@@ -138,7 +139,11 @@ final class ExporterFleet {
   }
 
   Answer latest(String query) {
-    CoordinatorApi api = world.coordinators().get(0).coordinatorApi();
+    return latestAt(world.coordinators().get(0), query);
+  }
+
+  Answer latestAt(CoordinatorHost host, String query) {
+    CoordinatorApi api = host.coordinatorApi();
     return api.latest(requireNonNull(api.catalog().queries().get(query)));
   }
 }
