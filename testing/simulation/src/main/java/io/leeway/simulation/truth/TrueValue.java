@@ -92,7 +92,8 @@ public final class TrueValue {
   }
 
   /**
-   * A relabelled source that one of a query's groups has is in no other, until the roster changes.
+   * A relabelled source that one of a query's groups has makes no new group until the roster
+   * changes. It is also in the group that it is moving to, if that has other members.
    */
   public static List<Roster> inOneGroupEach(Query query, List<Roster> rosters) {
     return query.expression().isGrouped()
@@ -110,9 +111,20 @@ public final class TrueValue {
         .flatMap(term -> members(term, roster))
         .filter(counted -> !last.members().contains(counted))
         .forEach(counted -> kept.removeIf(later -> isMoved(counted, later, query)));
-    return kept.size() == last.size()
-        ? roster
-        : roster.withZone(roster.version(), last.number(), last.name(), kept);
+    if (kept.size() == last.size()) {
+      return roster;
+    }
+    Set<Map<String, String>> groups =
+        groups(query, roster.withZone(roster.version(), last.number(), last.name(), kept));
+    List<Member> inThose =
+        last.members().stream()
+            .filter(one -> kept.contains(one) || groups.contains(groupOf(one, query)))
+            .toList();
+    return roster.withZone(roster.version(), last.number(), last.name(), inThose);
+  }
+
+  private static Map<String, String> groupOf(Member member, Query query) {
+    return query.expression().by().stream().collect(Collectors.toMap(name -> name, member::label));
   }
 
   private static boolean isMoved(Member counted, Member later, Query query) {
@@ -123,10 +135,9 @@ public final class TrueValue {
 
   /** The labels of each group that has a member. */
   public static Set<Map<String, String>> groups(Query query, Roster roster) {
-    List<String> by = query.expression().by();
     return query.expression().terms().stream()
         .flatMap(term -> withMetric(term, roster))
-        .map(member -> by.stream().collect(Collectors.toMap(name -> name, member::label)))
+        .map(member -> groupOf(member, query))
         .collect(Collectors.toSet());
   }
 
