@@ -56,6 +56,9 @@ Between beats the relay may already have the next roster ([740](bug-740-relabell
 Each relabelling now costs the queries that select the server one missing member for a beat or two, as a join does, or for as long as the catalog is down. If a whole fleet changes a label at once, all of it is missing for that time.
 An assignment is up to five bytes longer for each source, and a relay of version 5 is sent the whole roster at a failover. Such a relay, or one whose owner has version 5, counts the gauges as before.
 
+The group to which it was moving was bounded without it, which was the cost of [972](bug-972-relabelled-server-counts-twice.md). It is now missing there too, and the whole answer still counts it once. It makes no new group, and is not added to one that already misses a server without the label, which may be itself.
+`RelabelledServerTest.noGroupThatItIsMovingToIsBoundedWithoutIt` shows that, and the simulation's truth demands it.
+
 The recorder's 50 intervals that missed its truth in that seed had another cause. At that beat its list of servers had this one twice, once as the false stand-in of bug 1143.
 
 ## Still open

@@ -13,3 +13,4 @@ A query that only the new labels select still misses the server.
 **Tests.** `RelabelledServerTest.aServerThatMovesBetweenGroupsCountsOnce`, and `ApplicantsTest.aRelabelledServerIsMissedOnlyWhereItIsNewAndThenCountsOnce`. The simulation's truth demanded the server in both groups, and now demands it in the old one alone.
 
 **Cost.** For a beat or two the new group is bounded without the server, as it was before that fix. The terms of such a query are completed apart from those of other queries meanwhile.
+Since [811](bug-811-later-applicants.md) the server is missing from both groups, and counts once in the whole.

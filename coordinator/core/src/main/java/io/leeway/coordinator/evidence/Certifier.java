@@ -240,10 +240,10 @@ public final class Certifier {
 
     /** An overrun of the meter comes before any alert's history has been changed. */
     public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
-      return batchFor(standing.query()).assemble(standing, groups, meter);
+      return batchFor(standing.query()).assemble(standing, groups, this, meter);
     }
 
-    /** A server that one group counts is not missing from another, to which it is moving. */
+    /** A server that is moving between a query's groups makes no new one, and counts once. */
     private Batch batchFor(Query query) {
       BitSet movers =
           moversByExpression.computeIfAbsent(query.expression(), pending::movingBetweenGroupsOf);
@@ -253,7 +253,9 @@ public final class Certifier {
               movers, first -> new Batch(answeredBy, pending.besides(movers), absentZones));
     }
 
-    private Answer assemble(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
+    /** A server that is moving to a group is missing from it, as {@code withMovers} has it. */
+    private Answer assemble(
+        StandingQuery standing, List<? extends Group> groups, Batch withMovers, WorkMeter meter) {
       if (!standing.equals(view.catalog().queries().get(standing.id()))) {
         throw new IllegalArgumentException("the catalog has another revision of " + standing.id());
       }
@@ -291,11 +293,16 @@ public final class Certifier {
         AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
-        parts.add(
-            guests.count() == 0
-                ? own
-                : partOf(group, evaluate(standing.query(), group, guests, meter)));
-        hasGuests |= guests.count() > 0;
+        if (guests.count() > 0) {
+          parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));
+          hasGuests = true;
+        } else if (withMovers != this
+            && withMovers.countApplicantsTo(group) > countApplicantsTo(group)) {
+          parts.add(partOf(group, withMovers.ownEvaluationOf(standing.query(), group, meter)));
+          hasGuests = true;
+        } else {
+          parts.add(own);
+        }
       }
       AnswerAssembler assembler = new AnswerAssembler(standing, instantUs, expiresUs());
       Answer answer =
@@ -304,6 +311,10 @@ public final class Certifier {
                   parts, view.catalog().settings().timetable(), view.catalog().episodes())
               : assembler.unconfirmed(parts);
       return hasGuests ? assembler.withMembersOf(withoutGuests, answer) : answer;
+    }
+
+    private int countApplicantsTo(Group group) {
+      return group.terms().stream().mapToInt(term -> pending.of(term.term()).size()).sum();
     }
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */

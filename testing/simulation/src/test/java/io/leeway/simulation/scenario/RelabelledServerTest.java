@@ -61,6 +61,35 @@ class RelabelledServerTest {
   }
 
   @Test
+  void noGroupThatItIsMovingToIsBoundedWithoutIt() {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.startRun("a5", "a", 3);
+    scene.run(3 * BEAT_US);
+    scene.put("runs", "sum by (run) (load{run=~\"r.\"}) within 1");
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 500_000);
+    before.kill();
+    scene.startRun("a3", "a", 2);
+
+    assertThat(answersTo("runs", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.members()).isEqualTo(3);
+              assertThat(answer.missing()).isOne();
+              assertThat(answer.groups())
+                  .extracting(group -> group.result().missing())
+                  .containsExactly(1, 1, 0);
+            });
+    scene.run(2 * BEAT_US);
+    assertThat(answersTo("runs", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.groups().size() == 2);
+  }
+
+  @Test
   void aServerThatChangesOnlyItsLimitGoesOnCounting() {
     ScenarioCluster scene = new ScenarioCluster();
     SourceHost before = scene.startWithLimit("a3", "a", 600, 100);
