@@ -51,7 +51,8 @@ class OtlpTest extends OtlpFixture {
     startAgainWith(new Senders(true, false, timeNs -> true));
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
-    pushAfter(10, "a", counter(DELTA, 100, 7));
+    pushAfter(10, "a", counter(DELTA, 95, 7));
+    pushAfter(5, "a", counter(DELTA, 100, 7));
     pushAfter(5, "a", counter(DELTA, 105, 50), counter(DELTA, 105, 50));
     assertThat(probe.read(rate)).isEqualTo("10.0");
     pushAfter(5, "a", gauge(110, "a", 1));
@@ -142,7 +143,8 @@ class OtlpTest extends OtlpFixture {
   void aPauseInTheMiddleOfACollectionIsNotTakenForItsEnd() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
-    begin(10, "a", counter(DELTA, 100, 50), gauge(100, "x", 1));
+    pushAfter(10, "a", counter(DELTA, 95, 50), gauge(95, "x", 1));
+    pushAfter(5, "a", counter(DELTA, 100, 50), gauge(100, "x", 1));
     pushAfter(5, "a", counter(DELTA, 105, 50), gauge(105, "x", 1));
     probe.nowUs += 4_000_000;
     take(parse("a", gauge(110, "x", 1)), probe.nowUs);
