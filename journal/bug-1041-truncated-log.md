@@ -12,5 +12,20 @@
 
 **Attack.** A log that is empty at one sample, and is written, truncated and written again before the next, looks like one that was only written. The agent's own requests keep the log from being empty, unless they are not logged.
 
-**Still open.** That case gives a bounded 0 for 50, and `NginxInputTest.aTruncationOfALogThatWasEmptyHidesNoFailure` is expected to fail. A review weighed two fixes, and built neither.
-To distrust the first lines of every empty log would make `error_rate` unknown after rotations by renaming too. To compare the lines with nginx's count of requests is not exact, since a request is counted when it begins and logged when it ends.
+## A log that was empty
+
+**How it showed.** That case gave a bounded 0 for 50. Found by the author of the first fix, by reading.
+
+**Fix.** A log that was empty at the last sample must show exactly the requests that nginx says have ended since: those that it has counted, less those that it is reading or writing. Otherwise `error_rate` is unknown for a window.
+A log is excused while the one that it replaced is still followed, which is for a minute after a renaming.
+
+**Tests.** `NginxInputTest.aTruncationOfALogThatWasEmptyHidesNoFailure` and `aRequestThatWasUnderWayIsMissedFromAnEmptyLogOnceItHasEnded` failed before.
+
+**Cost.** The first lines of an empty log can make `error_rate` unknown for a window though none was lost, if other requests are not logged there, or one ends between the reading of the status page and that of the log.
+
+## Why the rest cannot be mended
+
+A log can be truncated within a minute of replacing another, and before the agent has read a line of it (`aTruncationJustAfterARenamingHidesNoFailure`, which is expected to fail).
+The files are then as after a renaming alone. Only nginx's count differs, and that also has the requests that it logs elsewhere or not at all, and those that end between the agent's two reads.
+So a busy server's count seldom matches, and to be cautious would make `error_rate` unknown after the plain renaming that is promised to lose nothing.
+For the same reason, lost lines go unseen if exactly as many requests end between those two reads.

@@ -18,6 +18,7 @@ final class AccessLog implements AutoCloseable {
   private long unreadable;
   private long failures;
   private long responses;
+  private double endedAtLastRead;
 
   /** Requests for the status page are the agent's own, and are not counted. */
   AccessLog(Path path, URI statusUrl, Sampling sampling) {
@@ -36,9 +37,10 @@ final class AccessLog implements AutoCloseable {
    *
    * @param serving whether requests came lately; if so, a log with no new lines is taken to be
    *     broken
+   * @param ended nginx's own count of the clients' requests that have ended
    */
-  double errorPercent(long nowUs, boolean serving) throws IOException {
-    tail.read(nowUs, this::count);
+  double errorPercent(long nowUs, boolean serving, double ended) throws IOException {
+    readLines(nowUs, ended);
     double failed = failureRate.update(nowUs, failures);
     double all = responseRate.update(nowUs, responses);
     boolean lacksSome = unreadableRate.update(nowUs, unreadable) > 0;
@@ -70,6 +72,17 @@ final class AccessLog implements AutoCloseable {
       responses++;
       failures += line.charAt(status) == '5' ? 1 : 0;
     }
+  }
+
+  /** Only nginx's count can show that a log which was empty has lost none of its first lines. */
+  private void readLines(long nowUs, double ended) throws IOException {
+    boolean mustShowAll = tail.mayHideATruncation();
+    long responsesBefore = responses;
+    tail.read(nowUs, this::count);
+    if (mustShowAll && responses - responsesBefore != ended - endedAtLastRead) {
+      unreadable++;
+    }
+    endedAtLastRead = ended;
   }
 
   private static String requestTarget(URI url) {

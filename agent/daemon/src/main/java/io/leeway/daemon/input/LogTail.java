@@ -63,6 +63,14 @@ final class LogTail implements AutoCloseable {
     return truncations;
   }
 
+  /**
+   * Whether the log was empty at the last read, so that a truncation since would leave no trace. A
+   * log that has just replaced another is taken not to be truncated so soon.
+   */
+  boolean mayHideATruncation() {
+    return current != null && current.position == 0 && renamed == null;
+  }
+
   @Override
   public void close() {
     close(current);

@@ -24,6 +24,7 @@ public final class NginxInput implements Input {
   private static final Pattern STATUS =
       Pattern.compile(
           "Active connections: (\\d+) +server accepts handled requests +\\d+ \\d+ (\\d+) ");
+  private static final Pattern UNDER_WAY = Pattern.compile("(?:Reading|Writing): (\\d+)");
 
   private final List<?> settings;
   private final URI statusUrl;
@@ -73,7 +74,13 @@ public final class NginxInput implements Input {
     sample.put(CONNECTIONS, Double.parseDouble(status.group(1)) - 1);
     if (log != null) {
       boolean serving = recentRequests.update(sample.atUs(), served) > 0;
-      sample.put(ERRORS, log.errorPercent(sample.atUs(), serving));
+      double underWay =
+          UNDER_WAY
+              .matcher(text)
+              .results()
+              .mapToDouble(it -> Double.parseDouble(it.group(1)))
+              .sum();
+      sample.put(ERRORS, log.errorPercent(sample.atUs(), serving, served - (underWay - 1)));
     }
     if (requests.isReadTooSlowly()) {
       throw new IOException(InputSample.tooSlowFor(REQUESTS));

@@ -24,6 +24,7 @@ class NginxInputTest {
   private NginxInput input;
   private Reader reader;
   private int requests = 1_000;
+  private int underWay;
 
   @BeforeEach
   void takeTheFirstSample() throws IOException {
@@ -159,7 +160,6 @@ class NginxInputTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1041: the truncation of a log that was empty at the last sample is not seen")
   void aTruncationOfALogThatWasEmptyHidesNoFailure() throws IOException {
     log("/lost", 500);
     Files.writeString(log, "");
@@ -168,11 +168,53 @@ class NginxInputTest {
     assertThat(sampleAfter(2).get("error_rate")).isIn(Double.NaN, 50.0);
   }
 
+  @Test
+  void aRequestThatWasUnderWayIsMissedFromAnEmptyLogOnceItHasEnded() throws IOException {
+    underWay = 1;
+    assertThat(sampleAfter(1).get("error_rate")).isNaN();
+    for (int second = 0; second < 5; second++) {
+      sampleAfter(0);
+    }
+    assertThat(sampleAfter(0).get("error_rate")).isZero();
+    underWay = 0;
+    log("/lost", 504);
+    Files.writeString(log, "");
+    log("/a", 200);
+
+    assertThat(sampleAfter(1).get("error_rate")).isNaN();
+    for (int second = 0; second < 5; second++) {
+      log("/d", 500);
+      sampleAfter(1);
+    }
+    assertThat(sampleAfter(0).get("error_rate")).isEqualTo(100);
+  }
+
+  @Test
+  void aLogThatIsEmptyAfterARenamingNeedNotShowEveryRequest() throws IOException {
+    rotateByRenaming();
+    log("/a", 500);
+
+    assertThat(sampleAfter(3).get("error_rate")).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1041: it looks like a renaming alone, and a request that is not logged")
+  void aTruncationJustAfterARenamingHidesNoFailure() throws IOException {
+    rotateByRenaming();
+    aTruncationOfALogThatWasEmptyHidesNoFailure();
+  }
+
+  private void rotateByRenaming() throws IOException {
+    Files.move(log, folder.resolve("access.log.1"));
+    Files.createFile(log);
+    sampleAfter(0);
+  }
+
   private InputSample sampleAfter(int clientRequests) {
     requests += clientRequests + 1;
     status.serve(
-        "Active connections: 8 \nserver accepts handled requests\n 9 9 %d \nReading: 0 Writing: 1 Waiting: 7 \n"
-            .formatted(requests));
+        "Active connections: 8 \nserver accepts handled requests\n 9 9 %d \nReading: 0 Writing: %d Waiting: 7 \n"
+            .formatted(requests, 1 + underWay));
     return reader.next();
   }
 
