@@ -42,6 +42,9 @@ final class Arrivals {
 
   private boolean mayBeOfAnotherSender;
 
+  /** How many more of its deltas have started exactly where the one before ended than have not. */
+  private long seamlessDeltas;
+
   /** {@code mayBeShared} says whether two processes may have the series' resource. */
   Arrivals(Kind kind, long maxSilenceUs, boolean mayBeShared) {
     this.mayBeShared = mayBeShared;
@@ -85,6 +88,21 @@ final class Arrivals {
   /** Whether a data point that is yet to be taken has a total that started when the last did. */
   boolean showsNoRestart(DataPoint data) {
     return kind == Kind.CUMULATIVE && data.hasStart() && data.startNs() == startNs;
+  }
+
+  /**
+   * Notes a delta that is yet to be taken, of a series that the collection before had too, and
+   * returns whether another is missing between them. Some senders date a delta from its first
+   * event, so a gap shows that only in a series that mostly has none.
+   */
+  boolean onNextDelta(DataPoint delta) {
+    if (!delta.hasStart() || delta.timeNs() <= latestNs()) {
+      return false;
+    }
+    long gapNs = delta.startNs() - latestNs();
+    boolean followsALoss = seamlessDeltas > 0 && gapNs > MetricStream.SKEW_NS;
+    seamlessDeltas += gapNs == 0 ? 1 : -1;
+    return followsALoss;
   }
 
   /** Whether a data point that is yet to be taken came by another connection than the last. */

@@ -20,6 +20,9 @@ final class Cadence {
   /** The lengths of a steady sender's deltas differ by no more than this share. */
   private static final double PERIOD_JITTER = 0.05;
 
+  /** Nothing shows the period of a sender without start times before its second collection. */
+  private static final long UNKNOWN = Long.MAX_VALUE;
+
   private final Deque<Long> timesNs = new ArrayDeque<>();
   private long periodNs;
   private long longestDeltaNs;
@@ -62,7 +65,8 @@ final class Cadence {
             && deltas.stream()
                 .allMatch(
                     delta -> delta.hasStart() && delta.startNs() - lastNs <= MetricStream.SKEW_NS);
-    return !leavesNoGap && timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(deltas);
+    long usualNs = usualPeriodNs(deltas);
+    return !leavesNoGap && (usualNs == UNKNOWN || timeNs - lastNs >= PERIODS_WITH_ROOM * usualNs);
   }
 
   /**
@@ -77,7 +81,7 @@ final class Cadence {
             .mapToLong(index -> times.get(index) - times.get(index - 1))
             .sorted()
             .toArray();
-    long medianNs = stepsNs.length == 0 ? Long.MAX_VALUE : stepsNs[stepsNs.length / 2];
+    long medianNs = stepsNs.length == 0 ? UNKNOWN : stepsNs[(stepsNs.length - 1) / 2];
     boolean repeats =
         deltas.stream()
             .filter(DataPoint::hasStart)

@@ -339,6 +339,18 @@ final class MetricStream {
         && (mayHaveRestarted || sinceNs - point.arrivals.requestTimeNs() > SKEW_NS);
   }
 
+  /** Whether it is a series of deltas that the last collection to close had, and no later one. */
+  boolean hadDeltaInLastCollection(Point point) {
+    return kind() == Kind.DELTA
+        && Math.abs(point.arrivals.requestTimeNs() - closedTimeNs) <= SKEW_NS;
+  }
+
+  /** Notes that start times show a collection of deltas to be missing, which may yet come. */
+  void onCollectionMissing(long nowUs) {
+    restartWindows();
+    mayLackDeltasUntilUs = nowUs + staleness.maxSilenceUs();
+  }
+
   private void advanceTo(
       List<DataPoint> data, long requestTimeNs, long latestInRequestNs, long nowUs) {
     if (beginsACollection(requestTimeNs)) {

@@ -285,6 +285,8 @@ final class OtlpStreams {
     boolean followsRestart = point.arrivals.showsRestart(data);
     boolean followsNoRestart = point.arrivals.showsNoRestart(data);
     boolean followsGap = stream.followsGap(point, data, arrival);
+    boolean followsLoss =
+        stream.hadDeltaInLastCollection(point) && point.arrivals.onNextDelta(data);
     Arrivals.Outcome outcome = point.arrivals.take(data, requestTimeNs, arrival);
     if (outcome == Arrivals.Outcome.OLD) {
       return null;
@@ -294,6 +296,9 @@ final class OtlpStreams {
     if (isTaken) {
       point.take(data, followsGap);
       points.reweigh(stream.name(), id);
+    }
+    if (followsLoss && !point.hasDoubtfulRise()) {
+      stream.onCollectionMissing(arrival.atUs());
     }
     boolean hidesReset = followsRestart && point.seemsToGoOn();
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;

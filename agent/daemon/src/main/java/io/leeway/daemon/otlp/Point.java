@@ -101,6 +101,11 @@ final class Point {
     return hasFallen;
   }
 
+  /** Whether it has a delta that may be a whole total, as from a sender that has restarted. */
+  boolean hasDoubtfulRise() {
+    return hasDoubtfulRise;
+  }
+
   void take(NumberDataPoint data) {
     double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
     boolean isRise = number >= 0 && Double.isFinite(number);

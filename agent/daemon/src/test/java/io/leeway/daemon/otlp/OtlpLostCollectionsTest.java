@@ -87,7 +87,6 @@ class OtlpLostCollectionsTest extends OtlpFixture {
 
   /** The sender is flushed at 161 s, and that request is lost. */
   @Test
-  @ExpectedToFail("Bug 1044: a gap of less than a period is not taken for a loss")
   void aMissingCollectionBetweenTwoRegularOnesIsNotZero() throws IOException {
     for (int timeS = 100; timeS <= 160; timeS += 2) {
       pushAfter(2, "a", delta(true, timeS));
@@ -99,7 +98,69 @@ class OtlpLostCollectionsTest extends OtlpFixture {
   }
 
   @Test
-  @ExpectedToFail("Bug 1044: nothing yet shows the period of a sender without start times")
+  void aSenderThatLosesExtraCollectionsAgainAndAgainIsNeverWrongAndRecovers() throws IOException {
+    for (int timeS = 100; timeS <= 300; timeS += 2) {
+      boolean followsLoss = timeS == 160 || timeS == 162 || timeS == 220;
+      pushAfter(
+          2,
+          "a",
+          followsLoss ? startedAt(timeS - 1, counter(DELTA, timeS, 100)) : delta(true, timeS));
+      assertTrueOrUnknown();
+    }
+    assertThat(probe.read(rate)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aSenderThatDatesDeltasFromTheirFirstEventsStaysKnownThoughSomeLeaveNoGap()
+      throws IOException {
+    for (int timeS = 100; timeS <= 200; timeS += 2) {
+      String start = "'startTimeUnixNano':'%d%d00000000'".formatted(timeS - 2, timeS % 6);
+      pushAfter(2, "a", with(start, counter(DELTA, timeS, timeS < 106 ? 300 : 200)));
+      if (timeS >= 140) {
+        assertThat(probe.read(rate)).isEqualTo("100.0");
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1044: without start times, nothing shows that an extra collection was made")
+  void aMissingExtraCollectionWithoutStartTimesIsNotZero() throws IOException {
+    for (int timeS = 100; timeS <= 160; timeS += 2) {
+      pushAfter(2, "a", delta(false, timeS));
+    }
+
+    pushAfter(2, "a", counter(DELTA, 162, 100));
+
+    assertTrueOrUnknown();
+  }
+
+  @Test
+  void aMissingSecondCollectionWithoutStartTimesIsNotZeroInAShortWindow() throws IOException {
+    ServerExpression brief = rateOf("hits_total", 4);
+    probe.want(brief);
+    pushAfter(20, "a", delta(false, 100));
+    publishAfter(2);
+    for (int timeS = 104; timeS <= 130; timeS += 2) {
+      pushAfter(2, "a", delta(false, timeS));
+      assertThat(probe.read(brief)).matches("[A-Z_]+|100\\.0");
+    }
+    assertThat(probe.read(brief)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aMissingSecondCollectionHidesNoLaterLoss() throws IOException {
+    for (int timeS = 100; timeS <= 160; timeS += 2) {
+      if (timeS == 102 || timeS == 108) {
+        publishAfter(2);
+      } else {
+        pushAfter(2, "a", delta(false, timeS));
+      }
+      assertTrueOrUnknown();
+    }
+    assertThat(probe.read(rate)).isEqualTo("100.0");
+  }
+
+  @Test
   void aMissingSecondCollectionWithoutStartTimesIsNotZero() throws IOException {
     aMissingCollectionIsNotZero(false, 102, 0);
   }
