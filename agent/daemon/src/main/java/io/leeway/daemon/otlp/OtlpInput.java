@@ -20,6 +20,7 @@ public final class OtlpInput implements Input {
   private final InetSocketAddress listen;
   private final OtlpStreams streams;
   private final PauseDetector pauses;
+  private final StepDetector steps = new StepDetector(Clock.SYSTEM);
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private @Nullable OtlpServer server;
 
@@ -98,6 +99,9 @@ public final class OtlpInput implements Input {
   @Override
   public void publish(InputSample sample) {
     pauses.tick();
+    if (steps.hasStepped()) {
+      streams.onClockStepped(sample.atUs());
+    }
     streams.publish(sample.atUs());
   }
 

@@ -64,6 +64,7 @@ final class OtlpStreams {
   private Unknown whyUnread = Unknown.MALFORMED;
 
   private long longPauseEndedAtUs = Long.MIN_VALUE;
+  private long clockSteppedAtUs = Long.MIN_VALUE;
 
   /** {@code maxAge} is the longest time between two calls of {@link #publish}. */
   OtlpStreams(Staleness staleness, Duration maxAge, Senders senders) {
@@ -115,6 +116,11 @@ final class OtlpStreams {
     }
   }
 
+  /** Notes a step of the host's wall clock, which senders there may have measured time by. */
+  synchronized void onClockStepped(long nowUs) {
+    clockSteppedAtUs = nowUs;
+  }
+
   /** Publishes in an order that never shows a part of a metric as the whole. */
   synchronized void publish(long nowUs) {
     if (rounds.advanceTo(nowUs)) {
@@ -123,6 +129,10 @@ final class OtlpStreams {
     if (longPauseEndedAtUs >= nowUs - staleness.maxSilenceUs()) {
       // The requests that waited may be followed by a gap, so no window may start with them.
       streams.values().forEach(MetricStream::onRequestLost);
+    }
+    if (hasClockSteppedLately(nowUs)) {
+      // A collection that was dated before the step may still be on its way.
+      streams.values().forEach(MetricStream::restartWindows);
     }
     streams.values().stream()
         .filter(stream -> stream.hasStoppedClock(nowUs))
@@ -146,6 +156,9 @@ final class OtlpStreams {
     if (refusals.stream()
         .anyMatch(refusal -> refusal.endsWith(Unknown.INPUT_FAILED.explanation()))) {
       problems.add("data points are dated over five minutes from now: check their sender's clock");
+    }
+    if (hasClockSteppedLately(nowUs)) {
+      problems.add("the host's clock was stepped, so windows start again: have it slewed instead");
     }
     if (lacksARequest(nowUs)) {
       problems.add(
@@ -333,6 +346,10 @@ final class OtlpStreams {
       scrape.othersUnknown(Unknown.NOT_EVALUATED);
     }
     requireNonNull(feeds).rest().publish(scrape.build(), nowUs);
+  }
+
+  private boolean hasClockSteppedLately(long nowUs) {
+    return clockSteppedAtUs >= nowUs - staleness.maxSilenceUs();
   }
 
   private boolean lacksARequest(long nowUs) {
