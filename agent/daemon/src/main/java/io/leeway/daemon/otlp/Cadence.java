@@ -17,6 +17,9 @@ final class Cadence {
   /** A collection that comes so many periods after the last leaves room for another between. */
   private static final double PERIODS_WITH_ROOM = 1.7;
 
+  /** A sender cannot be called punctual before it has made so many collections. */
+  private static final int COLLECTIONS_TO_BE_REGULAR = 3;
+
   /** The lengths of a steady sender's deltas differ by no more than this share. */
   private static final double PERIOD_JITTER = 0.05;
 
@@ -67,6 +70,26 @@ final class Cadence {
                     delta -> delta.hasStart() && delta.startNs() - lastNs <= MetricStream.SKEW_NS);
     long usualNs = usualPeriodNs(deltas);
     return !leavesNoGap && (usualNs == UNKNOWN || timeNs - lastNs >= PERIODS_WITH_ROOM * usualNs);
+  }
+
+  /**
+   * Whether a collection that is yet to be taken may be the first since its sender was away. A
+   * punctual one never is, or two senders of one job could keep taking each other for replacements.
+   */
+  boolean showsAbsence(
+      long timeNs, List<DataPoint> data, boolean wasSilent, boolean seemedReplaced) {
+    if (timesNs.isEmpty()) {
+      return false;
+    }
+    long lastNs = timesNs.getLast();
+    boolean hasRestarted =
+        data.stream()
+            .allMatch(one -> one.hasStart() && one.startNs() - lastNs > MetricStream.SKEW_NS);
+    if (timesNs.size() < COLLECTIONS_TO_BE_REGULAR) {
+      return hasRestarted || wasSilent;
+    }
+    return (hasRestarted || wasSilent || seemedReplaced)
+        && timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(data);
   }
 
   /**

@@ -213,10 +213,13 @@ final class MetricStream {
     }
   }
 
-  /**
-   * Notes that another process of the job has begun to send the metric, perhaps in this one's
-   * place.
-   */
+  /** Whether a request that is yet to be taken may be from a process that had been stopped. */
+  boolean mayBeReturning(List<DataPoint> data, long requestTimeNs, long nowUs) {
+    boolean wasSilent = silenceUs(nowUs) > staleness.maxSilenceUs();
+    return cadence.showsAbsence(requestTimeNs, data, wasSilent, mayBeReplaced);
+  }
+
+  /** Notes that another process of the job has begun to send the metric, perhaps in its place. */
   void onRivalHeard() {
     mayBeReplaced = true;
   }

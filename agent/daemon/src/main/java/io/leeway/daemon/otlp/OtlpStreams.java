@@ -246,6 +246,9 @@ final class OtlpStreams {
     }
     MetricStream stream = streams.computeIfAbsent(id, first -> newStream(id, origin));
     long requestTimeNs = latestTimeNs(data);
+    if (stream.mayBeReturning(data, requestTimeNs, arrival.atUs())) {
+      warnRivals(id, stream.job());
+    }
     stream.onRequest(data, requestTimeNs, latestNs, arrival.atUs());
     for (DataPoint one : data) {
       Unknown problem = take(stream, one, requestTimeNs, arrival);
@@ -262,12 +265,17 @@ final class OtlpStreams {
 
   private MetricStream newStream(MetricStream.Id id, Labels origin) {
     String job = origin.get("job");
-    streams.values().stream()
-        .filter(other -> other.name().equals(id.name()) && other.job().equals(job))
-        .forEach(MetricStream::onRivalHeard);
+    warnRivals(id, job);
     FeedConfig config = MetricStream.feedConfig(id, origin, staleness.maxSilence().plus(maxAge));
     Feed feed = requireNonNull(feeds).store().addFeed(config);
     return new MetricStream(id, job, feed, () -> points.entriesOf(id.name()), staleness, senders);
+  }
+
+  private void warnRivals(MetricStream.Id id, String job) {
+    streams.values().stream()
+        .filter(other -> other.name().equals(id.name()) && other.job().equals(job))
+        .filter(other -> !other.id().equals(id))
+        .forEach(MetricStream::onRivalHeard);
   }
 
   private Point newPoint(MetricStream stream, Labels labels) {

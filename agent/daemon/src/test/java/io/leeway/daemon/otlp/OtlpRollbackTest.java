@@ -1,0 +1,69 @@
+package io.leeway.daemon.otlp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two processes of one job take turns, and each has a gauge of 100 that it pushes every second. */
+class OtlpRollbackTest extends OtlpFixture {
+  private final ServerExpression depth =
+      Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+  private int timeS = 100;
+
+  @BeforeEach
+  void wantTheSum() {
+    probe.want(depth);
+  }
+
+  @ParameterizedTest(name = "after {0} s, with starts: {1}, with an overlap at first: {2}")
+  @CsvSource({"20, true, false", "4, false, false", "20, false, true", "4, true, true"})
+  void aProcessThatReturnsIsNotAddedToTheOneThatItReplaces(
+      int awayS, boolean hasStarts, boolean overlap) throws IOException {
+    runAlone("blue", 15, hasStarts);
+    assertThat(probe.read(depth)).isEqualTo("100.0");
+    if (overlap) {
+      take(parse("green", depthSince(hasStarts ? timeS - 1 : 0)), probe.nowUs);
+      pushAfter(1, "blue", depthSince(hasStarts ? 99 : 0));
+      timeS++;
+    }
+    for (int second = 0; second < awayS; second++, timeS++) {
+      pushAfter(1, "green", depthSince(hasStarts ? 114 : 0));
+    }
+
+    runAlone("blue", 400, hasStarts);
+
+    assertThat(probe.read(depth)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aProcessThatReturnsBesideAnotherCountsOnceThatIsHeardAgain() throws IOException {
+    runAlone("blue", 15, true);
+    runAlone("green", 20, true);
+
+    for (int second = 0; second < 10; second++, timeS++) {
+      take(parse("blue", depthSince(134)), probe.nowUs);
+      pushAfter(1, "green", depthSince(114));
+      assertThat(probe.read(depth)).isEqualTo("200.0");
+    }
+  }
+
+  private void runAlone(String process, int seconds, boolean hasStarts) throws IOException {
+    int startS = timeS - 1;
+    for (int second = 0; second < seconds; second++, timeS++) {
+      pushAfter(1, process, depthSince(hasStarts ? startS : 0));
+      assertThat(probe.read(depth)).matches("[A-Z_]+|100\\.0");
+    }
+  }
+
+  private String depthSince(int startS) {
+    String gauge = gauge(timeS, "x", 100);
+    return startS == 0 ? gauge : startedAt(startS, gauge);
+  }
+}
