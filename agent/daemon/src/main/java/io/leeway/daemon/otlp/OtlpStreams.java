@@ -323,7 +323,7 @@ final class OtlpStreams {
     }
     boolean hidesReset = followsRestart && point.seemsToGoOn();
     boolean losesSample = isSecondInRequest && stream.kind() == MetricStream.Kind.GAUGE;
-    if (hidesReset || losesSample) {
+    if (hidesReset || losesSample || (isTaken && point.hasMovedCounts())) {
       stream.restartWindows();
     }
     boolean isOfTwoTotals = followsNoRestart && point.hasFallen();

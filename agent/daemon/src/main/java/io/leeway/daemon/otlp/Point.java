@@ -61,6 +61,7 @@ final class Point {
   private @Nullable Unknown problem;
   private boolean seemsToGoOn;
   private boolean hasFallen;
+  private boolean hasMovedCounts;
   private boolean followsGap;
   private boolean isNew = true;
 
@@ -88,6 +89,7 @@ final class Point {
     followsGap = afterGap;
     seemsToGoOn = false;
     hasFallen = false;
+    hasMovedCounts = false;
     data.update().accept(this);
   }
 
@@ -99,6 +101,14 @@ final class Point {
   /** Whether the latest data point has a count or a sum's total that is lower than the last. */
   boolean hasFallen() {
     return hasFallen;
+  }
+
+  /**
+   * Whether a bucket fell in the latest data point though nothing shows a reset, as when the zero
+   * bucket is widened. What each bucket has gained is then not known.
+   */
+  boolean hasMovedCounts() {
+    return hasMovedCounts;
   }
 
   /** Whether it has a delta that may be a whole total, as from a sender that has restarted. */
@@ -167,6 +177,9 @@ final class Point {
       if (!since.hasFallen() && zeros >= last.zeros()) {
         added = since;
         zeros -= last.zeros();
+      } else if (!hasFallen) {
+        hasMovedCounts = true;
+        values.keySet().removeIf(part -> part.label().equals(Buckets.EXPONENTIAL_LABEL));
       }
     }
     lastCumulative =
