@@ -398,3 +398,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |
 | [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. |
 | [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |
+| [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *A part is open.* |
+| [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
+| [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
