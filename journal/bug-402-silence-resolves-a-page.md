@@ -69,9 +69,11 @@ But an overflow could outlast its incident for good, which was [bug 835](bug-835
   Such an episode excuses nobody, since a page's `missing` does not say who was missing all along. So its cost is that the alert waits for servers that were dead before it, until they are retired or the query is changed.
 - A max without a ranking named a server that went missing only in `waiting_for`, which templates cannot use. It is in `servers` again, as `PageEndsTest` shows.
 
-## Why the rest cannot be mended
+## The crash of the only coordinator that heard a server
 
-What only one coordinator has heard is lost if it crashes before its write is committed. If a max fires again during its episode, that is written at once (`EpisodeRacesTest.aRelapseIsWrittenAtOnce`), but the last beat of a longer firing, or any in an overflow, is written a beat later. The others then answer `clear` over those that report, which `EpisodeRacesTest` shows as an expected failure.
+This section and the next are as they stood before [the third attempt](#the-fix-of-the-crash), which mended most of it.
+
+What only one coordinator had heard was lost if it crashes before its write is committed. If a max fires again during its episode, that is written at once (`EpisodeRacesTest.aRelapseIsWrittenAtOnce`), but the last beat of a longer firing, or any in an overflow, is written a beat later. The others then answer `clear` over those that report.
 They learn better from its page within 15 s, if it sent one. They cannot if the group has an episode by then, which has excused that server or found it innocent, since every coordinator overwrites a page's annotations.
 
 Take two histories. In the first, a server's last report is at fault and reaches only coordinator A, which crashes. In the second, that report is lost on its way, and A crashes at the same moment.
@@ -82,7 +84,7 @@ The catalog and every process that is left have had the same messages in both. I
 - The others could read Alertmanager before each answer. That would shorten the 15 s, but A may have crashed before its post too, and no answer could be given while Alertmanager is away.
 
 **A review** found that this argument had covered too much. A firing that was never written at all was [bug 957](bug-957-innocent-server-at-fault-again.md), and is mended. It agreed that the others cannot tell the two histories apart.
-But that is no proof that nothing can be done. If A tells nobody before its write is committed, a client cannot tell them apart either, and no promise is broken. So the rest stays open because that attempt failed, and not because it is impossible.
+But that is no proof that nothing can be done. If A tells nobody before its write is committed, a client cannot tell them apart either, and no promise is broken. So the rest stayed open because that attempt failed, and not because it is impossible.
 
 The attempt held back each firing answer of a tolerant alert, and with it its page, until the catalog had its episode. It must be the whole answer, since `reported` shows the firing too.
 These are the results in the simulation, with three coordinators 80 to 220 ms apart, and no crash.
@@ -110,19 +112,54 @@ A second prototype held back each firing answer only until one small write for a
 | a write at every beat, while a server dies at every other beat, or with 1% loss | 0.16 s | none of 300 |
 | 20,000 writes of clients wait at each coordinator | 1.8 s | that beat's, at every coordinator, for 0.8 s |
 
-So the wait is bearable, and **this fix has not failed. It has not been built.** It needs three more parts.
+So the wait is bearable. The fix needed three more parts.
 
 - The write must go ahead of those of clients, or one token could hold up another's alerts.
 - If its writer crashes before the lists follow, the others know only that the query fired. They must then wait for every missing member of it, as for an overflow that excuses nobody.
 - A max needs the write at every beat, since another coordinator can end its episode at any. So a crash during a long incident would often leave such a mark. The write must then say enough, such as whom its answer lacked, for the others to see that they know as much.
 
-## A third attempt, which was undone
+## The fix of the crash
 
-The three parts were built (d7f9e1b6 and 8733e4a5). A firing was held until the catalog had it, or until the beat's deadline, and killing every coordinator just after it then cleared no alert. To wait beyond the deadline made answers lapse in 8 of 521 trials.
+**Nobody is told that a tolerant alert fires until the catalog has that firing, or there is no more time to wait.** `LatestAnswers` keeps the answer, and those behind it, while it is among the `UntoldFirings`.
 
-A tester then found two new bugs with real processes, neither of which needs a crash:
+| part | what it does |
+| --- | --- |
+| `Firing` | Goes with the recorder's next write, and has a hash of each group that fired. The catalog dates their open episodes by it and gives them new versions, so no earlier innocence counts, and an end that is on its way is ignored. A long incident needs nothing more, so a crash during one costs nothing. |
+| `FiringMark` | Is written only if the answer's episodes do not fit in that write, or another coordinator's write overtook them. No tolerance clears a group of its slots. Its writer lifts it when the lists have followed, and anyone lifts a slot that is clear over all its members. |
+| `CatalogReplica.submitUrgently` | Puts the recorder's one write ahead of those of clients. |
 
-- A held firing and the `clear` behind it were given in one batch, so short firings reached neither watchers nor Alertmanager. With the catalog 300 ms away, 2 to 4 of 20 were paged, against 17 to 20 for the same alert without a tolerance.
-- A firing that replaced an answer of the same instant had no deadline. With a catalog's disk that took 900 ms, a tolerant alert fired in at most 2 of 12 answers, against 10.
+A first version (d7f9e1b6 and 8733e4a5) was undone, because a tester with real processes found that it lost pages with no crash. These rules come from that, and from attacks on the second.
 
-Those are worse than the bug, so the attempt was undone. **A fix is left to try:** the same, with a released firing that stays the latest answer for a while, and a deadline for every held answer.
+| what went wrong | the rule now |
+| --- | --- |
+| A held firing and the `clear` behind it were given together. With the catalog 300 ms away, 2 to 4 of 20 short firings were paged, against 17 to 20 without a tolerance. | An answer that ends any group's firing is as late as that firing was. A firing is given at least 0.9 s before the next beat's answer must replace it, unless it comes later by itself. |
+| A firing that replaced an answer of its own instant had no deadline. With a disk that took 900 ms, it was given at 2 of 12 beats, against 10. | No firing waits over 0.8 s, or over 0.1 s if clients have no current answer. None is dropped, and no wait lets an answer lapse. |
+| The writes at every instant made a slow disk's confirmations later for all queries. | While a confirmation takes over 0.45 s, nothing is held and no `Firing` is added. |
+| A step of the clock dropped a firing that had been offered after it. | The step is noticed before an answer is queued. |
+
+The tester's scripts now give the twin alerts the same pages (19, 14 and 20 each), and the same firing answers at every speed of the disk. Killing every coordinator just after a firing cleared none of the four alerts that had fired.
+
+**The tests.** `HeldFiringsTest` has the times of those rules. `FiringBeforeCrashTest` fires 40 alerts with 100 servers dead in the simulation, and kills the server at fault and every coordinator as soon as all have been told. Alerts were then `clear`, and none is now.
+It also shows that no answer lapses behind 10,000 writes of clients at each coordinator, and that a later restart leaves no mark. `FiringRacesTest` has the single steps, and 1,000 random histories that end in such a crash.
+It replaces the expected failure of `EpisodeRacesTest`, which gave its answer without asking whether it might.
+
+**The cost.**
+
+- Each firing answer of a tolerant alert is later by one catalog write, or by up to three, but by no more than 0.8 s. The answer that ends the firing is later by as much.
+- While any such alert fires, each coordinator makes a write at every instant that it answers, of about 30 bytes for each query and 5 for each firing group.
+- An alert that is answered more often than a write takes may not get a shorter list written until it stops firing, since each firing gives the episode a new version. Its mark stays meanwhile.
+- A crash between a mark and its lists leaves those groups unknown until each is clear with nobody missing, even if another coordinator saw the same. A backup holds no marks.
+- An episode no longer ends at an instant at which some coordinator found it firing, but at the next.
+- `RecordEpisodes` has two more lists, and the snapshot one.
+
+## What stays open
+
+Three cases are left. `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others, in which the catalog has no room.
+
+- **A write that is not committed by the beat's deadline.** To wait for it whatever it took was tried, and failed. In 8 of `TrialTest`'s first 521 seeds, a cluster whose faults had long stopped
+  still had no current answer to a firing alert when the previous one expired. Evidence may be due 0.95 s after a beat, a write may take another 0.4 s, and the previous answer lasts until 1.2 s.
+  So the answer is told at the deadline, with its write on its way, and is lost if that write fails and its coordinator crashes too.
+- **An overflow is not dated by each beat.** It has one date and one version for all its slots, so a site that went on firing would undo the end of every other, which was [bug 835](bug-835-overflow-outlasts-its-incident.md).
+  If a max's server was found innocent by one coordinator, and another hears it at fault and crashes within a beat, that is lost. A date for each slot would mend it, and has not been tried.
+- **An episode without its list** is ended by a coordinator that saw it begin, by its own witnesses. Another that heard more opens it again, unless it has crashed.
+  To let nobody end it so would mend that, but the page would then wait for thousands of servers that were dead before it began. A digest of the list could show whether two coordinators know the same, and has not been tried.

@@ -148,7 +148,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    EpisodeRecorder episodes = new EpisodeRecorder(replica, clock);
+    EpisodeRecorder episodes = new EpisodeRecorder(replica, clock, random);
     LatestAnswers latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, episodes);
     this.sharing =
         new Sharing(

@@ -69,6 +69,10 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Observer observer;
   private final Versions supported;
   private final Deque<Write> waiting = new ArrayDeque<>();
+
+  /** These go ahead of all that are {@link #waiting}. */
+  private final Deque<Write> urgent = new ArrayDeque<>();
+
   private final List<Write> inFlight = new ArrayList<>();
   private final Deque<Read> reads = new ArrayDeque<>();
   private final CatalogWaits waits = new CatalogWaits();
@@ -77,9 +81,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RoundTrip writeTime = new RoundTrip();
   private Catalog catalog;
   private long ticket;
+  private int urgentInFlight;
   private long appendAgainAtUs;
   private long lastToken;
   private long confirmedToken;
+  private long lastConfirmationUs;
   private HistoryId history = HistoryId.UNKNOWN;
   private long askedAtUs;
 
@@ -128,6 +134,15 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   /** Calls back once, with an outcome that is durable unless it is uncertain. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
+    submit(key, command, done, waiting);
+  }
+
+  /** For a write that answers wait for. It goes ahead of all that have not been sent yet. */
+  public void submitUrgently(Command command, Consumer<Outcome> done) {
+    submit(WriteKey.unchecked(""), command, done, urgent);
+  }
+
+  private void submit(WriteKey key, Command command, Consumer<Outcome> done, Deque<Write> queue) {
     Request request = new Request(key, command);
     WireWriter encoded = new WireWriter(supported.newest());
     request.write(encoded);
@@ -136,19 +151,19 @@ public final class CatalogReplica implements CatalogLog.Listener {
       done.accept(NEEDS_UPGRADE);
     } else if (bytes > MAX_BATCH_BYTES) {
       done.accept(Outcome.failed(Kind.INVALID, "the write is too large; split it"));
-    } else if (waiting.size() >= MAX_WAITING) {
+    } else if (queue.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
     } else {
-      enqueueIfReadable(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done));
+      enqueueIfReadable(new Write(request, bytes, clock.monotonicUs() + giveUpUs(), done), queue);
     }
   }
 
   /** An entry that cannot be read would stop every coordinator, and again at each restart. */
-  private void enqueueIfReadable(Write write) {
+  private void enqueueIfReadable(Write write, Deque<Write> queue) {
     LogEntry alone = new LogEntry(0, 0, List.of(write.request()));
     try {
       LogEntry.decode(alone.encode(writtenVersion()), supported);
-      waiting.add(write);
+      queue.add(write);
     } catch (MalformedMessageException e) {
       write.done().accept(Outcome.failed(Kind.INVALID, "it cannot be stored: " + e.getMessage()));
     }
@@ -157,6 +172,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** For a coordinator's own commands, which it proposes again for as long as they are needed. */
   public void propose(Command command) {
     submit("", command, outcome -> {});
+  }
+
+  /** Whether the last confirmation was slow, or the one that is on its way already is. */
+  public boolean isSlow() {
+    long awaitedUs = confirmedToken < timedToken ? clock.monotonicUs() - timedFromUs : 0;
+    return Math.max(lastConfirmationUs, awaitedUs) > CatalogTimes.SLOW_CONFIRMATION_US;
   }
 
   /** Calls back with true once the catalog holds all that was committed before this call. */
@@ -215,13 +236,15 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (!inFlight.isEmpty() && nowUs < appendAgainAtUs) {
       return appendAgainAtUs;
     }
-    if (!inFlight.isEmpty() && inFlight.get(0).deadlineUs() <= nowUs) {
+    if (inFlight.stream().anyMatch(write -> write.deadlineUs() <= nowUs)) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
-        waiting.addFirst(inFlight.remove(i));
+        (i < urgentInFlight ? urgent : waiting).addFirst(inFlight.remove(i));
       }
     }
-    while (!waiting.isEmpty() && waiting.element().deadlineUs() <= nowUs) {
-      waiting.remove().done().accept(NO_QUORUM);
+    for (Deque<Write> queue : List.of(urgent, waiting)) {
+      while (!queue.isEmpty() && queue.element().deadlineUs() <= nowUs) {
+        queue.remove().done().accept(NO_QUORUM);
+      }
     }
     if (inFlight.isEmpty()) {
       fillBatch();
@@ -241,19 +264,25 @@ public final class CatalogReplica implements CatalogLog.Listener {
   }
 
   private void fillBatch() {
-    int bytes = 0;
-    int clientBytes = 0;
-    while (!waiting.isEmpty()
-        && clientBytes < MAX_CLIENT_BYTES
-        && inFlight.size() < MAX_BATCH_WRITES
-        && bytes + waiting.element().bytes() <= MAX_BATCH_BYTES) {
-      bytes += waiting.element().bytes();
-      clientBytes += waiting.element().request().key().isEmpty() ? 0 : waiting.element().bytes();
-      inFlight.add(waiting.remove());
-      ticket = random.nextLong();
-    }
+    fillBatchFrom(urgent);
+    urgentInFlight = inFlight.size();
+    fillBatchFrom(waiting);
     if (!inFlight.isEmpty()) {
       compaction.onProposed(ticket);
+    }
+  }
+
+  private void fillBatchFrom(Deque<Write> queue) {
+    int bytes = inFlight.stream().mapToInt(Write::bytes).sum();
+    int clientBytes = 0;
+    while (!queue.isEmpty()
+        && clientBytes < MAX_CLIENT_BYTES
+        && inFlight.size() < MAX_BATCH_WRITES
+        && bytes + queue.element().bytes() <= MAX_BATCH_BYTES) {
+      bytes += queue.element().bytes();
+      clientBytes += queue.element().request().key().isEmpty() ? 0 : queue.element().bytes();
+      inFlight.add(queue.remove());
+      ticket = random.nextLong();
     }
   }
 
@@ -354,7 +383,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onCurrent(long token) {
     if (confirmedToken < timedToken && token >= timedToken) {
-      writeTime.onSample(clock.monotonicUs() - timedFromUs);
+      lastConfirmationUs = clock.monotonicUs() - timedFromUs;
+      writeTime.onSample(lastConfirmationUs);
     }
     confirmedToken = Math.max(confirmedToken, token);
     while (!reads.isEmpty() && reads.element().token() <= token) {

@@ -61,6 +61,11 @@ public record Episode(
     return isOpen() ? afterUs : endedUs;
   }
 
+  /** The latest instant at which it is known to have fired. */
+  public long lastFiredUs() {
+    return Math.max(firedUs, firedAgainUs);
+  }
+
   /** Whether a coordinator has undone its group's last end, which did not know of some member. */
   public boolean isReopened() {
     return firedUs == afterUs;

@@ -6,8 +6,10 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -81,6 +83,9 @@ public final class Episodes {
     @Nullable Episode overflow;
     OverflowScope scope = OverflowScope.NONE;
 
+    /** By their writers. */
+    final SortedMap<Long, FiringMark> marks = new TreeMap<>();
+
     /** Null if it has changed since a copy was last asked for. */
     @Nullable OfQuery copy;
 
@@ -108,6 +113,11 @@ public final class Episodes {
               new TreeMap<>(entry.open), new TreeMap<>(entry.ended), entry.overflow, entry.scope);
     }
     return entry.copy;
+  }
+
+  public List<FiringMark> marksOf(String query) {
+    Entry entry = byQuery.get(query);
+    return entry == null ? List.of() : List.copyOf(entry.marks.values());
   }
 
   /**
@@ -185,6 +195,13 @@ public final class Episodes {
         record(query, change.episode());
       }
     }
+    for (Firing firing : command.firings()) {
+      StandingQuery query = queries.get(firing.query());
+      if (query != null && query.sinceUs() == firing.sinceUs()) {
+        recordFiring(query, firing);
+      }
+    }
+    command.liftings().forEach(lifting -> lift(lifting.query(), lifting.mark()));
     if (endedBytes > MAX_ENDED_BYTES) {
       shrinkEnded();
     }
@@ -209,6 +226,7 @@ public final class Episodes {
                     o.text(query.getKey())
                         .text(query.getValue().owner)
                         .list(query.getValue().all(), Episode::write)
+                        .list(query.getValue().marks.values(), FiringMark::write)
                         .optional(query.getValue().overflow, Episode::write)));
   }
 
@@ -218,6 +236,7 @@ public final class Episodes {
       Entry entry = new Entry(in.text());
       byQuery.put(query, entry);
       in.list(Episode::read).forEach(episode -> add(entry, episode));
+      in.list(FiringMark::read).forEach(mark -> entry.marks.put(mark.writer(), mark));
       entry.overflow = in.optional(Episode::read);
       entry.scope = OverflowScope.read(in);
     }
@@ -234,6 +253,32 @@ public final class Episodes {
         remove(entry, old);
       }
       add(entry, kept);
+    }
+  }
+
+  /** The new version of each episode undoes any end that is on its way. */
+  private void recordFiring(StandingQuery query, Firing firing) {
+    Entry entry = byQuery.getOrDefault(query.id(), new Entry(query.owner()));
+    Set<Long> groups = new HashSet<>(firing.groups());
+    for (Map.Entry<Labels, Episode> open : entry.open.entrySet()) {
+      Episode old = open.getValue();
+      if (old.lastFiredUs() < firing.instantUs() && groups.contains(Firing.hashOf(old.group()))) {
+        open.setValue(old.firedAgainAt(firing.instantUs(), old.excused()));
+        entry.copy = null;
+      }
+    }
+    FiringMark mark = firing.mark();
+    if (mark != null) {
+      byQuery.put(query.id(), entry);
+      entry.marks.merge(mark.writer(), mark, FiringMark::with);
+    }
+  }
+
+  private void lift(String query, FiringMark lifted) {
+    Entry entry = byQuery.get(query);
+    if (entry != null) {
+      entry.marks.computeIfPresent(lifted.writer(), (writer, mark) -> mark.without(lifted));
+      entry.marks.values().removeIf(mark -> mark.scope().open().isEmpty());
     }
   }
 

@@ -22,7 +22,11 @@ public record OverflowScope(List<String> by, BitSet open, BitSet ended) {
   /** There are about twice as many slots as a query can have groups of members. */
   private static final int SLOT_BITS = 11;
 
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  public static OverflowScope of(List<String> by, BitSet open) {
+    return new OverflowScope(by, open, new BitSet());
+  }
 
   /**
    * Returns the scope for a query that divides its members by these labels. The roster can change

@@ -9,6 +9,7 @@ import io.leeway.catalog.state.Command.DeleteQuery;
 import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.RecordEpisodes.Change;
+import io.leeway.catalog.state.RecordEpisodes.Lifting;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
@@ -54,6 +55,28 @@ class EpisodesTest {
     assertThat(copy.episodes().of("Hot")).isEqualTo(catalog.episodes().of("Hot"));
     assertThat(copy.episodes().of("Hot").ended()).hasSize(1);
     assertThat(open("Hot")).hasSize(1);
+  }
+
+  @Test
+  void aFiringDatesOnlyItsOwnGroupsAndItsMarkOutlastsAnOlderLiftingAndASnapshot() {
+    record("Hot", episode("ams"), episode("fra"));
+    OverflowScope scope = OverflowScope.of(List.of(), BitSet.valueOf(new long[] {1}));
+    FiringMark first = new FiringMark(7, 1, 200, scope);
+    FiringMark second = new FiringMark(7, 2, 300, scope);
+    long sinceUs = change("Hot", episode("ams")).sinceUs();
+    List<Long> ams = List.of(Firing.hashOf(episode("ams").group()));
+
+    for (FiringMark mark : List.of(first, second)) {
+      Firing firing = new Firing("Hot", sinceUs, mark.firedUs(), ams, mark);
+      apply(new RecordEpisodes(List.of(), List.of(firing), List.of()));
+    }
+    apply(new RecordEpisodes(List.of(), List.of(), List.of(new Lifting("Hot", first))));
+
+    assertThat(open("Hot")).extracting(Episode::lastFiredUs).containsExactly(300L, 100L);
+    assertThat(Catalog.fromSnapshot(catalog.toSnapshot(), scanner).episodes().marksOf("Hot"))
+        .containsExactly(second);
+    apply(new RecordEpisodes(List.of(), List.of(), List.of(new Lifting("Hot", second))));
+    assertThat(catalog.episodes().marksOf("Hot")).isEmpty();
   }
 
   @Test

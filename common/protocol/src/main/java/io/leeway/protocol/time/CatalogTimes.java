@@ -92,6 +92,18 @@ public final class CatalogTimes {
   /** No answer is this old, so an episode that is further ahead of one has a wrong clock's time. */
   public static final long WRONG_EPISODE_US = 60_000_000;
 
+  /** A tolerant alert's firing waits no longer than this for the catalog to have it. */
+  public static final long LONGEST_HOLD_US = COMMIT_US;
+
+  /** It waits only this long if clients have no current answer, since reads may be waiting. */
+  public static final long FIRST_ANSWER_HOLD_US = 100_000;
+
+  /** It is given at least this long before the next beat's answer must take its place. */
+  public static final long HELD_FIRING_SHOWN_US = 900_000;
+
+  /** A catalog that takes longer than this to confirm is slower than any link accounts for. */
+  public static final long SLOW_CONFIRMATION_US = Timetable.LONGEST_ROUND_TRIP_US + 50_000;
+
   private CatalogTimes() {}
 
   /**

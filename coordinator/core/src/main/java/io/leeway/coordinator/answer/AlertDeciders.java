@@ -3,6 +3,7 @@ package io.leeway.coordinator.answer;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Episode;
+import io.leeway.catalog.state.FiringMark;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
@@ -59,6 +60,9 @@ public final class AlertDeciders {
 
   private @Nullable Episode overflow;
 
+  /** Whether a {@link FiringMark} stands for these members. */
+  private boolean isMarked;
+
   /**
    * Takes in an episode that only a page shows, or lets it go, if it is of these members.
    *
@@ -85,10 +89,15 @@ public final class AlertDeciders {
     overflow = openOverflow;
   }
 
+  void setMarked(boolean isMarked) {
+    this.isMarked = isMarked;
+  }
+
   /** The same evaluation, with its alerts decided. */
   Evaluation decide(Query query, Evaluation evaluation, long instantUs, Timetable timetable) {
     BiFunction<AlertDecider, Value, Value> decide =
-        (decider, value) -> value.withAlert(decider.decide(query, value, instantUs, timetable));
+        (decider, value) ->
+            value.withAlert(unlessMarked(decider.decide(query, value, instantUs, timetable)));
 
     unlisted.follow(null, overflow);
     for (Labels labels : episodes.keySet()) {
@@ -144,6 +153,12 @@ public final class AlertDeciders {
           }
         });
     return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
+  }
+
+  private AlertDecision unlessMarked(AlertDecision decision) {
+    return isMarked && decision.state() == AlertState.CLEAR && decision.basis() == Basis.REPORTED
+        ? AlertDecision.UNKNOWN
+        : decision;
   }
 
   /**

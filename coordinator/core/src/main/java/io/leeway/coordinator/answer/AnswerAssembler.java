@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.Episodes;
+import io.leeway.catalog.state.OverflowScope;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
@@ -47,6 +48,16 @@ public final class AnswerAssembler {
       return assemble(parts, Part::evaluation);
     }
     shareOut(episodes.of(standing.id()), parts);
+    List<OverflowScope> marked =
+        episodes.marksOf(standing.id()).stream()
+            .map(mark -> mark.scope().dividedBy(expression.by()))
+            .toList();
+    for (Part part : parts) {
+      part.deciders()
+          .get()
+          .setMarked(
+              marked.stream().anyMatch(scope -> scope.open().get(scope.slotOf(part.labels()))));
+    }
     if (hasData(parts)) {
       return assemble(
           parts,

@@ -1,19 +1,29 @@
 package io.leeway.coordinator.delivery;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.Labels;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * Each query's latest answer. Everything that clients are told passes here, and so stays in order.
  */
 public final class LatestAnswers {
+  /** An answer that has yet to be given, and when it was offered, on the monotonic clock. */
+  private record Offered(Answer answer, long atUs, boolean endsAFiring) {}
+
   private final AnswerListener answerListener;
-  private final List<AnswerListener> others;
+  private final List<AnswerRecorder> recorders;
   private final Map<String, Answer> latest = new HashMap<>();
   private final Clock clock;
   private final IntSupplier steps;
@@ -32,6 +45,13 @@ public final class LatestAnswers {
   /** By query, on the monotonic clock, so that setting the wall clock back revives no answer. */
   private final Map<String, Long> expiresAtUs = new HashMap<>();
 
+  /** By query, a firing answer that the recorders may hold back, and those that came after it. */
+  private final Map<String, Deque<Offered>> waiting = new LinkedHashMap<>();
+
+  /** How long the latest answer waited, for each query that has had to wait and may be firing. */
+  private final Map<String, Long> lateByUs = new HashMap<>();
+
+  private List<Answer> unrecorded = new ArrayList<>();
   private List<Answer> batch = new ArrayList<>();
 
   /** The latest timestamp given to any deleted query, since its id may be put again. */
@@ -41,12 +61,12 @@ public final class LatestAnswers {
 
   /**
    * Creates one that keeps no answer current through a step of the clock, which it counts by {@code
-   * steps}. The first listener is the clients'. The others are told only of answers and deletions.
+   * steps}. The listener is the clients'.
    */
   public LatestAnswers(
-      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerListener... others) {
+      AnswerListener answerListener, Clock clock, IntSupplier steps, AnswerRecorder... recorders) {
     this.steps = steps;
-    this.others = List.of(others);
+    this.recorders = List.of(recorders);
     this.clock = clock;
     this.answerListener = answerListener;
   }
@@ -79,7 +99,7 @@ public final class LatestAnswers {
 
   /** Whether the query's latest answer, however old, is widened or unavailable. */
   public boolean fellShort(String query) {
-    Answer last = latest.get(query);
+    Answer last = lastOffered(query);
     return last != null && last.status() != Status.BOUNDED;
   }
 
@@ -88,6 +108,8 @@ public final class LatestAnswers {
    * is dated before the last answer to the former question, which must not pass for current.
    */
   public void withdraw(StandingQuery query) {
+    waiting.remove(query.id());
+    lateByUs.remove(query.id());
     Answer last = latest.get(query.id());
     if (last != null && last.timestampUs() >= query.sinceUs()) {
       latest.put(
@@ -100,14 +122,16 @@ public final class LatestAnswers {
   public void delete(String query) {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
+    waiting.remove(query);
+    lateByUs.remove(query);
     floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     answerListener.onDeleted(query);
-    others.forEach(other -> other.onDeleted(query));
+    recorders.forEach(recorder -> recorder.onDeleted(query));
   }
 
   /** Whether the latest answer is for the query's present expression, and is available. */
   public boolean hasInterval(StandingQuery query) {
-    Answer last = latest.get(query.id());
+    Answer last = lastOffered(query.id());
     return last != null
         && last.timestampUs() >= query.sinceUs()
         && last.status() != Status.UNAVAILABLE;
@@ -115,7 +139,7 @@ public final class LatestAnswers {
 
   /** Whether there is such an answer, and it had no member missing. */
   public boolean hadAllMembers(StandingQuery query) {
-    return hasInterval(query) && requireNonNull(latest.get(query.id())).missing() == 0;
+    return hasInterval(query) && requireNonNull(lastOffered(query.id())).missing() == 0;
   }
 
   /** Returns the latest timestamp of any answer that has been given. */
@@ -128,22 +152,124 @@ public final class LatestAnswers {
   }
 
   public void offer(Answer answer) {
-    Answer last = latest.get(answer.query());
-    if (last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last)) {
-      latest.put(answer.query(), answer);
-      batch.add(answer);
-      latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
+    expireAllIfStepped();
+    String query = answer.query();
+    Answer last = lastOffered(query);
+    if (follows(answer, last)) {
+      unrecorded.add(answer);
+      if (isFiring(answer.result()) || waiting.containsKey(query) || lateByUs.containsKey(query)) {
+        waiting
+            .computeIfAbsent(query, unused -> new ArrayDeque<>())
+            .add(new Offered(answer, clock.monotonicUs(), endsAFiring(answer, last)));
+      } else {
+        give(answer);
+      }
     }
   }
 
-  public void flush(TimeFix now) {
+  /**
+   * Tells of the answers that need not wait, and returns when to be called again.
+   *
+   * @param deliveryUs how long before an answer expires the next must be on its way to clients
+   */
+  public long flush(TimeFix now, long deliveryUs) {
     expireAllIfStepped();
+    if (!unrecorded.isEmpty()) {
+      List<Answer> answers = unrecorded;
+      unrecorded = new ArrayList<>();
+      recorders.forEach(recorder -> recorder.onAnswers(answers));
+    }
+    long nextUs = Long.MAX_VALUE;
+    for (Deque<Offered> answers : waiting.values()) {
+      nextUs = Math.min(nextUs, release(answers, now, deliveryUs));
+    }
+    waiting.values().removeIf(Deque::isEmpty);
     if (!batch.isEmpty()) {
       batch.forEach(one -> expiresAtUs.put(one.query(), now.monotonicBefore(one.expiresUs())));
-      others.forEach(other -> other.onAnswers(batch));
       answerListener.onAnswers(batch);
       batch = new ArrayList<>();
     }
+    return nextUs;
+  }
+
+  /** Gives those of a query's waiting answers that may be told, and returns when the rest must. */
+  private long release(Deque<Offered> answers, TimeFix now, long deliveryUs) {
+    while (!answers.isEmpty()) {
+      Offered next = answers.element();
+      String query = next.answer().query();
+      long dueAtUs = dueAtUs(next, now, deliveryUs);
+      if (now.monotonicUs() < dueAtUs) {
+        lateByUs.putIfAbsent(query, 0L);
+        return dueAtUs;
+      }
+      answers.remove();
+      if (follows(next.answer(), latest.get(query))) {
+        give(next.answer());
+        expiresAtUs.put(query, now.monotonicBefore(next.answer().expiresUs()));
+        lateByUs.computeIfPresent(query, (same, before) -> now.monotonicUs() - next.atUs());
+      }
+      if (answers.isEmpty() && !isFiring(next.answer().result())) {
+        lateByUs.remove(query);
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * A firing waits for the recorders, and the end of one is as late as that firing was, so that
+   * clients and pages have as long to see it. Neither wait may let the latest answer lapse.
+   */
+  private long dueAtUs(Offered next, TimeFix now, long deliveryUs) {
+    Answer answer = next.answer();
+    long dueAtUs = Long.MIN_VALUE;
+    if (recorders.stream().anyMatch(recorder -> recorder.holdsBack(answer))) {
+      long replacedAtUs = now.monotonicBefore(answer.expiresUs()) - deliveryUs;
+      dueAtUs =
+          Math.min(
+              next.atUs() + CatalogTimes.LONGEST_HOLD_US,
+              replacedAtUs - CatalogTimes.HELD_FIRING_SHOWN_US);
+    }
+    if (next.endsAFiring() && lateByUs.containsKey(answer.query())) {
+      dueAtUs = Math.max(dueAtUs, next.atUs() + lateByUs.get(answer.query()));
+    }
+    long lapsesAtUs = expiresAtUs.getOrDefault(answer.query(), Long.MIN_VALUE);
+    return Math.min(
+        dueAtUs,
+        next.atUs() < lapsesAtUs
+            ? lapsesAtUs - deliveryUs
+            : next.atUs() + CatalogTimes.FIRST_ANSWER_HOLD_US);
+  }
+
+  private static boolean endsAFiring(Answer answer, @Nullable Answer last) {
+    return last != null
+        && isFiring(last.result())
+        && !(isFiring(answer.result()) && firingGroups(answer).containsAll(firingGroups(last)));
+  }
+
+  private static Set<Labels> firingGroups(Answer answer) {
+    return Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream())
+        .filter(group -> isFiring(group.result()))
+        .map(group -> Labels.of(group.labels()))
+        .collect(toCollection(TreeSet::new));
+  }
+
+  private static boolean isFiring(Result result) {
+    return result.alert() == AlertState.FIRING;
+  }
+
+  private void give(Answer answer) {
+    latest.put(answer.query(), answer);
+    batch.add(answer);
+    latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
+  }
+
+  private @Nullable Answer lastOffered(String query) {
+    Deque<Offered> answers = waiting.get(query);
+    return answers == null ? latest.get(query) : answers.getLast().answer();
+  }
+
+  private boolean follows(Answer answer, @Nullable Answer last) {
+    return last == null ? answer.timestampUs() >= floorUs : supersedes(answer, last);
   }
 
   /** The host may have slept for any time, and neither clock need show how long. */
@@ -151,6 +277,7 @@ public final class LatestAnswers {
     if (stepsSeen != steps.getAsInt()) {
       stepsSeen = steps.getAsInt();
       expiresAtUs.replaceAll((query, atUs) -> Long.MIN_VALUE);
+      waiting.clear();
     }
   }
 

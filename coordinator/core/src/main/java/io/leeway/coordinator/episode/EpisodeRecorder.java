@@ -7,30 +7,34 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.Episodes;
+import io.leeway.catalog.state.Firing;
+import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RecordEpisodes.Change;
+import io.leeway.catalog.state.RecordEpisodes.Lifting;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.AnswerListener;
-import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.delivery.AnswerRecorder;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 
 /**
  * Writes to the catalog what this coordinator's answers show of episodes. Every coordinator does,
  * and all but the first proposal of a change do nothing. A change that is lost is proposed again
- * with the next answer.
+ * with the next answer. A firing waits among the {@link UntoldFirings} until it has been written.
  */
-public final class EpisodeRecorder implements AnswerListener {
+public final class EpisodeRecorder implements AnswerRecorder {
   /** One write is under way at a time, and it takes no more changes once it has this much. */
   private static final long BYTES_PER_WRITE = 40_000;
 
@@ -39,6 +43,7 @@ public final class EpisodeRecorder implements AnswerListener {
 
   private final CatalogReplica replica;
   private final Clock clock;
+  private final UntoldFirings untold;
   private final Map<String, Latest> latest = new HashMap<>();
   private final Map<String, QueryEpisodes> byQuery = new HashMap<>();
 
@@ -50,12 +55,13 @@ public final class EpisodeRecorder implements AnswerListener {
 
   private boolean isWriting;
 
-  public EpisodeRecorder(CatalogReplica replica, Clock clock) {
+  public EpisodeRecorder(CatalogReplica replica, Clock clock, RandomGenerator random) {
+    this.untold = new UntoldFirings(random);
     this.replica = replica;
     this.clock = clock;
   }
 
-  /** Takes the answers that clients are given. A draft may fire and then be overturned. */
+  /** Takes the answers that clients are to be given. A draft may fire and then be overturned. */
   @Override
   public void onAnswers(List<Answer> answers) {
     Catalog catalog = replica.catalog();
@@ -67,7 +73,12 @@ public final class EpisodeRecorder implements AnswerListener {
           answer.result().alert() == null ? null : catalog.queries().get(answer.query());
       if (query != null && answer.timestampUs() >= query.sinceUs()) {
         latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
-        propose(query, changesBy(answer, query));
+        // A write at every instant would make a slow catalog's confirmations late for every query.
+        if (!replica.isSlow()) {
+          untold.add(query, answer, clock.monotonicUs());
+        }
+        propose(query, answer);
+        untold.review(query, answer, catalog.episodes());
       }
     }
     maybeWrite();
@@ -81,27 +92,45 @@ public final class EpisodeRecorder implements AnswerListener {
   public void onRecorded(RecordEpisodes recorded) {
     Catalog catalog = replica.catalog();
     long nowUs = clock.monotonicUs();
-    for (String id : recorded.changes().stream().map(Change::query).distinct().toList()) {
+    Set<String> changed = new LinkedHashSet<>();
+    recorded.changes().forEach(change -> changed.add(change.query()));
+    Set<String> dated = new LinkedHashSet<>();
+    recorded.firings().forEach(firing -> dated.add(firing.query()));
+    Set<String> touched = new LinkedHashSet<>(changed);
+    touched.addAll(dated);
+    recorded.liftings().forEach(lifting -> touched.add(lifting.query()));
+    for (String id : touched) {
       StandingQuery query = catalog.queries().get(id);
       Latest last = latest.get(id);
-      if (query != null
-          && last != null
-          && !(carriedOver.contains(id) && due.containsKey(id))
-          && last.answer().revision() == query.revision()
-          && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs()) {
-        propose(query, changesBy(last.answer(), query));
+      if (query == null || last == null || last.answer().timestampUs() < query.sinceUs()) {
+        continue;
       }
+      boolean isCurrent =
+          last.answer().revision() == query.revision()
+              && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs();
+      // A firing gives its episodes new versions, which the changes that are due do not follow.
+      boolean isOvertaken = dated.contains(id) && untold.hasUnwritten(id);
+      boolean waits = carriedOver.contains(id) && due.containsKey(id);
+      if (isCurrent && (isOvertaken || (changed.contains(id) && !waits))) {
+        propose(query, last.answer());
+      } else if (changed.contains(id)) {
+        untold.setUnwritten(id, true);
+      }
+      untold.review(query, last.answer(), catalog.episodes());
     }
     maybeWrite();
   }
 
   @Override
-  public void onNotice(Notice notice) {}
+  public boolean holdsBack(Answer answer) {
+    return untold.contains(answer);
+  }
 
   @Override
   public void onDeleted(String query) {
     byQuery.remove(query);
     latest.remove(query);
+    untold.forget(query);
     due.remove(query);
   }
 
@@ -138,7 +167,12 @@ public final class EpisodeRecorder implements AnswerListener {
   }
 
   /** The changes replace those that are still due, which were decided on less. */
-  private void propose(StandingQuery query, List<Change> changes) {
+  private void propose(StandingQuery query, Answer answer) {
+    List<Change> changes = changesBy(answer, query);
+    untold.setUnwritten(
+        query.id(),
+        answer.reason() == Reason.CATALOG_UNCONFIRMED
+            || changes.stream().anyMatch(change -> change.episode().isOpen()));
     if (changes.isEmpty()) {
       due.remove(query.id());
     } else {
@@ -148,8 +182,11 @@ public final class EpisodeRecorder implements AnswerListener {
 
   /** A query that does not fit in one write goes to the back, so that it holds up no other. */
   private void maybeWrite() {
+    if (isWriting) {
+      return;
+    }
     List<Change> changes = new ArrayList<>();
-    for (long bytes = 0; !isWriting && !due.isEmpty() && bytes < BYTES_PER_WRITE; ) {
+    for (long bytes = 0; !due.isEmpty() && bytes < BYTES_PER_WRITE; ) {
       String query = due.keySet().iterator().next();
       Iterator<Change> rest = Objects.requireNonNull(due.remove(query));
       Change change = rest.next();
@@ -159,15 +196,20 @@ public final class EpisodeRecorder implements AnswerListener {
         due.put(query, rest);
       }
     }
-    if (!changes.isEmpty()) {
+    List<Firing> firings = untold.nextFirings(replica.catalog(), due.keySet(), clock.monotonicUs());
+    List<Lifting> liftings = untold.nextLiftings();
+    if (!changes.isEmpty() || !firings.isEmpty() || !liftings.isEmpty()) {
       isWriting = true;
       carriedOver = changes.stream().map(Change::query).filter(due::containsKey).collect(toSet());
-      replica.submit("", new RecordEpisodes(changes), outcome -> onWritten());
+      replica.submitUrgently(new RecordEpisodes(changes, firings, liftings), this::onWritten);
     }
   }
 
-  private void onWritten() {
+  /** A write that is refused at once must not be tried again for ever. */
+  private void onWritten(Outcome outcome) {
     isWriting = false;
-    maybeWrite();
+    if (outcome.kind() == Outcome.Kind.DONE || !due.isEmpty()) {
+      maybeWrite();
+    }
   }
 }

@@ -245,9 +245,7 @@ final class QueryEpisodes {
   }
 
   private static boolean isNewsOfFiring(Query query, Episode open, long firedUs) {
-    return query.isMetByOneMember()
-        && !query.tolerance().isNone()
-        && firedUs > Math.max(open.firedUs(), open.firedAgainUs());
+    return query.isMetByOneMember() && !query.tolerance().isNone() && firedUs > open.lastFiredUs();
   }
 
   /** Takes no result for a group that has no members left. */
@@ -259,10 +257,12 @@ final class QueryEpisodes {
     AlertDecision.Failure failure =
         result == null ? null : requireNonNull(result.alertDecision()).failure();
     if (failure == null) {
-      return isBefore(episode.firedUs(), instantUs, instantUs) ? episode.endedAt(instantUs) : null;
+      return isBefore(episode.lastFiredUs(), instantUs, instantUs)
+          ? episode.endedAt(instantUs)
+          : null;
     }
     return failure.episodeVersion() == episode.version()
-            && isBefore(episode.firedUs(), failure.atUs(), instantUs)
+            && isBefore(episode.lastFiredUs(), failure.atUs(), instantUs)
         ? episode.endedAt(failure.atUs(), episode.excused())
         : null;
   }

@@ -157,7 +157,7 @@ final class ScriptedCluster {
   final class Node implements CatalogLog, CatalogReplica.Observer {
     private final ManualClock clock = new ManualClock();
     private final CatalogReplica replica = new CatalogReplica(this, clock, tickets, this);
-    private final EpisodeRecorder recorder = new EpisodeRecorder(replica, clock);
+    private final EpisodeRecorder recorder = new EpisodeRecorder(replica, clock, tickets);
     private final Map<Map<String, String>, AlertDeciders> deciders = new HashMap<>();
     private final AlertStates states = new AlertStates(OPTIONS);
     private final List<byte[]> proposed = new ArrayList<>();
@@ -204,6 +204,10 @@ final class ScriptedCluster {
     AlertState answer(Set<String> missing, boolean holds) {
       answer(List.of(new Heard(Map.of(), missing, holds)));
       return state();
+    }
+
+    boolean holdsBackItsAnswer() {
+      return recorder.holdsBack(requireNonNull(latest));
     }
 
     AlertState state() {
