@@ -152,14 +152,20 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 - An episode no longer ends at an instant at which some coordinator found it firing, but at the next.
 - `RecordEpisodes` has two more lists, and the snapshot one.
 
-## What stays open
+## Why the rest cannot be mended
 
-Three cases are left. `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others, in which the catalog has no room.
+Three cases are left. `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others. In each, the catalog cannot take what one coordinator knows, and that coordinator crashes.
 
-- **A write that is not committed by the beat's deadline.** To wait for it whatever it took was tried, and failed. In 8 of `TrialTest`'s first 521 seeds, a cluster whose faults had long stopped
-  still had no current answer to a firing alert when the previous one expired. Evidence may be due 0.95 s after a beat, a write may take another 0.4 s, and the previous answer lasts until 1.2 s.
-  So the answer is told at the deadline, with its write on its way, and is lost if that write fails and its coordinator crashes too.
-- **An overflow is not dated by each beat.** It has one date and one version for all its slots, so a site that went on firing would undo the end of every other, which was [bug 835](bug-835-overflow-outlasts-its-incident.md).
-  If a max's server was found innocent by one coordinator, and another hears it at fault and crashes within a beat, that is lost. A date for each slot would mend it, and has not been tried.
-- **An episode without its list** is ended by a coordinator that saw it begin, by its own witnesses. Another that heard more opens it again, unless it has crashed.
-  To let nobody end it so would mend that, but the page would then wait for thousands of servers that were dead before it began. A digest of the list could show whether two coordinators know the same, and has not been tried.
+**The write is not committed in time.** The two histories above then differ only in what A has told. So A must not tell, or the others must answer both alike.
+
+- If A does not tell, a slow or lost catalog withholds pages. But a page must start when a coordinator finds its alert firing, and an alert within its tolerance must be decided. A write can take any time, so any limit on the wait leaves this case.
+  To wait without a limit was tried. In 8 of `TrialTest`'s first 521 seeds a firing alert then had no current answer, long after all faults had stopped, and with a slow disk it fired at 2 of 12 beats.
+- If the others answer `unknown`, they do so after every crash or restart in which a server is missing, even if nothing ever fired. A tolerance promises `clear` there, and a large fleet always lacks some server.
+
+**The catalog has no room**, for a max's episode or for an episode's list of the excused. The room must be limited, or an agent could choose the catalog's size. The cautious answers break other promises, as below.
+That is no proof: each case has a finer record that was not built, since it would change how every overflow or unlisted episode ends, for a case that needs a full catalog, a partition and a crash together.
+
+- An overflow is not dated by each beat. If one coordinator has found a max's server innocent, and another hears it at fault and crashes within a beat, that is lost. One date for all slots would let a site that goes on firing hold every other, which was [bug 835](bug-835-overflow-outlasts-its-incident.md).
+  To count nobody as innocent in an overflow was tried. The expected failure then passed, but `EpisodeRacesTest` failed, since the witnesses of a max may be heard one after the other. The finer record is a date for each slot.
+- An episode without its list is ended by a coordinator that saw it begin, by its own witnesses. Another that heard more opens it again, unless it has crashed.
+  If nobody could end it so, its page would wait for thousands of servers that were dead before it began. The finer record is a digest of the list, which would show whether two coordinators know the same.
