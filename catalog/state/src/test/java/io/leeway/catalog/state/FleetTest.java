@@ -78,6 +78,10 @@ class FleetTest {
   @Test
   void aServerWhoseKeyARestoreShutsOutIsMissedUnderItsOwnLabels() {
     apply(new Command.Announce("c1", "c:1", "c:2"));
+    Member live = agent("z0-0", "z0", "load");
+    apply(
+        new Enrol(
+            "z0", List.of(new Member(live.id(), live.labels(), live.limits(), live.metrics(), 5))));
     Member old = agent("z0-0", "former", "load");
     Member saved = new Member(old.id(), old.labels(), old.limits(), old.metrics(), 7);
 
