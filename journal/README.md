@@ -401,3 +401,6 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *A part is open.* |
 | [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
 | [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
+| [1303](bug-1303-mixed-coordinators-split-a-query.md) | Coordinators of two versions cannot answer a query whose label one server lacks. *Open.* |
+| [1304](bug-1304-restore-over-an-operators-key.md) | A restore undid the labels of a server whose new key was made for its id. |
+| [1305](bug-1305-stand-in-outside-maintenance.md) | A server in maintenance widened its queries if its new labels were refused. |

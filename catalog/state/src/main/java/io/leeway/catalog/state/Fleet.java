@@ -19,8 +19,10 @@ import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -348,7 +350,7 @@ public final class Fleet {
   private Stream<Member> standInForDisplaced(Member saved, String zone) {
     Zone home = rosters.zoneOf(saved.id());
     return Stream.ofNullable(rosters.member(saved.id()))
-        .filter(live -> home != null && home.name().equals(zone) && live.salt() != saved.salt())
+        .filter(live -> home != null && home.name().equals(zone) && mayBeImpostor(live, saved))
         .filter(
             live -> !live.labels().equals(saved.labels()) || !live.limits().equals(saved.limits()))
         .map(live -> StandIns.of(live, zone, Cause.DUPLICATE));
@@ -360,7 +362,7 @@ public final class Fleet {
    */
   private Member restored(Member saved) {
     Member live = rosters.isEnrolled(saved.id()) ? rosters.member(saved.id()) : null;
-    if (live == null || live.salt() != saved.salt()) {
+    if (live == null || mayBeImpostor(live, saved)) {
       return saved;
     }
     MemberMetrics had = saved.metrics();
@@ -368,6 +370,11 @@ public final class Fleet {
         had.names().stream().allMatch(live.metrics()::includes)
             && live.metrics().series().containsAll(had.series());
     return hasLostNone ? live : live.withMetrics(had);
+  }
+
+  /** A key without a salt was made for its id alone, and is always believed. */
+  private static boolean mayBeImpostor(Member live, Member saved) {
+    return live.salt() != 0 && live.salt() != saved.salt();
   }
 
   Outcome restoreRetired(List<Member> saved, Effect effect) {
@@ -392,11 +399,38 @@ public final class Fleet {
   Outcome renew(Set<String> sources, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     sources.forEach(edit::renew);
+    if (!sources.isEmpty()) {
+      rosters.latest().zones().stream()
+          .flatMap(zone -> zone.members().stream())
+          .map(Member::id)
+          .filter(id -> replacesItsServer(id) && sources.contains(StandIns.serverOf(id)))
+          .forEach(edit::renew);
+    }
     return commit(edit, effect);
   }
 
   private Outcome commit(RosterEdit edit, Effect effect) {
-    return rosters.commit(edit, maintenance.untilUsBySource(), effect);
+    return rosters.commit(edit, maintenanceOf(edit), effect);
+  }
+
+  /** A stand-in that has replaced its server is in maintenance while that is. */
+  private Map<String, Long> maintenanceOf(RosterEdit edit) {
+    Map<String, Long> ofSources = maintenance.untilUsBySource();
+    List<String> standIns =
+        edit.drafts().stream()
+            .flatMap(draft -> draft.members().keySet().stream())
+            .filter(id -> replacesItsServer(id) && ofSources.containsKey(StandIns.serverOf(id)))
+            .toList();
+    if (standIns.isEmpty()) {
+      return ofSources;
+    }
+    Map<String, Long> all = new HashMap<>(ofSources);
+    standIns.forEach(id -> all.merge(id, ofSources.get(StandIns.serverOf(id)), Math::max));
+    return all;
+  }
+
+  private static boolean replacesItsServer(String id) {
+    return StandIns.causeOf(id) == Cause.NEW_LABELS;
   }
 
   void write(WireWriter out) {
