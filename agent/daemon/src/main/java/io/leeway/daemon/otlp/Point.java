@@ -24,7 +24,7 @@ final class Point {
   }
 
   /** What the next cumulative data point of an exponential histogram is compared with. */
-  private record Cumulative(ExponentialCounts counts, long zeros, long timeNs) {}
+  private record Cumulative(ExponentialCounts counts, long zeros, long startNs, long timeNs) {}
 
   private static final class Value {
     double number;
@@ -183,7 +183,10 @@ final class Point {
       }
     }
     lastCumulative =
-        isOfDeltas() ? null : new Cumulative(counts, data.getZeroCount(), data.getTimeUnixNano());
+        isOfDeltas()
+            ? null
+            : new Cumulative(
+                counts, data.getZeroCount(), data.getStartTimeUnixNano(), data.getTimeUnixNano());
     added.forEach(this::addToBucket);
     if (zeros > 0) {
       addToBucket(Buckets.zero(data.getZeroThreshold()), (double) zeros);
@@ -216,10 +219,15 @@ final class Point {
     }
   }
 
-  /** A start that equals the data point's own time is not known, and shows no restart. */
+  /**
+   * A start that equals the data point's own time is not known, and shows no restart. Nor do the
+   * later data points that keep that start.
+   */
   private static boolean startsAfter(Cumulative last, ExponentialHistogramDataPoint data) {
     long startNs = data.getStartTimeUnixNano();
-    return last.timeNs() <= startNs && startNs < data.getTimeUnixNano();
+    return startNs != last.startNs()
+        && last.timeNs() <= startNs
+        && startNs < data.getTimeUnixNano();
   }
 
   private void collect(Part part, Value value, Scrape.Builder scrape) {
