@@ -74,6 +74,9 @@ final class Point {
    */
   private boolean hasDoubtfulRise;
 
+  /** Whether its sum has fallen, since it was last collected, though its count has not. */
+  private boolean hasNegativeValues;
+
   Point(MetricStream stream, Labels labels, Arrivals arrivals) {
     this.stream = stream;
     this.arrivals = arrivals;
@@ -213,6 +216,11 @@ final class Point {
   void collect(Scrape.Builder scrape) {
     isNew = false;
     values.forEach((part, value) -> collect(part, value, scrape));
+    if (hasNegativeValues) {
+      // Windows would read the sum's fall as a reset, so they must start again.
+      scrape.unknown(stream.name() + Part.SUM.suffix(), Unknown.MALFORMED);
+      hasNegativeValues = false;
+    }
     if (hasDoubtfulRise) {
       scrape.doubtLastRise(stream.name());
       hasDoubtfulRise = false;
@@ -248,6 +256,9 @@ final class Point {
   }
 
   private void put(Part part, double number) {
+    if (part.equals(Part.SUM) && values.containsKey(part)) {
+      hasNegativeValues |= isOfDeltas() ? number < 0 : number < valueOf(part).number && !hasFallen;
+    }
     if (isOfDeltas()) {
       valueOf(part).add(number);
     } else {

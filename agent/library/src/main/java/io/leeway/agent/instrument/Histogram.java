@@ -39,6 +39,7 @@ public final class Histogram implements Instrument {
   private double count;
   private boolean hasLostAValue;
   private final ExactSum sum = new ExactSum();
+  private double collectedSum = Double.NEGATIVE_INFINITY;
 
   /** Made only for buckets that a query has wanted. */
   private final Map<Place, Labels> bucketLabels = new HashMap<>();
@@ -95,6 +96,11 @@ public final class Histogram implements Instrument {
     }
     scrape.add(metric + "_count", labels, count);
     sum.addTo(scrape, metric + "_sum", labels);
+    if (sum.value() < collectedSum) {
+      // Windows would read the fall as a reset, so they must start again.
+      scrape.unknown(metric + "_sum", Unknown.MALFORMED);
+    }
+    collectedSum = sum.value();
     if (scrape.accepts(metric)) {
       collectExponential(scrape);
     }

@@ -64,6 +64,19 @@ class InstrumentsTest {
     assertThat(read("wait_count")).isEqualTo("1.0");
   }
 
+  @Test
+  void aSumThatFallsIsUnknownForASampleAndItsCountIsNot() {
+    Histogram histogram = instruments.histogram("wait");
+    histogram.observe(20, 1_000);
+    assertThat(read("wait_sum")).isEqualTo("20000.0");
+
+    histogram.observe(-2_000);
+    assertThat(read("wait_sum")).isEqualTo("MALFORMED");
+    assertThat(read("wait_sum")).isEqualTo("18000.0");
+    histogram.observe(-2_000);
+    assertThat(read("wait_count")).isEqualTo("1002.0");
+  }
+
   @Property
   void aValueAtABoundaryIsInTheBucketBelowIt(@ForAll @IntRange(min = -300, max = 8_000) int index) {
     double top = Double.parseDouble(Buckets.positive(Buckets.SCALE, index).split(",", 2)[1]);

@@ -1,0 +1,13 @@
+# Bug 1264: a negative value made a histogram's whole sum a rise
+
+Found by a tester of the clients and inputs, with real processes.
+
+**How it showed.** A StatsD timer of 20 ms with a long history got one value of -2,000 ms. Its mean over 10 s was bounded at 8.2 s for a window, and its alert fired.
+
+**Cause.** The value lowered `_sum`, and a total that falls is read as a reset, as in [1043](bug-1043-negative-amount.md). OTLP's histograms and summaries had the same fault.
+
+**Fix.** A sum that falls without a reset is unknown for that sample, which starts its windows again. The count and the buckets are not affected. A page's sums are still read as Prometheus reads them.
+
+**Tests.** `InstrumentsTest.aSumThatFallsIsUnknownForASampleAndItsCountIsNot` and `OtlpFallingSumTest` failed before.
+
+**Cost.** The windows of a sum that often falls are never known.
