@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * How fast some counters have risen, together, over a window. For one thread.
@@ -43,6 +45,7 @@ public final class Rate {
   private final Deque<Step> steps = new ArrayDeque<>();
   private Map<?, Double> lastTotals = Map.of();
   private TimeInterval lastRead = new TimeInterval(0, 0);
+  private boolean wasLastKnown;
   private boolean isReadTooSlowly;
   private long measuredUntilUs;
 
@@ -75,6 +78,7 @@ public final class Rate {
     Map<?, Double> current = known ? totals : Map.of();
     addStep(read, risesTo(current));
     lastTotals = current;
+    wasLastKnown = known;
     lastRead = read;
     steps.removeIf(step -> nowUs - step.middleUs() > windowUs);
 
@@ -87,6 +91,21 @@ public final class Rate {
     boolean isInDoubt = doubtUs() > LARGEST_DOUBT * coveredUs;
     isReadTooSlowly = isInDoubt && read.widthUs() > LARGEST_DOUBT * windowUs;
     return coveredUs < leastCoveredUs || isInDoubt ? Double.NaN : windowRise * 1e6 / coveredUs;
+  }
+
+  /**
+   * Takes totals of which none that is new may be passed over. One that is known to have started at
+   * zero counts from there, and any other that has risen leaves the rate unknown for a window.
+   */
+  public <K> double update(TimeInterval read, Map<K, Double> totals, Predicate<K> startsAtZero) {
+    if (wasLastKnown) {
+      Map<Object, Double> before = new HashMap<>(lastTotals);
+      totals.forEach(
+          (name, total) ->
+              before.putIfAbsent(name, total == 0 || startsAtZero.test(name) ? 0 : Double.NaN));
+      lastTotals = before;
+    }
+    return update(read, totals);
   }
 
   /** Whether the rate is unknown, and would stay so if every read took as long as the last. */

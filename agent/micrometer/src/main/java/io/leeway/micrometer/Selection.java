@@ -3,11 +3,14 @@ package io.leeway.micrometer;
 import io.leeway.agent.Rate;
 import io.leeway.agent.instrument.ExactSum;
 import io.leeway.protocol.time.TimeInterval;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
 import io.micrometer.core.instrument.Measurement;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Statistic;
 import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -23,19 +26,27 @@ record Selection(String metric, String meterName, Tags tags, @Nullable Rate rate
   double sample(MeterRegistry registry, LongSupplier clockUs) {
     if (rate != null) {
       long beganAtUs = clockUs.getAsLong();
-      Map<Meter.Id, Double> totals = measure(registry, Statistic.COUNT);
-      return rate.update(new TimeInterval(beganAtUs, clockUs.getAsLong()), totals);
+      Map<Meter, Double> totals = measure(registry, Statistic.COUNT);
+      TimeInterval read = new TimeInterval(beganAtUs, clockUs.getAsLong());
+      return rate.update(read, totals, Selection::startsAtZero);
     }
-    Map<Meter.Id, Double> values = measure(registry, Statistic.VALUE);
+    Map<Meter, Double> values = measure(registry, Statistic.VALUE);
     return values.isEmpty() ? Double.NaN : ExactSum.of(values.values());
   }
 
-  private Map<Meter.Id, Double> measure(MeterRegistry registry, Statistic statistic) {
-    Map<Meter.Id, Double> values = new HashMap<>();
+  /** Any other meter reads a total that is kept elsewhere, and may be old. */
+  private static boolean startsAtZero(Meter meter) {
+    return meter instanceof Counter
+        || meter instanceof Timer
+        || meter instanceof DistributionSummary;
+  }
+
+  private Map<Meter, Double> measure(MeterRegistry registry, Statistic statistic) {
+    Map<Meter, Double> values = new HashMap<>();
     for (Meter meter : registry.find(meterName).tags(tags).meters()) {
       for (Measurement measurement : meter.measure()) {
         if (measurement.getStatistic() == statistic) {
-          values.put(meter.getId(), measurement.getValue());
+          values.put(meter, measurement.getValue());
         }
       }
     }

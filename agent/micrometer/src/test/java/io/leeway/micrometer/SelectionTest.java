@@ -3,6 +3,7 @@ package io.leeway.micrometer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.Rate;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
@@ -39,6 +40,30 @@ class SelectionTest {
     timer.record(Duration.ofSeconds(30));
 
     assertThat(requests.sample(registry, () -> 500_000)).isEqualTo(2);
+  }
+
+  @Test
+  void aNewMeterCountsFromZero() {
+    Rate rate = new Rate(Duration.ofSeconds(5), Duration.ofSeconds(2));
+    Selection errors = new Selection("errors", "http", Tags.empty(), rate);
+    registry.counter("http", "uri", "/old").increment(1_000);
+    errors.sample(registry, () -> 0);
+    assertThat(errors.sample(registry, () -> 1_000_000)).isZero();
+    registry.counter("http", "uri", "/new").increment(300);
+
+    assertThat(errors.sample(registry, () -> 2_000_000)).isEqualTo(150);
+  }
+
+  @Test
+  void aNewFunctionsTotalMayBeOldSoItsRateIsUnknownForAWindow() {
+    Rate rate = new Rate(Duration.ofSeconds(1), Duration.ofSeconds(2));
+    Selection gets = new Selection("gets", "cache", Tags.empty(), rate);
+    registry.counter("cache", "name", "a");
+    gets.sample(registry, () -> 0);
+    FunctionCounter.builder("cache", this, any -> 300).tag("name", "b").register(registry);
+
+    assertThat(gets.sample(registry, () -> 1_000_000)).isNaN();
+    assertThat(gets.sample(registry, () -> 2_000_000)).isZero();
   }
 
   @Test
