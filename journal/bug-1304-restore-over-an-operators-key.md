@@ -11,3 +11,5 @@ Found by a tester of the operator's tools, with real processes.
 **Test.** `ChangedServersTest.aRestoreLeavesAServerItsLabelsIfItsNewKeyWasMadeForItsIdAlone`. `FleetTest`'s server that a restore shuts out had no salt, and now has one.
 
 **Cost.** None.
+
+**The first case again.** Three restores changed no answer.
