@@ -65,13 +65,16 @@ public final class EpisodeRecorder implements AnswerRecorder {
   @Override
   public void onAnswers(List<Answer> answers) {
     Catalog catalog = replica.catalog();
-    if (catalog.version() < Versions.V6) {
-      return;
-    }
     for (Answer answer : answers) {
       StandingQuery query =
           answer.result().alert() == null ? null : catalog.queries().get(answer.query());
-      if (query != null && answer.timestampUs() >= query.sinceUs()) {
+      if (query == null || answer.timestampUs() < query.sinceUs()) {
+        continue;
+      }
+      if (catalog.version() < Versions.V6) {
+        // What has fired is remembered, and is proposed with the first answer after the upgrade.
+        known(query).changes(query.query(), answer, Episodes.OfQuery.NONE);
+      } else {
         latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
         // A write at every instant would make a slow catalog's confirmations late for every query.
         if (!replica.isSlow()) {
@@ -134,12 +137,17 @@ public final class EpisodeRecorder implements AnswerRecorder {
     due.remove(query);
   }
 
-  private List<Change> changesBy(Answer answer, StandingQuery query) {
+  private QueryEpisodes known(StandingQuery query) {
     QueryEpisodes known = byQuery.get(query.id());
     if (known == null || known.sinceUs() != query.sinceUs()) {
       known = new QueryEpisodes(query.sinceUs());
       byQuery.put(query.id(), known);
     }
+    return known;
+  }
+
+  private List<Change> changesBy(Answer answer, StandingQuery query) {
+    QueryEpisodes known = known(query);
     Episodes episodes = replica.catalog().episodes();
     Episodes.OfQuery recorded = episodes.of(query.id());
     List<Change> changes = new ArrayList<>();

@@ -63,6 +63,9 @@ final class AlertStates {
   /** Since when this coordinator has been without the catalog, if it is. */
   private @Nullable Instant withoutCatalogSince;
 
+  /** The alerts that were active in Alertmanager when it was last read. */
+  private List<AlertmanagerAlert> lastRead = List.of();
+
   private AlertSnapshot latest =
       new AlertSnapshot("", null, Instant.EPOCH, Map.of(), Map.of(), Roster.EMPTY);
 
@@ -291,7 +294,16 @@ final class AlertStates {
       change.filter(it -> it.episode().isOpen()).ifPresent(it -> open.put(page.labels(), it));
     }
     shown = open;
+    lastRead = active;
     return changes;
+  }
+
+  /** Whether an answer since then has called a group clear whose page had no episode. */
+  boolean overlooksAPage() {
+    return lastRead.stream()
+        .filter(page -> !shown.containsKey(page.labels()))
+        .flatMap(page -> ofPage(page).flatMap(alerts -> alerts.changeShownBy(page, false)).stream())
+        .anyMatch(change -> change.episode().isOpen());
   }
 
   /** Those of the latest such changes that begin an episode. */

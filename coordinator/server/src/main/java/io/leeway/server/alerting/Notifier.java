@@ -167,7 +167,9 @@ public final class Notifier implements MeterBinder, AutoCloseable {
           AlertSnapshot snapshot = coordinator.snapshot();
           rankings.changes(snapshot).forEach(coordinator::submit);
           states.update(snapshot);
-          if (!Summary.of(states).equals(sent) || !snapshot.now().isBefore(resendAt)) {
+          if (!Summary.of(states).equals(sent)
+              || !snapshot.now().isBefore(resendAt)
+              || states.overlooksAPage()) {
             send(coordinator);
           }
         } catch (IOException | ExecutionException | RuntimeException e) {

@@ -21,6 +21,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -55,7 +56,15 @@ final class ScriptedCluster {
   private int ends;
 
   ScriptedCluster(String query, int members) {
+    this(query, members, Versions.SUPPORTED.newest());
+  }
+
+  /** The catalog keeps this version until the upgrade is finished. */
+  ScriptedCluster(String query, int members, int version) {
     this.members = members;
+    if (version < Versions.SUPPORTED.newest()) {
+      write(new Command.Announce("old", "old:1", "old:2", version));
+    }
     write(new Command.Announce("c1", "c1:1", "c1:2"));
     write(new Command.DeclareMetric(new Metric("load", "", 0, 1_000, 1)));
     put(query);
@@ -76,6 +85,10 @@ final class ScriptedCluster {
   private void write(Command command) {
     node(0).replica.propose(command);
     settle();
+  }
+
+  void finishUpgrade() {
+    write(new Command.Announce("old", "old:1", "old:2"));
   }
 
   void restart(int index) {
@@ -214,13 +227,24 @@ final class ScriptedCluster {
       return requireNonNull(requireNonNull(latest).result().alert());
     }
 
-    /** Brings Alertmanager up to date. */
-    void send() {
+    /** Whether its latest answer makes it read Alertmanager before the next resend. */
+    boolean overlooksAPage() {
+      look();
+      return states.overlooksAPage();
+    }
+
+    private void look() {
       Instant now = AlertSnapshot.instantOf(nowUs);
       AlertSnapshot.Entry alert =
           new AlertSnapshot.Entry(
               query(), requireNonNull(latest), replica.catalog().episodes().of(ID));
       states.update(new AlertSnapshot("c1", null, now, Map.of(ID, alert), Map.of(), Roster.EMPTY));
+    }
+
+    /** Brings Alertmanager up to date. */
+    void send() {
+      look();
+      Instant now = AlertSnapshot.instantOf(nowUs);
       states.onAlertmanagerStart("start " + alertmanagerRestarts);
       List<AlertmanagerAlert> active = List.copyOf(pages.values());
       List<Change> shown = states.changesShownBy(active);
