@@ -78,6 +78,17 @@ class ApiTest {
   }
 
   @Test
+  void noParameterOfALongUrlIsDropped() throws Exception {
+    String many = "query=total&".repeat(1_100);
+
+    assertThat(http.get("/metrics/queries?" + many + "query=worst").text())
+        .contains("_status{query=\"worst\"}");
+    assertThat(http.get("/metrics/queries?" + many + "typo=1").status()).isEqualTo(400);
+    assertThat(http.get("/api/v1/series?" + "match%5B%5D=a&".repeat(1_025)).text())
+        .contains("at most 1024 parameters");
+  }
+
+  @Test
   void groupsRankingsAndAlertsReachTheClientAsDescribed() throws Exception {
     client.putQuery("leaders", "topk(2, load{id=~'s.'}) by (site) within 1");
     client.putQuery("over", "sum(load{id=~'s.'}) by (id) > 25");

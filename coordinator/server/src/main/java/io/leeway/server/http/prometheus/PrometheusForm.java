@@ -1,5 +1,6 @@
 package io.leeway.server.http.prometheus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MICROS;
 
 import io.leeway.server.series.Steps;
@@ -15,6 +16,7 @@ import java.util.regex.Pattern;
 
 /** The parameters of a request to the Prometheus API, which come in the URL, the body or both. */
 final class PrometheusForm {
+  private static final int MAX_PARAMETERS = 1_024;
   private static final Pattern SECONDS = Pattern.compile("\\d{1,11}(\\.\\d{1,30})?");
   private static final Pattern SPAN = Pattern.compile("(\\d{1,6})(ms|[smhd])");
   private static final Pattern SPANS = Pattern.compile("(" + SPAN + "){1,5}");
@@ -29,7 +31,10 @@ final class PrometheusForm {
   private final Map<String, List<String>> values;
 
   PrometheusForm(String encoded) {
-    values = new QueryStringDecoder(encoded, false).parameters();
+    values = new QueryStringDecoder(encoded, UTF_8, false, MAX_PARAMETERS + 1).parameters();
+    if (values.values().stream().mapToInt(List::size).sum() > MAX_PARAMETERS) {
+      throw new IllegalArgumentException("give at most " + MAX_PARAMETERS + " parameters");
+    }
   }
 
   List<String> all(String name) {

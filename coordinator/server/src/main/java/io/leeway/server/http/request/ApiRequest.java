@@ -1,7 +1,10 @@
 package io.leeway.server.http.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.leeway.protocol.datagram.Names;
 import io.leeway.server.http.request.ApiException.Code;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -17,6 +20,7 @@ import java.util.Deque;
 import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -36,6 +40,7 @@ public final class ApiRequest {
   private final LoopShares loop;
   private final long sequenceInferred;
   private @Nullable String idempotencyKey;
+  private @Nullable Map<String, List<String>> parameters;
   private long bodyBytes;
 
   ApiRequest(
@@ -143,7 +148,7 @@ public final class ApiRequest {
 
   /** Refuses any parameter but these. */
   public ApiRequest allowing(String... names) {
-    for (String name : context.queryParams().names()) {
+    for (String name : allParameters().keySet()) {
       if (!List.of(names).contains(name)) {
         throw ApiException.badRequest(
             "there is no parameter \"%.100s\"; the parameters are %s"
@@ -158,11 +163,25 @@ public final class ApiRequest {
   }
 
   public List<String> parameters(String name) {
-    return context.queryParam(name);
+    return allParameters().getOrDefault(name, List.of());
   }
 
   public @Nullable String parameter(String name) {
-    return context.queryParams().get(name);
+    return parameters(name).stream().findFirst().orElse(null);
+  }
+
+  /** Vert.x would drop those beyond the 1,024th. The length of the request line limits them. */
+  private Map<String, List<String>> allParameters() {
+    if (parameters == null) {
+      try {
+        parameters =
+            new QueryStringDecoder(encodedParameters(), UTF_8, false, Integer.MAX_VALUE)
+                .parameters();
+      } catch (IllegalArgumentException e) {
+        throw ApiException.badRequest("the request is malformed; check the escapes in its URL");
+      }
+    }
+    return parameters;
   }
 
   public boolean flag(String name) {
