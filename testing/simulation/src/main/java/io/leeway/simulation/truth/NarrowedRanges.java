@@ -14,13 +14,15 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * The members that were enrolled when an end of a range was declared or narrowed. Nothing need be
- * assumed of one on that side until its zone's owner has recorded that it was heard.
+ * The members that had enrolled when an end of a range was declared or narrowed, with those that
+ * the inventory has kept on the roster since they were retired. Nothing need be assumed of one on
+ * that side until its zone's owner has recorded that it was heard.
  */
 public final class NarrowedRanges {
   private record End(String source, String metric, Mark mark) {}
 
   private final Map<End, Long> uncheckedUntilUs = new HashMap<>();
+  private final Set<String> haveEnrolled = new HashSet<>();
   private Roster previous = Roster.EMPTY;
 
   /** An answer may be made from a copy of the catalog that is as old as its instant. */
@@ -37,15 +39,17 @@ public final class NarrowedRanges {
 
   void onApplied(Command command, Roster latest, long nowUs) {
     if (command instanceof FleetChange.MarkOutliers marks) {
-      // The catalog records nothing of a retired source, which may still count for a beat.
-      Set<String> enrolled = enrolledIn(latest);
+      // The catalog records nothing of a source that has left, which may still count for a beat.
+      Set<String> members = membersOf(latest);
       marks.changes().stream()
-          .filter(change -> enrolled.contains(change.source()))
+          .filter(change -> members.contains(change.source()))
           .forEach(change -> onChange(change, latest, nowUs));
     }
     if (latest != previous) {
       latest.declaredMetrics().forEach(this::compareWithPrevious);
       forgetNewlyEnrolled(latest, nowUs);
+      haveEnrolled.addAll(enrolledIn(latest));
+      haveEnrolled.retainAll(membersOf(latest));
     }
     previous = latest;
   }
@@ -61,12 +65,21 @@ public final class NarrowedRanges {
     }
   }
 
-  /** A source that enrols anew owes nothing to a range that was narrowed before it was retired. */
+  /**
+   * A source that enrols anew owes nothing to a range that was narrowed before it left the roster.
+   */
   private void forgetNewlyEnrolled(Roster latest, long nowUs) {
     Set<String> added = enrolledIn(latest);
-    added.removeAll(enrolledIn(previous));
+    added.removeAll(membersOf(previous));
     uncheckedUntilUs.replaceAll(
         (end, untilUs) -> added.contains(end.source()) ? Math.min(untilUs, nowUs) : untilUs);
+  }
+
+  private static Set<String> membersOf(Roster roster) {
+    return roster.zones().stream()
+        .flatMap(zone -> zone.members().stream())
+        .map(Member::id)
+        .collect(Collectors.toSet());
   }
 
   private static Set<String> enrolledIn(Roster roster) {
@@ -78,7 +91,7 @@ public final class NarrowedRanges {
   }
 
   private void onNarrowed(Metric metric, Mark mark) {
-    for (String source : enrolledIn(previous)) {
+    for (String source : haveEnrolled) {
       uncheckedUntilUs.put(new End(source, metric.name(), mark), Long.MAX_VALUE);
     }
   }
