@@ -19,4 +19,20 @@ The guard begins when the catalog reaches version 6, because coordinators of ver
 
 Found by a tester of this fix, with real processes. A sole coordinator was paused for 7 s, kept its zone, and retired a restarted server on its old request, which had no time.
 In version 6 a relay now dates its requests for retirements, and the owner ignores one that is certainly older than the longest round trip, 0.4 s. An agent that is still leaving asks again, and one that has stopped stays missing until it is retired.
-`RosterRequestFloodTest.aRequestToLeaveThatHasWaitedIsIgnoredUntilItIsRepeated` shows it. The date does not cover a pause that begins after the owner has read the request, nor a relay that does not know the time.
+`RosterRequestFloodTest.aRequestToLeaveThatHasWaitedIsIgnoredUntilItIsRepeated` shows it.
+
+## A retirement that is already on its way
+
+Found by the author of the fix above, by reading. No check by the owner can help once it has decided: it may be paused before it writes, the write may be held up, and the log may repeat it.
+A server that came back meanwhile was still on the roster, so its relay saw no reason to apply for it. If it then fell silent, it was left out for good. The same held for a server that was being retired for its silence.
+
+**Fix.** Only the relay knows of the return, so the relay mends it. It notes when it hears an enrolled source as a new run, or after a silence (`Comeback`). If the roster then drops that source, the relay applies for it at once, before its next digest, with that date.
+The catalog dates a retirement by when it was asked for, or when the server was still silent, and no longer by its write. So a comeback that is later than the decision enrols the server again, and one that is earlier than an operator's retirement does not.
+The catalog also ignores a retirement if it has one of that source with the same date or a later one.
+
+A comeback stands for an hour if this relay heard the earlier run ask to leave, and otherwise for a minute and two leases. A coordinator gives a write up after a few seconds.
+An hour for all would have each operator's retirement in the hour after a failover followed by an hour of applications that the owner ignores.
+
+**Test.** `LateRetirementTest` holds the write for 7 s and for 100 s, changes the relay meanwhile, retires for silence, and repeats the entry. Those cases fail without the fix. Two more show that an operator's retirement, and a second request to leave, still stand.
+
+**Cost.** `Retire` and `RetireSilent` carry a date (version 6). The returned server is missing for a beat or two, like any that joins, and bug 212 applies to it as to those. The fix needs a relay and a catalog of version 6.

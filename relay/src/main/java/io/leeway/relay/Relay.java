@@ -246,7 +246,7 @@ public final class Relay implements StateMachine, Link.Listener {
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
-    source.await(nowUs, assigned.timetable());
+    source.awaitAgain(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
@@ -376,7 +376,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
-    sourceTable.assign(next.sources(), nowUs);
+    rosterBatcher.onDropped(sourceTable.assign(next.sources(), nowUs), next, nowUs);
     declared.follow(next, sourceTable.all(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));

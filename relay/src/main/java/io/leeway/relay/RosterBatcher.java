@@ -67,6 +67,23 @@ final class RosterBatcher {
     repeatApplications(assignment, begunAtUs);
   }
 
+  /**
+   * Applies at once for those of the sources that the roster has dropped which may have come back
+   * meanwhile. A catalog of version 5 could not tell them from those that an operator has retired.
+   */
+  void onDropped(List<SourceState> dropped, Assignment assignment, long nowUs) {
+    List<Member> returned = new ArrayList<>();
+    for (SourceState source : dropped) {
+      if (assignment.recordsSalts()
+          && !sourceTable.hasStandIn(source, zone)
+          && source.rejoin(nowUs)) {
+        returned.add(requireNonNull(source.incarnation()).member());
+        repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
+      }
+    }
+    send(new RosterRequests(returned, List.of()));
+  }
+
   /** Takes a hello that comes while the relay is not active. */
   void onOverheard(
       InetSocketAddress from, Hello hello, long salt, @Nullable Assignment assignment, long nowUs) {
@@ -182,7 +199,7 @@ final class RosterBatcher {
     for (Member member : requests.joining()) {
       SourceState source = sourceTable.find(member.id());
       if (now != null && source != null) {
-        heardByUs.put(member.id(), now.at(source.heardAtUs()).latestUs());
+        heardByUs.put(member.id(), now.at(source.appliedAtUs()).latestUs());
       }
     }
     if (now != null) {

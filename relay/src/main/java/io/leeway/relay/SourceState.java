@@ -78,6 +78,7 @@ final class SourceState {
   private final TwinDetector twins = new TwinDetector();
   private final OtherDescriptions others = new OtherDescriptions();
   private final LastHeard lastHeard = new LastHeard();
+  private final Comeback comeback = new Comeback();
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -93,6 +94,7 @@ final class SourceState {
   private boolean canEcho;
   private boolean leaving;
   private boolean joining;
+  private boolean isRejoining;
   private int position = -1;
   private long enrolledSalt;
   private long enrolledFingerprint;
@@ -116,6 +118,18 @@ final class SourceState {
   void place(int newPosition) {
     position = newPosition;
     joining &= position < 0;
+  }
+
+  /** The roster no longer has it. Returns whether its {@link Comeback} makes it an applicant. */
+  boolean rejoin(long nowUs) {
+    isRejoining = comeback.stands(nowUs) && current != null && !leaving;
+    joining = isRejoining;
+    return joining;
+  }
+
+  /** When it last said anything that counts as an application. */
+  long appliedAtUs() {
+    return isRejoining ? comeback.atUs() : heardAtUs;
   }
 
   long enrolledSalt() {
@@ -216,6 +230,9 @@ final class SourceState {
   }
 
   void replaceIncarnation(Incarnation newcomer, long nowUs, Timetable timetable) {
+    if (position >= 0 || leaving) {
+      comeback.note(leaving, nowUs, timetable);
+    }
     twins.onCurrent(newcomer.id());
     if (current != null && current.id() != newcomer.id()) {
       twins.onReplaced(current.id(), nowUs, timetable);
@@ -312,6 +329,7 @@ final class SourceState {
     heardAtUs = nowUs;
     canEcho = true;
     joining = position < 0;
+    isRejoining = false;
   }
 
   /**
@@ -339,7 +357,7 @@ final class SourceState {
   /** Renews the lease, and returns whether the report may count. */
   boolean renew(Report report, TimeFix now, long stalledUs, Timetable timetable) {
     noteLeaving(report.leaving());
-    await(now.monotonicUs(), timetable);
+    awaitAgain(now.monotonicUs(), timetable);
     return lease.renew(report, now, stalledUs, timetable);
   }
 
@@ -365,6 +383,14 @@ final class SourceState {
   /** There is reason to think that it is alive, so digests wait for it for one lease. */
   void await(long nowUs, Timetable timetable) {
     awaitedUntilUs = nowUs + timetable.leaseUs();
+  }
+
+  /** Its agent has spoken, so it is awaited. */
+  void awaitAgain(long nowUs, Timetable timetable) {
+    if (position >= 0 && !isAwaited(nowUs)) {
+      comeback.note(false, nowUs, timetable);
+    }
+    await(nowUs, timetable);
   }
 
   boolean isAwaited(long nowUs) {

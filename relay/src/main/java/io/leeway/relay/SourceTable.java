@@ -84,13 +84,16 @@ final class SourceTable {
         || source.hasMovedSince(mayHaveFailedAtUs - ReportTimes.ROSTER_BATCH_US);
   }
 
-  void assign(List<Enrolled> sources, long nowUs) {
+  /** Takes a new roster, and returns the sources that it drops. */
+  List<SourceState> assign(List<Enrolled> sources, long nowUs) {
+    List<SourceState> before = roster;
     roster.forEach(source -> source.place(-1));
     roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
       roster.get(position).bind(sources.get(position), ownerChangedAtUs);
     }
+    return before.stream().filter(source -> source.position() < 0).toList();
   }
 
   void locate(SourceState source, InetSocketAddress address, long nowUs) {
@@ -191,9 +194,7 @@ final class SourceTable {
    */
   List<SourceState> unansweredApplicants(String zone, long heardBeforeUs) {
     for (SourceState source : byId.values()) {
-      if (source.isApplying()
-          && source.heardAtUs() < heardBeforeUs
-          && StandIns.idsOf(source.id(), zone).stream().anyMatch(this::isEnrolled)) {
+      if (source.isApplying() && source.heardAtUs() < heardBeforeUs && hasStandIn(source, zone)) {
         source.onRefused();
       }
     }
@@ -207,6 +208,10 @@ final class SourceTable {
     return roster.stream()
         .filter(source -> source.heardAtUs() >= sinceUs && source.wantsRelabelling(enrolled))
         .toList();
+  }
+
+  boolean hasStandIn(SourceState source, String zone) {
+    return StandIns.idsOf(source.id(), zone).stream().anyMatch(this::isEnrolled);
   }
 
   private boolean isEnrolled(String id) {

@@ -42,7 +42,7 @@ public interface Command extends MessageCodec.Message {
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))
           .with(4, Enrol.class, Enrol::read)
-          .with(5, Retire.class, in -> new Retire(in.texts()))
+          .with(5, Retire.class, in -> new Retire(in.texts(), Retire.readDate(in)))
           .with(6, Configure.class, in -> new Configure(Settings.read(in)))
           .with(7, Announce.class, Announce::read)
           .with(8, Activate.class, in -> new Activate(in.text()))
@@ -80,7 +80,7 @@ public interface Command extends MessageCodec.Message {
               33,
               RestoreMaintenance.class,
               in -> new RestoreMaintenance(MaintenanceWindow.read(in)))
-          .with(34, RetireSilent.class, in -> new RetireSilent(in.texts()))
+          .with(34, RetireSilent.class, in -> new RetireSilent(in.texts(), Retire.readDate(in)))
           .with(35, ConfirmRetirements.class, in -> new ConfirmRetirements())
           .with(100, MarkOutliers.class, in -> new MarkOutliers(in.list(OutlierMarks.Change::read)))
           .with(102, AsOwner.class, AsOwner::read)
@@ -220,11 +220,28 @@ public interface Command extends MessageCodec.Message {
   /**
    * Ends sources' enrolment. They leave the roster, but for those that the inventory lists. Refused
    * only if none of them is enrolled.
+   *
+   * @param askedUs when their relay asked for it. An application that is later than this, or than
+   *     the entry's stamp, enrols a source again
    */
-  record Retire(List<String> sources) implements Command {
+  record Retire(List<String> sources, long askedUs) implements Command {
+    public Retire(List<String> sources) {
+      this(sources, Long.MAX_VALUE);
+    }
+
     @Override
     public void write(WireWriter out) {
-      out.texts(sources);
+      writeDate(askedUs, out.texts(sources));
+    }
+
+    static void writeDate(long dateUs, WireWriter out) {
+      if (out.version() >= Versions.V6) {
+        out.signed(dateUs);
+      }
+    }
+
+    static long readDate(WireReader in) {
+      return in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE;
     }
   }
 

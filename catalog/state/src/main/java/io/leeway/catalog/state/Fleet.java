@@ -65,7 +65,7 @@ public final class Fleet {
     return applicationTimes;
   }
 
-  /** When sources were retired, for as long as a relay may repeat an earlier application. */
+  /** When each retirement was decided, for as long as a relay may repeat an earlier application. */
   public SourceTimes retirementTimes() {
     return retirementTimes;
   }
@@ -249,9 +249,11 @@ public final class Fleet {
         .forEach(edit::remove);
   }
 
-  Outcome retire(List<String> sources, Effect effect) {
+  Outcome retire(List<String> sources, long decidedUs, Effect effect) {
     List<String> enrolled =
-        sources.stream().filter(id -> rosters.isEnrolled(id) || isInAnnex(id)).toList();
+        notRetiredSince(decidedUs, sources, effect).stream()
+            .filter(id -> rosters.isEnrolled(id) || isInAnnex(id))
+            .toList();
     if (enrolled.isEmpty()) {
       return sources.stream().anyMatch(inventory::containsKey)
           ? Outcome.failed(
@@ -265,9 +267,17 @@ public final class Fleet {
       }
     }
     if (effect.version() >= Versions.V6) {
-      enrolled.forEach(source -> retirementTimes.record(source, effect.stampUs()));
+      long dateUs = Math.min(decidedUs, effect.stampUs());
+      enrolled.forEach(source -> retirementTimes.record(source, dateUs));
     }
     return commit(edit, effect);
+  }
+
+  /** The log may repeat a retirement after its source has enrolled again. */
+  private List<String> notRetiredSince(long decidedUs, List<String> sources, Effect effect) {
+    return sources.stream()
+        .filter(id -> !retirementTimes.isAfter(id, decidedUs - 1, effect.stampUs()))
+        .toList();
   }
 
   /** Returns false if the source is expected, and there is no room for it among the unenrolled. */
@@ -286,13 +296,13 @@ public final class Fleet {
     return rosters.zoneOf(id) != null && !rosters.isEnrolled(id) && !inventory.containsKey(id);
   }
 
-  Outcome retireSilent(List<String> silent, Effect effect) {
-    List<String> permitted = permittedRetirements(silent);
+  Outcome retireSilent(List<String> silent, long silentAtUs, Effect effect) {
+    List<String> permitted = permittedRetirements(notRetiredSince(silentAtUs, silent, effect));
     if (permitted.isEmpty()) {
       return Outcome.failed(Kind.CONFLICT, "none of them may be retired automatically");
     }
     permitted.forEach(id -> retirements.add(id, requireNonNull(rosters.zoneOf(id))));
-    return retire(permitted, effect);
+    return retire(permitted, silentAtUs, effect);
   }
 
   Outcome expect(List<Member> expected, Effect effect) {

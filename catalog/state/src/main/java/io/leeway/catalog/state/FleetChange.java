@@ -70,11 +70,19 @@ public sealed interface FleetChange extends Command {
     }
   }
 
-  /** A coordinator retires sources that have long been silent, as far as the limits allow. */
-  record RetireSilent(List<String> sources) implements FleetChange {
+  /**
+   * A coordinator retires sources that have long been silent, as far as the limits allow.
+   *
+   * @param silentAtUs when they were still silent. A later application enrols a source again
+   */
+  record RetireSilent(List<String> sources, long silentAtUs) implements FleetChange {
+    public RetireSilent(List<String> sources) {
+      this(sources, Long.MAX_VALUE);
+    }
+
     @Override
     public void write(WireWriter out) {
-      out.texts(sources);
+      Retire.writeDate(silentAtUs, out.texts(sources));
     }
   }
 

@@ -48,7 +48,7 @@ final class FleetChangeHandler {
     } else if (command instanceof RestoreMaintenance restore) {
       return restore(restore.part(), effect);
     } else if (command instanceof RetireSilent retire) {
-      return fleet.retireSilent(retire.sources(), effect);
+      return fleet.retireSilent(retire.sources(), retire.silentAtUs(), effect);
     } else if (command instanceof Expect expect) {
       return fleet.expect(expect.sources(), effect);
     } else if (command instanceof RestoreSources restore) {

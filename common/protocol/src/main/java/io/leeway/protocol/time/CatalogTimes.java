@@ -156,6 +156,11 @@ public final class CatalogTimes {
     return 5_000_000 + 30 * roundTripUs;
   }
 
+  /** A retirement reaches the relays within this long, unless its write is held up for minutes. */
+  public static long lateRetirementUs(Timetable timetable) {
+    return 60_000_000 + 2 * timetable.leaseUs();
+  }
+
   /** No right clock has given a change of the roster, or a query, a later start than this. */
   public static long latestSoundStartUs(long nowUs, Timetable timetable) {
     return nowUs + ROSTER_NOTICE_US + 2 * timetable.beatUs();

@@ -136,11 +136,13 @@ public final class RosterUpdater {
       }
     }
     // A server may have come back while its request waited. If not, it asks again or stays missing.
-    if (applications.leavingByUs() < now.time().earliestUs() - Timetable.LONGEST_ROUND_TRIP_US) {
+    long oldestUs = now.time().earliestUs() - Timetable.LONGEST_ROUND_TRIP_US;
+    if (applications.leavingByUs() < oldestUs) {
       return;
     }
     List<String> leaving = applications.leaving().stream().filter(id -> isIn(id, zone)).toList();
-    for (Retire retire : inBatches(leaving, Retire::new)) {
+    long askedUs = Math.max(oldestUs, applications.leavingByUs() - applications.doubtUs());
+    for (Retire retire : inBatches(leaving, some -> new Retire(some, askedUs))) {
       if (allowance.tryTake(retire, nowUs)) {
         replica.propose(asOwnerOf(zone, retire));
       }

@@ -67,7 +67,9 @@ public final class SilenceRetirer {
         permitted.stream()
             .filter(id -> isOwn(id) && !relays.mayStandbyHear(id, zoneOf(id), nowUs))
             .toList();
-    for (RetireSilent retire : RosterUpdater.inBatches(own, RetireSilent::new)) {
+    long silentAtUs = observedBeatUs - catalog.settings().timetable().beatUs();
+    for (RetireSilent retire :
+        RosterUpdater.inBatches(own, some -> new RetireSilent(some, silentAtUs))) {
       decisions.propose(
           AsOwner.ofZones(retire.sources().stream().map(this::zoneOf).toList(), retire, catalog),
           "retired sources",
