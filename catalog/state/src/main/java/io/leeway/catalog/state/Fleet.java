@@ -98,6 +98,28 @@ public final class Fleet {
    * id.
    */
   public @Nullable Member afterEnrolment(Member applicant, String zone) {
+    return isTwinOfItself(applicant, zone) ? null : afterPlacing(applicant, zone);
+  }
+
+  /**
+   * Whether this is the stand-in for a twin that its source's own entry describes. An owner asks
+   * for one if it hears of a new run twice before it sees the first application in the catalog.
+   */
+  private boolean isTwinOfItself(Member applicant, String zone) {
+    if (StandIns.causeOf(applicant.id()) != Cause.DUPLICATE) {
+      return false;
+    }
+    String server = StandIns.serverOf(applicant.id());
+    Zone home = rosters.zoneOf(server);
+    Member entry = rosters.member(server);
+    return home != null
+        && entry != null
+        && home.name().equals(zone)
+        && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint()
+        && entry.metrics().series().containsAll(applicant.metrics().series());
+  }
+
+  private @Nullable Member afterPlacing(Member applicant, String zone) {
     if (!rosters.isEnrolled(applicant.id())) {
       return inheriting(applicant, zone);
     }
@@ -173,7 +195,11 @@ public final class Fleet {
     }
     List<String> joining = new ArrayList<>();
     for (Member applicant : enrol.members()) {
-      Member member = afterEnrolment(applicant, zone);
+      // A restore replaces an entry, and in the same command gives the displaced server a stand-in.
+      boolean mayBeNeedless =
+          effect.version() >= Versions.V6 && !edit.hasPlaced(StandIns.serverOf(applicant.id()));
+      Member member =
+          mayBeNeedless ? afterEnrolment(applicant, zone) : afterPlacing(applicant, zone);
       if (member != null && edit.put(zone, member)) {
         removeStandIn(member.id(), zone, edit, effect);
         date(member.id(), Math.min(enrol.receivedUs(), effect.stampUs()), effect);

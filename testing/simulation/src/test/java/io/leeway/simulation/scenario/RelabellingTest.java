@@ -2,8 +2,10 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.roster.StandIns;
@@ -11,7 +13,9 @@ import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -122,6 +126,53 @@ class RelabellingTest {
 
     assertBoundedOverOne("r2");
     assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  /** The standby tells of the new run while the catalog has yet to confirm its relabelling. */
+  @Test
+  void aServerThatIsRelabelledThroughASlowCatalogIsNotItsOwnTwin() {
+    scene.runPastBeat(BEAT_US / 6);
+    Runnable quicken =
+        scene
+            .world
+            .log()
+            .impair((host, way) -> way == Way.READING, Conditions.delayed(BEAT_US * 3 / 4, 0));
+    first.kill();
+    SourceHost second = scene.startRun(ID, "a", 2);
+    Runnable mend =
+        scene.world.network().impair((from, to) -> from == active && to == second, Conditions.CUT);
+    scene.run(BEAT_US * 3 / 4);
+    mend.run();
+    quicken.run();
+    scene.run(BEAT_US);
+
+    assertThat(scene.catalog().rosters().latest().sources()).isEqualTo(9);
+    scene.run(2 * BEAT_US);
+    assertBoundedOverOne("r2");
+  }
+
+  @Test
+  void aServerThatIsRelabelledDuringAnOutageSoonCountsOnce() {
+    scene.world.coordinators().forEach(Host::kill);
+    first.kill();
+    scene.startRun(ID, "a", 2);
+    scene.run(3 * BEAT_US);
+    List<Boolean> hasStandIn = new ArrayList<>();
+    scene
+        .catalogHistory()
+        .follow(
+            command -> {
+              RosterHistory rosters = scene.catalog().rosters();
+              if (requireNonNull(rosters.member(ID)).label("run").equals("r2")) {
+                hasStandIn.add(rosters.latest().sources() > 9);
+              }
+            });
+
+    scene.world.coordinators().forEach(Host::start);
+
+    scene.run(6 * BEAT_US);
+    assertThat(hasStandIn).containsOnly(false);
+    assertBoundedOverOne("r2");
   }
 
   @ParameterizedTest
