@@ -11,5 +11,14 @@ If the same configuration lacked a gauge, that gauge's sums were bounded without
 
 **Cost.** While an id is claimed twice, the queries that select or group by it miss the second claimant, though the first still counts. A stand-in can no longer be selected by its own id.
 
-**Still open.** A stand-in's id is a hash if the server's id and the zone's name are together over 88 bytes (a few more or less by its kind), and cannot be split if the zone's name has an `@`. Neither fix then applies.
-The roster would have to carry the server's id beside the stand-in's, which has not been tried. `FleetTest.aStandInIsSelectedByItsServersIdHoweverLong` is expected to fail.
+## Long ids, and zones with an `@`
+
+Found by the author of the fix above, by reading. A stand-in's id was a hash if the server's id and the zone's name were together over about 88 bytes, and could not be split if the zone's name had an `@`. Neither fix then applied.
+
+**Fix.** A stand-in's id may now have up to 420 bytes, so it is never a hash, and `%`, `@` and `~` in the zone's name are escaped as in a URL. That also keeps the zone `a~2` from sharing an id with the second twin of zone `a`.
+
+**Test.** `StandInIdsTest` fails without the fix, and `BackupTest.aStandInWithALongIdIsRestoredAndCanBeRetired` covers the API.
+
+**Attacked.** No agent or relay can apply with so long an id. A catalog of version 5, whose older coordinators could not read one, refuses it in an inventory or a backup. A relay of version 5 puts no limit on the ids in its assignment (by reading).
+
+**Cost.** Clients can meet a source id of over 100 bytes.

@@ -14,6 +14,7 @@ import io.leeway.client.LeewayClient;
 import io.leeway.client.Query;
 import io.leeway.client.Restored;
 import io.leeway.client.Settings;
+import io.leeway.model.roster.StandIns;
 import io.leeway.relay.host.RelayHost;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -117,6 +118,20 @@ class BackupTest {
       }
 
       assertThat(restored.get()).isEqualTo(new Restored(0, 3, 0));
+    }
+  }
+
+  @Test
+  void aStandInWithALongIdIsRestoredAndCanBeRetired() throws Exception {
+    String id = StandIns.idOf("s".repeat(100), "idle@fra", StandIns.Cause.NEW_LABELS);
+    try (Cluster cluster = new Cluster(dir)) {
+      LeewayClient client = cluster.client(cluster.coordinator("c1"));
+      client.restore(Backups.ofIdleSources(2).replace("idle-0", id));
+      assertThat(client.backup()).contains(id);
+
+      client.retireSource(id);
+
+      assertThat(client.backup()).contains("idle-1").doesNotContain(id);
     }
   }
 

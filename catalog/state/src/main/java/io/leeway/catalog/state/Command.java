@@ -202,6 +202,13 @@ public interface Command extends MessageCodec.Message {
     }
 
     @Override
+    public int minVersion() {
+      return members.stream().anyMatch(Member::hasLongId)
+          ? Versions.V6
+          : Command.super.minVersion();
+    }
+
+    @Override
     public void write(WireWriter out) {
       out.text(zone).list(members, Member::write);
       if (out.version() >= Versions.V6) {

@@ -95,6 +95,13 @@ public sealed interface FleetChange extends Command {
   /** Adds sources to the inventory. Their labels count while they are not enrolled. */
   record Expect(List<Member> sources) implements FleetChange {
     @Override
+    public int minVersion() {
+      return sources.stream().anyMatch(Member::hasLongId)
+          ? Versions.V6
+          : FleetChange.super.minVersion();
+    }
+
+    @Override
     public void write(WireWriter out) {
       out.list(sources, Member::write);
     }

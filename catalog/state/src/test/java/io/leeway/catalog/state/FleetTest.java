@@ -25,7 +25,6 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
 import java.util.Arrays;
@@ -453,16 +452,6 @@ class FleetTest {
       assertThat(members("sum(load{instance='" + server + "'})")).isOne();
       assertThat(members("sum(load{id=~'z0-1|" + server + "'})")).isEqualTo(2);
     }
-  }
-
-  @Test
-  @ExpectedToFail("bug 1150: a stand-in whose id is a hash does not name its server")
-  void aStandInIsSelectedByItsServersIdHoweverLong() {
-    apply(new Command.Announce("c", "c:1", "c:2"));
-    Member server = agent("s".repeat(Names.MAX_LENGTH), "z0", "load");
-    apply(new Enrol("z0", List.of(StandIns.of(server, "z0", StandIns.Cause.LABELS))));
-
-    assertThat(members("sum(load{instance='" + server.id() + "'})")).isOne();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ public record Member(
     String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics, long salt) {
 
   public Member {
-    Names.checkSource(id, labels);
+    StandIns.checkId(id);
+    Names.checkLabels(labels);
     SortedMap<String, String> shared = new TreeMap<>();
     // A large fleet repeats a few thousand strings a million times.
     labels.forEach((name, value) -> shared.put(name.intern(), value.intern()));
@@ -96,6 +98,11 @@ public record Member(
     CRC32C checksum = new CRC32C();
     checksum.update(out.toBytes());
     return checksum.getValue();
+  }
+
+  /** Whether its id is longer than a server's can be. Version 5 cannot read such a member. */
+  public boolean hasLongId() {
+    return id.getBytes(StandardCharsets.UTF_8).length > Names.MAX_LENGTH;
   }
 
   public void write(WireWriter out) {

@@ -1,9 +1,7 @@
 package io.leeway.model.roster;
 
 import io.leeway.protocol.datagram.Names;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +42,9 @@ public final class StandIns {
    */
   public static final int MAX_TWINS = 8;
 
+  /** This holds a server's id, a zone's name in which every byte is escaped, and a suffix. */
+  public static final int MAX_ID_BYTES = 4 * Names.MAX_LENGTH + 20;
+
   private static final List<Cause> CAUSES = List.of(Cause.values());
 
   private StandIns() {}
@@ -79,7 +80,8 @@ public final class StandIns {
   /** Returns the ids that the stand-ins of a source's twins can have. All but one are numbered. */
   public static List<String> idsOfTwins(String source, String zone) {
     return IntStream.rangeClosed(1, MAX_TWINS)
-        .mapToObj(number -> idOf(source, number == 1 ? zone : zone + "~" + number, Cause.DUPLICATE))
+        .mapToObj(number -> number == 1 ? "" : "~" + number)
+        .map(number -> source + "@" + escaped(zone) + number + Cause.DUPLICATE.suffix)
         .toList();
   }
 
@@ -103,10 +105,18 @@ public final class StandIns {
     return end > 0 && isStandIn(id) ? id.substring(0, end) : id;
   }
 
-  /** Names the server and its zone, or is a hash of both if they are too long for an id. */
+  /** Names the server and its zone, so it can be longer than the id of any server. */
   public static String idOf(String source, String zone, Cause cause) {
-    String id = source + "@" + zone + cause.suffix;
-    byte[] bytes = id.getBytes(StandardCharsets.UTF_8);
-    return bytes.length <= Names.MAX_LENGTH ? id : UUID.nameUUIDFromBytes(bytes) + cause.suffix;
+    return source + "@" + escaped(zone) + cause.suffix;
+  }
+
+  /** Throws unless this can be the id of a server or of a stand-in. */
+  public static void checkId(String id) {
+    Names.checkText("source id", id, isStandIn(id) ? MAX_ID_BYTES : Names.MAX_LENGTH);
+  }
+
+  /** A zone's name must not hold the marks that divide a stand-in's id. */
+  private static String escaped(String zone) {
+    return zone.replace("%", "%25").replace("@", "%40").replace("~", "%7E");
   }
 }

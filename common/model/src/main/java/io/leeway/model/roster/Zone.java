@@ -171,8 +171,20 @@ public final class Zone {
 
   /** Negative if the source is not here. */
   public int positionOf(String id) {
-    return Collections.binarySearch(
-        members, new Member(id, new TreeMap<>()), Comparator.comparing(Member::id));
+    int low = 0;
+    int high = members.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      int order = members.get(middle).id().compareTo(id);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
   }
 
   /** The members that have each value of a label. */

@@ -29,11 +29,15 @@ public final class Names {
 
   /** The id of a source, a zone, a query or a coordinator. */
   public static void checkText(String what, String text) {
+    checkText(what, text, MAX_LENGTH);
+  }
+
+  public static void checkText(String what, String text, int maxBytes) {
     if (text.isEmpty()
-        || text.getBytes(StandardCharsets.UTF_8).length > MAX_LENGTH
+        || text.getBytes(StandardCharsets.UTF_8).length > maxBytes
         || !isPrintable(text)) {
       throw new IllegalArgumentException(
-          "a %s must be 1 to %d bytes of printable text".formatted(what, MAX_LENGTH));
+          "a %s must be 1 to %d bytes of printable text".formatted(what, maxBytes));
     }
   }
 
@@ -49,6 +53,10 @@ public final class Names {
 
   public static void checkSource(String id, Map<String, String> labels) {
     checkText("source id", id);
+    checkLabels(labels);
+  }
+
+  public static void checkLabels(Map<String, String> labels) {
     if (labels.size() > MAX_LABELS) {
       throw new IllegalArgumentException("a source can have at most " + MAX_LABELS + " labels");
     }

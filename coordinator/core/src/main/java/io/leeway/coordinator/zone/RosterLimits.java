@@ -50,7 +50,8 @@ final class RosterLimits {
   static boolean fitsAHello(Member applicant) {
     WireWriter encoded = new WireWriter();
     applicant.withSeries(List.of()).write(encoded);
-    return applicant.metrics().declared().size() <= Datagram.MAX_GAUGES
+    return !applicant.hasLongId()
+        && applicant.metrics().declared().size() <= Datagram.MAX_GAUGES
         && applicant.metrics().former().isEmpty()
         && encoded.toBytes().length <= Datagram.MAX_BYTES;
   }

@@ -328,12 +328,13 @@ public final class RosterUpdater {
             .toList());
   }
 
-  /** The names of a member's series come on top of what fits a hello. */
+  /** The names of a member's series, and a stand-in's id, come on top of what fits a hello. */
   private static int membersPerCommand(List<Member> members) {
     int mostBytes = 0;
     for (Member member : members) {
       int bytes = member.metrics().series().stream().mapToInt(name -> name.length() + 1).sum();
-      mostBytes = Math.max(mostBytes, bytes);
+      int idBytes = StandIns.isStandIn(member.id()) ? StandIns.MAX_ID_BYTES : 0;
+      mostBytes = Math.max(mostBytes, bytes + idBytes);
     }
     return MEMBERS_PER_COMMAND * Datagram.MAX_BYTES / (Datagram.MAX_BYTES + mostBytes);
   }

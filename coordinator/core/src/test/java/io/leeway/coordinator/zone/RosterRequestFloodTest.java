@@ -65,6 +65,7 @@ class RosterRequestFloodTest {
             member("many", MemberMetrics.of(names)),
             member("former", new MemberMetrics(false, List.of(), List.of("g"))),
             member("long", MemberMetrics.of(longNames)),
+            member("x".repeat(400) + "~full", MemberMetrics.of(List.of())),
             member("honest", MemberMetrics.of(names.subList(0, 32))));
 
     rosterUpdater.onApplications("z", new RosterRequests(joining, List.of()), at(0));

@@ -11,6 +11,7 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
@@ -140,7 +141,8 @@ public final class ClusterEndpoints {
   }
 
   private Future<Reply> retire(ApiRequest request) {
-    String id = request.id("source id");
+    String id = request.pathPart("id");
+    StandIns.checkId(id);
     return gateway
         .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
