@@ -376,13 +376,14 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
-    rosterBatcher.onDropped(sourceTable.assign(next.sources(), nowUs), next, nowUs);
+    List<SourceState> dropped = sourceTable.assign(next.sources(), nowUs);
     declared.follow(next, sourceTable.all(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
       rosterBatcher.onTakeover(nowUs);
     }
+    rosterBatcher.onRoster(next, dropped, nowUs);
     session =
         next.active()
             ? Session.of(next, sourceTable, slots(next), new DigestChecker(next, keys, budget))

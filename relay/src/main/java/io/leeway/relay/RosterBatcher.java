@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the zone's owner, in batches, who wants to join or leave, and where the agents are. */
@@ -68,20 +69,24 @@ final class RosterBatcher {
   }
 
   /**
-   * Applies at once for those of the sources that the roster has dropped which may have come back
-   * meanwhile. A catalog of version 5 could not tell them from those that an operator has retired.
+   * A write that was held up may have undone what this relay has heard since. So it applies at once
+   * for the sources that the roster has ceased to describe, and for those that it has dropped which
+   * may have come back. A catalog of version 5 could not tell those from an operator's retirements.
    */
-  void onDropped(List<SourceState> dropped, Assignment assignment, long nowUs) {
-    List<Member> returned = new ArrayList<>();
+  void onRoster(Assignment assignment, List<SourceState> dropped, long nowUs) {
+    List<SourceState> applicants = new ArrayList<>(relabellings(assignment, nowUs));
+    applicants.removeIf(source -> !source.isOverruled());
     for (SourceState source : dropped) {
       if (assignment.recordsSalts()
           && !sourceTable.hasStandIn(source, zone)
           && source.rejoin(nowUs)) {
-        returned.add(requireNonNull(source.incarnation()).member());
-        repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
+        applicants.add(source);
       }
     }
-    send(new RosterRequests(returned, List.of()));
+    if (!applicants.isEmpty()) {
+      applyFor(applicants.stream());
+      repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
+    }
   }
 
   /** Takes a hello that comes while the relay is not active. */
@@ -169,17 +174,33 @@ final class RosterBatcher {
   private boolean repeatApplications(Assignment assignment, long heardBeforeUs) {
     List<SourceState> applicants =
         new ArrayList<>(sourceTable.unansweredApplicants(zone, heardBeforeUs));
-    if (assignment.active()) {
-      long sinceUs = Math.max(activeSinceUs, heardBeforeUs - CatalogTimes.APPLICANTS_KEPT_US);
-      applicants.addAll(sourceTable.unansweredRelabellings(assignment.sources(), sinceUs));
-    }
-    List<Member> silent =
-        applicants.stream()
-            .filter(source -> source.heardAtUs() < heardBeforeUs)
-            .map(source -> requireNonNull(source.incarnation()).member())
-            .toList();
-    send(new RosterRequests(silent, List.of()));
+    applicants.addAll(relabellings(assignment, heardBeforeUs));
+    applyFor(applicants.stream().filter(source -> source.heardAtUs() < heardBeforeUs));
     return !applicants.isEmpty();
+  }
+
+  /**
+   * What a relay heard before its present turn is stale, unless the roster has just gone back
+   * behind it. An owner of version 6 then gives the source a stand-in.
+   */
+  private List<SourceState> relabellings(Assignment assignment, long nowUs) {
+    long sinceUs =
+        assignment.active()
+            ? Math.max(activeSinceUs, nowUs - CatalogTimes.APPLICANTS_KEPT_US)
+            : Long.MAX_VALUE;
+    Stream<SourceState> setBack =
+        sourceTable.roster().stream()
+            .filter(one -> assignment.recordsSalts() && one.isSetBack(nowUs))
+            .filter(one -> one.wantsRelabelling(assignment.sources()));
+    return Stream.concat(
+            sourceTable.unansweredRelabellings(assignment.sources(), sinceUs).stream(), setBack)
+        .distinct()
+        .toList();
+  }
+
+  private void applyFor(Stream<SourceState> sources) {
+    List<Member> members = sources.map(one -> requireNonNull(one.incarnation()).member()).toList();
+    send(new RosterRequests(members, List.of()));
   }
 
   private void sendRequests(Assignment assignment, long nowUs) {

@@ -95,6 +95,7 @@ final class SourceState {
   private boolean leaving;
   private boolean joining;
   private boolean isRejoining;
+  private boolean isOverruled;
   private int position = -1;
   private long enrolledSalt;
   private long enrolledFingerprint;
@@ -144,12 +145,13 @@ final class SourceState {
    * @param servedSinceUs before then, another relay may have been serving the zone
    */
   void bind(Assignment.Enrolled enrolled, long servedSinceUs) {
-    boolean isOvertaken =
+    boolean isChanged =
         current != null
-            && heardAtUs < servedSinceUs
             && current.fingerprint() == enrolledFingerprint
-            && current.fingerprint() != enrolled.fingerprint()
-            && !others.includes(enrolled.fingerprint());
+            && current.fingerprint() != enrolled.fingerprint();
+    boolean isOvertaken =
+        isChanged && heardAtUs < servedSinceUs && !others.includes(enrolled.fingerprint());
+    isOverruled |= isChanged;
     enrolledSalt = enrolled.salt();
     enrolledFingerprint = enrolled.fingerprint();
     if (isOvertaken || (current != null && !admits(current.member().salt()))) {
@@ -330,6 +332,7 @@ final class SourceState {
     canEcho = true;
     joining = position < 0;
     isRejoining = false;
+    isOverruled = false;
   }
 
   /**
@@ -431,6 +434,16 @@ final class SourceState {
         && current != null
         && !isTwinned(heardAtUs)
         && !agreesWith(roster);
+  }
+
+  /** Whether its entry described its agent, and has been changed since that was last heard. */
+  boolean isOverruled() {
+    return isOverruled;
+  }
+
+  /** Whether that change is to a description which this relay lately heard it replace. */
+  boolean isSetBack(long nowUs) {
+    return isOverruled && comeback.stands(nowUs) && others.includes(enrolledFingerprint);
   }
 
   TrackedSource tracked() {

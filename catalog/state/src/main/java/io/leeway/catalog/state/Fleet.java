@@ -45,6 +45,9 @@ public final class Fleet {
       new SourceTimes(CatalogTimes.APPLICATION_TIMES_KEPT_US);
   private final SourceTimes retirementTimes = new SourceTimes(CatalogTimes.APPLICANTS_KEPT_US);
 
+  /** The date of each recent enrolment, by its source and description. */
+  private final SourceTimes enrolments = new SourceTimes(CatalogTimes.ENROLMENTS_KEPT_US);
+
   /** Each of these is on the roster, enrolled or not. */
   private final SortedMap<String, Member> inventory = new TreeMap<>();
 
@@ -195,6 +198,9 @@ public final class Fleet {
     }
     List<String> joining = new ArrayList<>();
     for (Member applicant : enrol.members()) {
+      if (isRepeated(applicant, enrol.receivedUs(), effect)) {
+        continue;
+      }
       // A restore replaces an entry, and in the same command gives the displaced server a stand-in.
       boolean mayBeNeedless =
           effect.version() >= Versions.V6 && !edit.hasPlaced(StandIns.serverOf(applicant.id()));
@@ -217,6 +223,21 @@ public final class Fleet {
       withdrawReplaced(enrol.members(), zone, edit);
     }
     return commit(edit, effect);
+  }
+
+  /**
+   * Notes an enrolment, and returns whether the log has had it before. A second copy can come late,
+   * and would undo whatever its source has applied for since.
+   */
+  private boolean isRepeated(Member applicant, long dateUs, Effect effect) {
+    if (effect.version() < Versions.V6 || dateUs > effect.stampUs()) {
+      return false;
+    }
+    String key =
+        applicant.id() + " " + applicant.fingerprint() + " " + applicant.metrics().series().size();
+    boolean isKnown = enrolments.isAfter(key, dateUs - 1, dateUs);
+    enrolments.record(key, dateUs);
+    return isKnown;
   }
 
   /**
@@ -476,6 +497,7 @@ public final class Fleet {
     outliers.write(out);
     applicationTimes.write(out);
     retirementTimes.write(out);
+    enrolments.write(out);
   }
 
   /** They end a snapshot, so that one from before they were kept can still be read. */
@@ -490,6 +512,7 @@ public final class Fleet {
     outliers.read(in);
     applicationTimes.read(in);
     retirementTimes.read(in);
+    enrolments.read(in);
   }
 
   void readExpectedLabels(WireReader in) {

@@ -23,6 +23,9 @@ public final class CatalogTimes {
    */
   public static final long APPLICATION_TIMES_KEPT_US = 10_000_000;
 
+  /** An enrolment is remembered for longer than a catalog member holds a second copy of it. */
+  public static final long ENROLMENTS_KEPT_US = 120_000_000;
+
   /** A generation of the keys of plain writes lasts a day. */
   public static final long KEY_GENERATION_US = 86_400_000_000L;
 

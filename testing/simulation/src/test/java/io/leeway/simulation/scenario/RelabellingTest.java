@@ -189,6 +189,37 @@ class RelabellingTest {
     assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRelabellingThatArrivesLateIsTakenBack(boolean isRelayReplaced) {
+    Runnable release =
+        scene
+            .world
+            .log()
+            .impair((host, way) -> way == Way.WRITING, Conditions.delayed(10 * BEAT_US, 0));
+    first.kill();
+    SourceHost second = scene.startRun(ID, "a", 2);
+    scene.run(BEAT_US / 4);
+    second.kill();
+    SourceHost third = scene.startRun(ID, "a", 1);
+    scene.run(2 * BEAT_US);
+    third.kill();
+    release.run();
+    scene.run(BEAT_US);
+    if (isRelayReplaced) {
+      Runnable mend = cut(active, other -> other instanceof SourceHost);
+      scene.run(5 * BEAT_US);
+      mend.run();
+    }
+
+    assertMissingFrom(scene.run(15 * BEAT_US), "r1");
+
+    scene.startRun(ID, "a", 1);
+    scene.run(8 * BEAT_US);
+    assertBoundedOverOne("r1");
+    assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
   @Test
   void twinsThatAreCutOffStayMissingUnderBothTheirLabels() {
     SourceHost second = scene.startRun(ID, "a", 2);

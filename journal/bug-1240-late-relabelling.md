@@ -1,0 +1,17 @@
+# Bug 1240: a relabelling that reached the catalog late undid a later restart
+
+**How it showed.** Found by a tester of the coordinators, with real processes. The catalog stalled for 3 s. A server restarted with another `pool`, restarted again with its first, and then died.
+The roster ended with the other pool, and the sum of its real one was bounded without it for as long as it was silent.
+
+**Cause.** The second restart agreed with the roster, so the relay applied for nothing, and stopped repeating. When the late write then changed the entry, the relay knew better but did not look again.
+The log can also deliver a second copy of an enrolment after later ones, with the same result.
+
+**Fix.** A relay looks at each new roster. If an entry described the agent that it last heard, and no longer does, it applies at once, and repeats that as usual.
+One that has ceased to be active does so only if it heard the server replace that very description, within the last minute. The owner then gives the server a stand-in, since another relay may have heard more.
+The catalog remembers the enrolments of the last two minutes, up to 20,000, and ignores a second copy of one.
+
+**Test.** `RelabellingTest.aRelabellingThatArrivesLateIsTakenBack`, with and without a change of relay. Both fail without the fix.
+
+**Attacked.** With the relay's part alone, the retries of the held write came in between the relay's application and the beat, and one answer was still wrong. That is why the catalog ignores copies.
+
+**Cost.** Snapshots of version 6 hold those enrolments. A server whose labels go from one set to another and back, and after a failover change again within the minute, has a stand-in for the rest of it.
