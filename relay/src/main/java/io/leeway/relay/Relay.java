@@ -381,7 +381,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
-      rosterBatcher.onTakeover(nowUs);
+      rosterBatcher.onTakeover(next.timetable(), nowUs);
     }
     rosterBatcher.onRoster(next, dropped, nowUs);
     session =

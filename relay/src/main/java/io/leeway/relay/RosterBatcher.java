@@ -51,7 +51,8 @@ final class RosterBatcher {
   }
 
   /** Another relay may have heard newer labels than any that this one heard earlier. */
-  void onTakeover(long nowUs) {
+  void onTakeover(Timetable timetable, long nowUs) {
+    sourceTable.expectTwins(timetable, nowUs);
     activeSinceUs = nowUs;
     sourceTable.newcomers().onTakeover(nowUs);
   }

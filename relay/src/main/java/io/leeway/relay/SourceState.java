@@ -262,13 +262,17 @@ final class SourceState {
     }
   }
 
+  TwinDetector twins() {
+    return twins;
+  }
+
   boolean isTwinned(long nowUs) {
     return twins.isTwinned(nowUs);
   }
 
   /** Returns the twins that have been heard lately, unless the roster describes them all. */
   List<Member> unlikeTwins(Timetable timetable, long nowUs) {
-    if (position < 0 || !isTwinned(nowUs)) {
+    if (position < 0 || !twins.mayBeTwinned(nowUs)) {
       return List.of();
     }
     Map<Long, Member> described = new LinkedHashMap<>();
@@ -432,7 +436,7 @@ final class SourceState {
     return position >= 0
         && !leaving
         && current != null
-        && !isTwinned(heardAtUs)
+        && !twins.mayBeTwinned(heardAtUs)
         && !agreesWith(roster);
   }
 
@@ -457,7 +461,8 @@ final class SourceState {
             tracked.rulesHash(),
             assignment.timetable().leaseUs(),
             assignment.spreadUs(),
-            position >= 0));
+            position >= 0,
+            twins.mayBeTwinned(heardAtUs)));
   }
 
   /**
@@ -482,6 +487,7 @@ final class SourceState {
         slots.offsetUs(id),
         position >= 0,
         orderId(assignment),
-        rules);
+        rules,
+        twins.mayBeTwinned(heardAtUs));
   }
 }

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every source that a relay knows of: those on the zone's roster, and those asking to be. */
@@ -151,7 +152,7 @@ final class SourceTable {
       // Two agents with one id may not retire or relabel it. They may enrol it, so that answers
       // show the conflict, and for the same reason they may add to its series.
       if (position >= 0
-          && source.isTwinned(nowUs)
+          && source.twins().mayBeTwinned(nowUs)
           && source.seriesBeyond(enrolled.get(position)).isEmpty()) {
         continue;
       }
@@ -174,6 +175,15 @@ final class SourceTable {
         .filter(source -> source.isClaimedSince(sinceUs))
         .flatMap(source -> source.unlikeTwins(timetable, nowUs).stream())
         .toList();
+  }
+
+  /** Takes the roster's word for it that the sources whose twins have stand-ins may be twinned. */
+  void expectTwins(Timetable timetable, long nowUs) {
+    roster.stream()
+        .filter(standIn -> StandIns.causeOf(standIn.id()) == StandIns.Cause.DUPLICATE)
+        .flatMap(standIn -> Stream.ofNullable(byId.get(StandIns.serverOf(standIn.id()))))
+        .filter(source -> source.position() >= 0)
+        .forEach(source -> source.twins().expectTwins(nowUs, timetable));
   }
 
   void forgetUnenrolled(long nowUs, Timetable timetable) {

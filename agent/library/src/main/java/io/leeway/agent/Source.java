@@ -75,6 +75,7 @@ public final class Source implements StateMachine {
   private long timeCheckAtUs;
   private long usualUncertaintyUs;
   private int unansweredBeats;
+  private boolean twinned;
   private long leftAtUs = NEVER;
   private boolean wasEnrolled;
   private volatile boolean leaving;
@@ -292,6 +293,7 @@ public final class Source implements StateMachine {
       unansweredBeats = 0;
     }
     timetable = order.timetable();
+    twinned = order.twinned();
     enrolled = order.enrolled();
     wasEnrolled |= enrolled;
     retired = wasEnrolled && !enrolled && order.echo().askedAtUs() >= leftAtUs;
@@ -331,7 +333,7 @@ public final class Source implements StateMachine {
       recentreFilters(now);
       boolean wantsTime = wantsTime(now);
       report(now, lastBeatUs, wantsTime);
-      if (wantsTime && ++unansweredBeats > UNANSWERED_BEATS_LIMIT) {
+      if (wantsTime && ++unansweredBeats > (twinned ? 1 : UNANSWERED_BEATS_LIMIT)) {
         answered = false;
         sendHello(relays);
       }
@@ -368,6 +370,7 @@ public final class Source implements StateMachine {
   private boolean wantsTime(TimeFix now) {
     return leaving
         || !enrolled
+        || twinned
         || time.wasLatestEchoSlow()
         || now.monotonicUs() >= timeCheckAtUs
         || now.time().widthUs() > usualUncertaintyUs + ClockTimes.TOLERABLE_DRIFT_US;

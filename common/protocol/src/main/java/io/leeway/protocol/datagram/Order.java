@@ -3,6 +3,7 @@ package io.leeway.protocol.datagram;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.List;
  * @param offsetUs how long after each beat the source is to report
  * @param enrolled whether the source is on the roster; one that is leaving may go once it is not
  * @param rules one for each gauge, or none to leave the agent's rules as they are
+ * @param twinned whether other agents have its id. A relay that takes over contacts only one of
+ *     them, so each asks the time at every beat, and so notices that it must look for that relay
  */
 public record Order(
     String source,
@@ -23,8 +26,21 @@ public record Order(
     long offsetUs,
     boolean enrolled,
     long id,
-    List<MoveRule> rules)
+    List<MoveRule> rules,
+    boolean twinned)
     implements Datagram {
+
+  public Order(
+      String source,
+      long incarnation,
+      Echo echo,
+      Timetable timetable,
+      long offsetUs,
+      boolean enrolled,
+      long id,
+      List<MoveRule> rules) {
+    this(source, incarnation, echo, timetable, offsetUs, enrolled, id, rules, false);
+  }
 
   @Override
   public void write(WireWriter out) {
@@ -32,6 +48,9 @@ public record Order(
     echo.write(out);
     out.unsigned(timetable.leaseUs()).unsigned(offsetUs);
     out.flag(enrolled).unsigned(id).list(rules, MoveRule::write);
+    if (out.version() >= Versions.V6) {
+      out.flag(twinned);
+    }
   }
 
   static Order read(WireReader in) {
@@ -43,6 +62,7 @@ public record Order(
         Math.min(in.unsigned(), ReportTimes.WIDEST_SPREAD_US),
         in.flag(),
         in.unsigned(),
-        in.list(MoveRule::read));
+        in.list(MoveRule::read),
+        in.version() >= Versions.V6 && in.flag());
   }
 }

@@ -220,6 +220,21 @@ class RelabellingTest {
     assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
   }
 
+  /** A twin that is not contacted finds the other relay only when it misses an answer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twinsStayMissingUnderBothTheirLabelsThroughAFailover(boolean isOtherStopped) {
+    SourceHost second = scene.startRun(ID, "a", 2);
+    scene.run(10 * BEAT_US);
+
+    active.kill();
+
+    assertMissingFrom(scene.run(20 * BEAT_US), "r1", "r2");
+    (isOtherStopped ? second : first).kill();
+    scene.run(8 * BEAT_US);
+    assertBoundedOverOne(isOtherStopped ? "r1" : "r2");
+  }
+
   @Test
   void twinsThatAreCutOffStayMissingUnderBothTheirLabels() {
     SourceHost second = scene.startRun(ID, "a", 2);
