@@ -7,11 +7,18 @@ The roster ended with the other pool, and the sum of its real one was bounded wi
 The log can also deliver a second copy of an enrolment after later ones, with the same result.
 
 **Fix.** A relay looks at each new roster. If an entry described the agent that it last heard, and no longer does, it applies at once, and repeats that as usual.
-One that has ceased to be active does so only if it heard the server replace that very description, within the last minute. The owner then gives the server a stand-in, since another relay may have heard more.
+A relay whose turn has ended since passes the description on as a twin's, until the source has a stand-in, since another relay may have heard more. It does so only if it heard the server replace the entry's very description, within the last minute.
 The catalog remembers the enrolments of the last two minutes, up to 20,000, and ignores a second copy of one.
 
 **Test.** `RelabellingTest.aRelabellingThatArrivesLateIsTakenBack`, with and without a change of relay. Both fail without the fix.
 
 **Attacked.** With the relay's part alone, the retries of the held write came in between the relay's application and the beat, and one answer was still wrong. That is why the catalog ignores copies.
 
-**Cost.** Snapshots of version 6 hold those enrolments. A server whose labels go from one set to another and back, and after a failover change again within the minute, has a stand-in for the rest of it.
+A first version repeated the standby's word for the whole minute, and the simulation found stand-ins that outlasted the time for recovery (seeds 239 and 325).
+
+**Cost.** Snapshots of version 6 hold those enrolments. A relay's stale word can give a healthy server a stand-in for about five leases.
+
+## A relabelling that only the replaced relay heard
+
+Found by the same tester, with real processes. The active relay lost its coordinators, heard a server restart with other labels and die, and came back as the standby. Only an active relay repeated relabellings, so the roster never learnt of it.
+The same rule now covers that: a relay tells of any relabelling from an earlier turn, within the hour, that the roster has never shown. `aRelayThatReturnsAsTheStandbyTellsOfARelabellingThatOnlyItHeard` shows it.

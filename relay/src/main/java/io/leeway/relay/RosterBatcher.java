@@ -15,6 +15,7 @@ import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,8 +85,8 @@ final class RosterBatcher {
         applicants.add(source);
       }
     }
-    if (!applicants.isEmpty()) {
-      applyFor(applicants.stream());
+    applyFor(applicants.stream());
+    if (tellOfEarlierRelabellings(assignment, nowUs) || !applicants.isEmpty()) {
       repeatAtUs = Math.min(repeatAtUs, nowUs + assignment.timetable().leaseUs());
     }
   }
@@ -160,6 +161,7 @@ final class RosterBatcher {
       Timetable timetable = assignment.timetable();
       sourceTable.forgetUnenrolled(nowUs, timetable);
       boolean areAnyLeft = repeatApplications(assignment, nowUs - timetable.leaseUs());
+      areAnyLeft |= tellOfEarlierRelabellings(assignment, nowUs);
       repeatAtUs = areAnyLeft ? nowUs + timetable.leaseUs() : Long.MAX_VALUE;
     }
     TimeFix now = time.read();
@@ -180,23 +182,38 @@ final class RosterBatcher {
     return !applicants.isEmpty();
   }
 
-  /**
-   * What a relay heard before its present turn is stale, unless the roster has just gone back
-   * behind it. An owner of version 6 then gives the source a stand-in.
-   */
+  /** Returns those that this relay has heard in its present turn, and the roster lacks. */
   private List<SourceState> relabellings(Assignment assignment, long nowUs) {
-    long sinceUs =
-        assignment.active()
-            ? Math.max(activeSinceUs, nowUs - CatalogTimes.APPLICANTS_KEPT_US)
-            : Long.MAX_VALUE;
-    Stream<SourceState> setBack =
-        sourceTable.roster().stream()
-            .filter(one -> assignment.recordsSalts() && one.isSetBack(nowUs))
-            .filter(one -> one.wantsRelabelling(assignment.sources()));
-    return Stream.concat(
-            sourceTable.unansweredRelabellings(assignment.sources(), sinceUs).stream(), setBack)
-        .distinct()
-        .toList();
+    long sinceUs = Math.max(activeSinceUs, nowUs - CatalogTimes.APPLICANTS_KEPT_US);
+    return assignment.active()
+        ? sourceTable.unansweredRelabellings(assignment.sources(), sinceUs)
+        : List.of();
+  }
+
+  /**
+   * Tells of the relabellings that this relay heard in an earlier turn, and the roster lacks.
+   * Another relay may have heard more since, so it passes them on as twins, until each has a
+   * stand-in. Returns whether there were any.
+   */
+  private boolean tellOfEarlierRelabellings(Assignment assignment, long nowUs) {
+    long sinceUs = nowUs - CatalogTimes.APPLICANTS_KEPT_US;
+    List<Member> twins = new ArrayList<>();
+    for (SourceState source : sourceTable.unansweredRelabellings(assignment.sources(), sinceUs)) {
+      Incarnation run = requireNonNull(source.incarnation());
+      if (!assignment.recordsSalts()
+          || (assignment.active() && source.heardAtUs() >= activeSinceUs)
+          || run.fingerprint() == assignment.sources().get(source.position()).fingerprint()
+          || !source.mayBeNewerThanEntry(nowUs)) {
+        continue;
+      }
+      if (sourceTable.hasStandIn(source, zone)) {
+        source.forgetRuns();
+      } else {
+        twins.add(run.member());
+      }
+    }
+    RosterRequests.ofTwins(twins).forEach(uplink::send);
+    return !twins.isEmpty();
   }
 
   private void applyFor(Stream<SourceState> sources) {

@@ -155,12 +155,16 @@ final class SourceState {
     enrolledSalt = enrolled.salt();
     enrolledFingerprint = enrolled.fingerprint();
     if (isOvertaken || (current != null && !admits(current.member().salt()))) {
-      current = null;
-      previous = null;
-      others.clear();
-      leaving = false;
-      lastHeard.forget();
+      forgetRuns();
     }
+  }
+
+  void forgetRuns() {
+    current = null;
+    previous = null;
+    others.clear();
+    leaving = false;
+    lastHeard.forget();
   }
 
   /** Returns whether a key with this salt may speak for the source. */
@@ -445,9 +449,9 @@ final class SourceState {
     return isOverruled;
   }
 
-  /** Whether that change is to a description which this relay lately heard it replace. */
-  boolean isSetBack(long nowUs) {
-    return isOverruled && comeback.stands(nowUs) && others.includes(enrolledFingerprint);
+  /** Whether the roster may lack what it last said, rather than have later news. */
+  boolean mayBeNewerThanEntry(long nowUs) {
+    return !isOverruled || (comeback.stands(nowUs) && others.includes(enrolledFingerprint));
   }
 
   TrackedSource tracked() {

@@ -91,6 +91,26 @@ class RelabellingTest {
   }
 
   @Test
+  void aRelayThatReturnsAsTheStandbyTellsOfARelabellingThatOnlyItHeard() {
+    Runnable mend = cut(active, other -> other instanceof CoordinatorHost);
+    first.kill();
+    SourceHost second = scene.startRun(ID, "a", 2);
+    cut(standby, other -> other == second);
+    scene.run(BEAT_US / 2);
+    second.kill();
+    scene.run(5 * BEAT_US);
+
+    mend.run();
+    scene.run(5 * BEAT_US);
+
+    assertMissingFrom(scene.run(10 * BEAT_US), "r1", "r2");
+    scene.startRun(ID, "a", 2);
+    scene.run(5 * BEAT_US);
+    assertBoundedOverOne("r2");
+    assertThat(last("all").status()).isEqualTo(Status.BOUNDED);
+  }
+
+  @Test
   void aRelayThatReturnsRetiresNoServerThatHasComeBack() {
     Runnable mend = cut(active, other -> other instanceof CoordinatorHost);
     Runnable rejoin = cut(standby, other -> other == first);
