@@ -412,3 +412,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1306](bug-1306-offenders-share-their-members.md) | The simulation's judge miscounted the members of an alert that lists offenders. |
 | [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
+| [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |

@@ -113,11 +113,9 @@ public final class Fleet {
       return false;
     }
     String server = StandIns.serverOf(applicant.id());
-    Zone home = rosters.zoneOf(server);
     Member entry = rosters.member(server);
-    return home != null
-        && entry != null
-        && home.name().equals(zone)
+    return entry != null
+        && isIn(server, zone)
         && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint()
         && entry.metrics().series().containsAll(applicant.metrics().series());
   }
@@ -135,11 +133,21 @@ public final class Fleet {
         : null;
   }
 
-  /** A server and the stand-in for its refused new labels pass their metrics on to each other. */
+  private boolean isIn(String source, String zone) {
+    Zone home = rosters.zoneOf(source);
+    return home != null && home.name().equals(zone);
+  }
+
+  /**
+   * A server and the stand-in for its refused new labels pass their metrics on to each other. A
+   * twin in its zone may be the same server, so that one's stand-in has them too.
+   */
   private Member inheriting(Member applicant, String zone) {
     String server = StandIns.serverOf(applicant.id());
     Member earlier = rosters.member(StandIns.idOf(server, zone, Cause.NEW_LABELS));
-    if (earlier == null && StandIns.causeOf(applicant.id()) == Cause.NEW_LABELS) {
+    Cause cause = StandIns.causeOf(applicant.id());
+    if (earlier == null
+        && (cause == Cause.NEW_LABELS || (cause == Cause.DUPLICATE && isIn(server, zone)))) {
       earlier = rosters.member(server);
     }
     return earlier == null
