@@ -53,11 +53,18 @@ that its server could have claimed, and goes when the server stops. A hostile zo
 It costs a frame to each coordinator for each batch of applications, and a commit's delay to the queries that select them. While applications cannot be committed, those queries are unavailable whatever they tolerate.
 A relay without a declared clock knows the time only to within its round trip, so a server that started that much after a beat can be a missing member at it. The interval allows for it to have no value.
 
-**Still open.** Each has a test that is expected to fail.
+**The end of the room.** Beyond a full zone, a full annex and 100 applications, a server was left out of bounded answers for good. It was argued that any room ends, but a second reading showed a cautious answer.
+The owner now sums up those servers as a `Crowd`: the values of the labels that they all have, up to 20 for a label that is not pinned. It tells every coordinator at each of their applications, and a query that those values do not rule out is unavailable (`not_enrolled`) until two leases after the last.
+Pinned labels are always followed, so a zone still costs only the queries that its pins allow. A crowd that the catalog has room for is not treated so, since a fleet that starts at once would then have no answers ([1120](bug-1120-rolling-fleet-has-no-answers.md)).
+
+`ApplicantsTest.aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex` was expected to fail, and passes. The test after it shows that both coordinators know, that another pool stays bounded, and that the answers return.
+While a zone is that far over its limits, a query that selects by `instance`, or by a label that one of those servers lacks, is unavailable though it may include none of them.
+
+**Still open.** The first two have a test that is expected to fail.
 
 - *A query with no member in a zone knows of a server there only once its application has come from the relay* (`ArrivalsTest.itIsMissedWhileItsApplicationIsOnItsWayToItsOwner`). That takes one trip, or as long as the zone is cut off.
 - *A server is forgotten if it is cut off and its relay restarts before the catalog has it* (`aServerThatOnlyItsRelayHasHeardIsMissed`), and so are new labels if the other relay takes over.
-- *The room beyond a full annex can fill too* (`aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex`). The status has warned of the first stand-ins by then.
+- *Beyond 100 applications of a zone at a time*, one that the catalog has room for is missed only from its commit on.
 
 **Why the rest cannot be mended.**
 
@@ -65,9 +72,8 @@ A relay without a declared clock knows the time only to within its round trip, s
   Only to wait for them all would shorten the delay without ending it, and would let any zone slow every query, where a fault may cost only the queries that include it.
 - Take two histories in which every coordinator is down and a zone's relays are replaced. In one, a server ran and was then cut off. No process that is left differs between them, and the only cautious answer is never to be bounded again.
   A disk at the relay would cover a restart on the same host, but relays have none, and it would not cover a server that is cut off from the start. Only an inventory does.
-- Any room for stand-ins ends. Beyond it a server's labels are not kept, so only the widening of every query of the zone or fleet would be safe, and [one server's key may not cost that](../SECURITY.md#the-threat-model).
 
-A review agreed with all three, as far as they go. The first needs news to travel faster than a message, the second has two histories that no process can tell apart, and the third only moves with more room.
+A review agreed with both, as far as they go. The first needs news to travel faster than a message, and the second has two histories that no process can tell apart.
 It pointed out that the first covers only the queries without a member in the server's zone, and the others have since been mended as above.
 That review also found 915 and [916](bug-916-old-application-silences-a-zone.md).
 
@@ -75,14 +81,13 @@ That review also found 915 and [916](bug-916-old-application-silences-a-zone.md)
 
 The status named a refused server only after the beat's deadline, and so later than an answer did, which failed `StolenCredentialTest` now and then. It now looks at the latest roster too.
 
-## A second reading, and what is left to try
+## What a second reading proposed
 
-Another review read the three arguments and their tests. It agrees that each has a core that cannot be mended, but not that the tests show that core. None of the following has been built.
+Another review agreed that each open part has a core that cannot be mended, but not that the tests show that core. It proposed three fixes, of which that of the end of the room is above.
 
-- **A zone without members.** While such a zone is cut off, this promise conflicts with the one that a fault widens only the queries with an affected member, so one must give way. A zone that is merely slow is another matter.
-  A relay sends its applications before its digest, so a query that waited for that zone's evidence until it is due, and widened nothing if none came, would miss every server that a punctual zone had heard of. The test's delay of 300 ms is such a case.
-  [900](bug-900-series-not-yet-on-the-roster.md) already waits in that way. It need wait only for the zones whose pins allow its selector, and those can widen it at will by enrolling a server.
-  That needs the pins in the catalog. It would make a query as slow as the slowest of those zones, and would cost polls of them all between beats.
-- **A relay that restarts.** The argument holds if the relays' hosts are lost too. The test restarts them in place, and that they have no disk is a choice. A file of pending applications, written before the next digest, would mend that case.
-- **The end of the room.** There is a cautious answer that leaves a healthy fleet bounded: an owner says that a zone has more applications than it can keep, and every query that the zone's pins allow is widened until it has not. To make them unavailable would risk [1120](bug-1120-rolling-fleet-has-no-answers.md).
-  A server's key speaks for one id, so it cannot fill the room alone. The cost is that a zone which joins all at once, or stays over its limit, widens those queries, and all queries if it has no pins. That is a cost and not an impossibility.
+- **To wait for a zone without members.** A relay sends its applications before its digest, so a query that waited at each beat for every zone's evidence until it is due would miss every server that a punctual zone had heard of.
+  That was built, and `itIsMissedWhileItsApplicationIsOnItsWayToItsOwner` passed. But with one zone's relays dead, a query of another zone was answered 555 ms after the beat, where it took 40 ms.
+  That breaks the promise that [a zone costs only the queries that include it](../SECURITY.md#the-threat-model), and `HostileRelayTest.aRelayThatKeepsReconnectingAndNeverReportsDelaysNoOtherZone` failed. So it was taken out.
+  To wait only for the zones whose pins allow the query would keep that promise where zones have pins. That needs the pins in the catalog, and was not built. Neither would help while the zone is cut off.
+- **A file of applications at the relay,** written before the next digest, would mend a restart on the same host. It was not built. A relay has no folder of its own to write to, so this needs a new option and a change to every installation, and it would put a disk's delays before the zone's evidence.
+  That is a cost and not an impossibility. The argument above holds only if the relays' hosts are lost too.

@@ -1,6 +1,6 @@
 # Bug 811: an answer counted a server that applied after its instant
 
-The untrue interval and the later member are mended. So are the members that changed between beats, and those on which coordinators disagreed during a commit. What is left is the open part of 212, and a relabelled server that is a member under both its labels.
+The untrue interval and the later member are mended. So are the members that changed between beats, those on which coordinators disagreed during a commit, and the values that counted under a server's old labels. What is left is the open part of 212, and a relabelled server that is a missing member under both its labels.
 Found by the recorder, with real processes.
 
 ## How it showed
@@ -69,12 +69,18 @@ That is the first open part of [212](bug-212-pending-and-refused-servers.md), wi
 
 A relabelled server is a missing member under its old labels for a beat or two, and meanwhile also of the queries that only its new ones select. Every interval holds, but `members` has it in both.
 `ArrivalsTest.aRelabelledServerIsNeverAMemberUnderBothItsLabels` is expected to fail. To make those queries unavailable mended it, and caused [bug 1120](bug-1120-rolling-fleet-has-no-answers.md), which was worse.
-To leave the server out of them would bring back the bounded answers of 212. To miss it there without counting it in `members` has not been tried.
+To leave the server out of them would bring back the bounded answers of 212. The recorder's seed 9316 still has 82 such counts in 53,052, and no other breach.
 
-## A second reading, and what is left to try
+Two more ways were worked out, and neither was built.
+
+- To widen those queries without counting the server leaves an answer with nobody missing that may not be acted on. That breaks the promises that an answer names whom it lacks, and that `act_on` is given whenever the missing are tolerated.
+- To take the server out of its old queries as soon as it has applied would mend the count. But a zone's tally may hold its value, if its earlier run reported just before it applied or its relay has version 5, and one value cannot be taken out of a tally.
+  It would also bound the old queries, and end their groups and pages, on an application that does not count yet. That risks wrong answers to mend a count in true ones, but it is not impossible.
+
+## A second reading
 
 Another review agrees that the cause of the first is 212's, but not that its argument carries over. That says that a coordinator cannot know of the server in time. This promise asks only that coordinators do not state different members, and the one that knows more can keep it alone.
 It could call a query unavailable until the server counts, if the query has no other member in that zone. But that risks 1120 again while servers keep joining, and the other coordinator's answer would still lack the server.
-The wait that 212 now describes would mend both bugs for a zone that is on time, so it is the one to try first. Neither has been built, and neither covers a coordinator that has given up on a silent zone in which the query has members.
+That has not been built. The wait that 212 describes was built, and taken out because it let a dead zone delay every query. Neither covers a coordinator that has given up on a silent zone in which the query has members.
 
 The shared test checks only that the server is not left out. It does not compare the coordinators, so the first remedy would need a test of its own.
