@@ -13,4 +13,4 @@ The owner retires neither a server for silence nor its stand-in as unclaimed whi
 
 **Cost.** A new server's first application comes from both relays. A stranded one costs a frame about once a second. After a zone with a standby changes owner, these retirements wait for two leases and two seconds.
 A relabelled server is left out under its new labels for the first half second or so, until the standby can tell that the active relay has not answered it.
-A hello does not say which declared metrics a server has as series, so for those such a server is like one that is cut off ([bug 900](bug-900-series-not-yet-on-the-roster.md)).
+A hello does not say which declared metrics a server has as series, so the standby asks for them after two leases ([bug 900](bug-900-series-not-yet-on-the-roster.md)).

@@ -48,10 +48,22 @@ To widen both is bug 810. The same is true of a server that gains the gauge itse
 
 A review agreed. It considered missing only the silent servers that have inputs, which would leave a healthy fleet bounded. But that breaks the same promise for every server with an exporter, so the two promises cannot both be kept here.
 
-## A second reading, and what is left to try
+## A server that reaches only the standby
 
-Another review agrees for series that first appear while their server is cut off, and for processes of version 5, which cannot be changed. The test shows the first of those. The argument does not cover two other cases, and neither fix has been built.
+Found by a second review, by reading. Such a server ([1072](bug-1072-only-the-standby-hears.md)) was heard, but was never asked about its series, so sums were bounded without it for good.
 
-- **Series that a server had before it was cut off, of a metric that is declared afterwards.** Its agent could have told of them, and did not only because it is asked about declared names alone.
-  It could tell a filter of all its names, which the roster would keep, and a silent server would then be missing for a new metric that its filter may hold. That costs room for each server in the catalog, and a false match would widen a query that is promised to be bounded.
-- **A server that reaches only the standby relay** ([1072](bug-1072-only-the-standby-hears.md)) is heard, but is never asked about its series. The standby could ask it, and apply for it.
+**Fix.** Once an agent has said hello for two leases, the standby sends it the declared metrics once a lease, and passes on its reply. The owner adds those series to the server's entry if that describes the agent, and changes nothing else.
+For the first two leases the server is like one that is cut off. To ask sooner would send the list to a whole zone at each failover.
+
+**Test.** `OverheardServerTest.oneThatHasSeriesInPlaceOfTheGaugeIsMissingUntilItsPathIsMended` failed before. A stranded server without such series is still no member.
+
+**Cost.** The list and one reply each lease, for each stranded agent.
+
+## What is left to try
+
+That review agrees with the argument above for series that first appear while their server is cut off, and for processes of version 5, which cannot be changed. It does not cover **series that a server had before it was cut off, of a metric that is declared afterwards**
+(`seriesOfAServerThatIsCutOffBeforeTheirMetricIsDeclaredAreMissed`). Its agent could have told of them, and did not only because it is asked about declared names alone. Two fixes were weighed, and neither has been built.
+
+- **Each agent tells all its names, or a filter of them, and the roster keeps that.** An input may have two million characters of names, and a filter that seldom errs takes some bytes for each name. That needs a transfer in pieces with acknowledgements,
+  and room for each server in the catalog, in backups and in the limits of a zone. Each new name of any exporter would also be a write to the catalog.
+- **A server that has inputs is missing from a new metric's queries until it has been heard about it.** That needs one bit for each server. But a dead server that has any exporter would then widen the queries of a gauge that it never had, which is bug 810 again.

@@ -93,7 +93,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.declared = new DeclaredMetrics(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
-    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time);
+    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time, port);
     this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
   }
 
@@ -123,8 +123,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
       port.send(from, new StandbyReply(datagram.source()));
     }
-    if (!isActive() && datagram instanceof Hello hello) {
-      rosterBatcher.onOverheard(from, hello, salt, assignment, clock.monotonicUs());
+    if (!isActive()) {
+      rosterBatcher.onOverheard(from, datagram, salt, assignment, clock.monotonicUs());
     }
     if (now == null || assignment == null || !assignment.active()) {
       return;

@@ -9,7 +9,9 @@ import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ReportTimes;
@@ -43,12 +45,13 @@ final class RosterBatcher {
   /** The batch is of the agents that were heard since it was begun. */
   private long begunAtUs;
 
-  RosterBatcher(String zone, SourceTable sourceTable, Uplink uplink, ClockSync time) {
+  RosterBatcher(
+      String zone, SourceTable sourceTable, Uplink uplink, ClockSync time, DatagramPort port) {
     this.time = time;
     this.zone = zone;
     this.sourceTable = sourceTable;
     this.uplink = uplink;
-    this.overheard = new OverheardAgents(sourceTable);
+    this.overheard = new OverheardAgents(sourceTable, port);
   }
 
   /** Another relay may have heard newer labels than any that this one heard earlier. */
@@ -91,8 +94,21 @@ final class RosterBatcher {
     }
   }
 
-  /** Takes a hello that comes while the relay is not active. */
+  /** Takes a datagram that comes while the relay is not active. */
   void onOverheard(
+      InetSocketAddress from,
+      Datagram datagram,
+      long salt,
+      @Nullable Assignment assignment,
+      long nowUs) {
+    if (datagram instanceof Hello hello) {
+      onOverheardHello(from, hello, salt, assignment, nowUs);
+    } else if (datagram instanceof SeriesNotice notice && assignment != null) {
+      overheard.onNotice(notice, salt, assignment);
+    }
+  }
+
+  private void onOverheardHello(
       InetSocketAddress from, Hello hello, long salt, @Nullable Assignment assignment, long nowUs) {
     // It may say no other hello for long. Keep its address, to contact it on taking over.
     SourceState source =
@@ -103,7 +119,7 @@ final class RosterBatcher {
       sourceTable.locate(source, from, nowUs);
     }
     if (assignment != null) {
-      overheard.onHello(hello, salt, assignment, nowUs);
+      overheard.onHello(from, hello, salt, assignment, nowUs);
     }
   }
 

@@ -31,7 +31,8 @@ final class DeclaredSeries {
     this.store = store;
   }
 
-  void onPiece(MetricList piece) {
+  /** Returns whether the piece makes its list whole. */
+  boolean onPiece(MetricList piece) {
     if (piece.id() != arrivingId) {
       arrivingId = piece.id();
       arriving.clear();
@@ -39,11 +40,13 @@ final class DeclaredSeries {
     for (int index = 0; index < piece.names().size(); index++) {
       arriving.put(piece.from() + index, piece.names().get(index));
     }
-    if (arriving.size() == piece.size()) {
+    boolean isWhole = arriving.size() == piece.size();
+    if (isWhole) {
       listId = arrivingId;
       names = List.copyOf(arriving.values());
       arriving.clear();
     }
+    return isWhole;
   }
 
   /** Returns what the last poll found, which is null until an input has had some series. */
@@ -59,12 +62,17 @@ final class DeclaredSeries {
       return null;
     }
     timesMetricsGrew = times;
+    held = find();
+    // The first is sent although it is empty, since the relay replies with the list.
+    return before == null || (!held.places().isEmpty() && !held.equals(before)) ? held : null;
+  }
+
+  /** Returns which metrics of the latest list the inputs have had by now. */
+  HeldSeries find() {
     BitSet places = new BitSet();
     for (int place = 0; place < names.size(); place++) {
       places.set(place, store.hasHadSeries(names.get(place)));
     }
-    held = new HeldSeries(listId, places);
-    // The first is sent although it is empty, since the relay replies with the list.
-    return before == null || (!places.isEmpty() && !held.equals(before)) ? held : null;
+    return new HeldSeries(listId, places);
   }
 }

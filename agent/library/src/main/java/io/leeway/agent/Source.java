@@ -227,7 +227,11 @@ public final class Source implements StateMachine {
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
     } else if (datagram instanceof MetricList piece) {
-      declaredSeries.onPiece(piece);
+      // A standby asks an agent that no relay has answered, and whose reports it does not get.
+      if (declaredSeries.onPiece(piece) && !answered) {
+        port.send(
+            from, new SeriesNotice(id(), incarnation, clock.monotonicUs(), declaredSeries.find()));
+      }
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {

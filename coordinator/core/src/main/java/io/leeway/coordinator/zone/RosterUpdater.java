@@ -205,6 +205,12 @@ public final class RosterUpdater {
                 zone,
                 applications,
                 now),
+            lackingAmong(
+                applications.twins().stream().filter(twin -> isIn(twin.id(), zone)),
+                twin -> addsOnlySeries(twin) ? twin : null,
+                zone,
+                applications,
+                now),
             unrecordedTwins(zone, applications, now))
         .flatMap(Function.identity());
   }
@@ -250,6 +256,12 @@ public final class RosterUpdater {
       standIns.add(StandIns.named(ids.get(next), unplaced.get(next)));
     }
     return standIns;
+  }
+
+  /** A twin, or a server that only a standby hears, may add to its entry's series. */
+  private boolean addsOnlySeries(Member twin) {
+    List<String> listed = requireNonNull(rosters().member(twin.id())).metrics().series();
+    return isOnRosterAsDescribed(twin) && !listed.containsAll(twin.metrics().series());
   }
 
   private boolean isOnRosterAsDescribed(Member member) {

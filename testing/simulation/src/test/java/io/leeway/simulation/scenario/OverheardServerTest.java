@@ -63,6 +63,25 @@ class OverheardServerTest {
   }
 
   @Test
+  void oneThatHasSeriesInPlaceOfTheGaugeIsMissingUntilItsPathIsMended() {
+    Runnable mend = cutFromActive(scene.startWithSeries("a3", "a", 100));
+    scene.run(6 * BEAT_US);
+
+    assertMissingThroughout("all", 10);
+
+    mend.run();
+    assertBoundedOver("all", 9);
+  }
+
+  @Test
+  void oneThatHasNoSuchSeriesIsNoMemberForAGaugeThatItLacks() {
+    cutFromActive(scene.startWithoutGauge("a3", "a"));
+
+    assertBoundedOver("all", 8);
+    assertThat(scene.catalog().rosters().isEnrolled("a3")).isTrue();
+  }
+
+  @Test
   void itIsNotRetiredForSilenceUntilItStops() {
     scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 60 * SECOND_US)));
     SourceHost server = scene.startRun("a3", "a", 1);

@@ -200,15 +200,17 @@ final class ScenarioCluster {
   }
 
   /** Starts an agent that has no gauge. Any earlier one of its id must be dead. */
-  void startWithoutGauge(String id, String site) {
+  SourceHost startWithoutGauge(String id, String site) {
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
-    world.addSource(id, config.build()).start();
+    SourceHost host = world.addSource(id, config.build());
+    host.start();
     Optional.ofNullable(series.get(id)).ifPresent(earlier -> earlier.end(nowUs()));
+    return host;
   }
 
   /** Starts an agent that has a steady value as a series, and no gauge. */
-  void startWithSeries(String id, String site, double value) {
+  SourceHost startWithSeries(String id, String site, double value) {
     SourceConfig.Builder config = SourceConfig.builder(id).label("site", site);
     world.relaysOf(site).forEach(relay -> config.relay(relay.address()));
     SourceHost host = world.addSource(id, config.build());
@@ -217,6 +219,7 @@ final class ScenarioCluster {
     Scrape page = new Scrape.Builder(name -> true).add(LOAD.name(), Labels.NONE, value).build();
     world.timeline().every(SECOND_US, () -> host.publish(page));
     truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), value);
+    return host;
   }
 
   private SourceHost start(String id, String site, SourceConfig.Builder config, double value) {

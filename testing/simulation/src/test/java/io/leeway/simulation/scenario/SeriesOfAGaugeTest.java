@@ -71,6 +71,18 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 900: an agent tells only of the metrics that are declared")
+  void seriesOfAServerThatIsCutOffBeforeTheirMetricIsDeclaredAreMissed() {
+    showSeries();
+    fleet.runBeats(3);
+    fleet.world.network().impair((from, to) -> from == withSeries, Conditions.CUT);
+    putSum();
+    fleet.runBeats(4);
+
+    assertThat(fleet.latest("q").missingSources()).containsExactly("b");
+  }
+
+  @Test
   void noAnswerIsBoundedWithoutSeriesThatOnlyTheirRelayHasHeardOf() {
     fleet.addServer("c", "fra", config -> config.gauges("gpu")).set(0, 0);
     putSum();
