@@ -413,3 +413,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
+| [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *A part is open.* |

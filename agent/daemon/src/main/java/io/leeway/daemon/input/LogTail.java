@@ -29,6 +29,7 @@ final class LogTail implements AutoCloseable {
   private @Nullable OpenFile current;
   private @Nullable OpenFile renamed;
   private long truncations;
+  private long replacements;
 
   LogTail(Path path) {
     this.path = path;
@@ -63,6 +64,11 @@ final class LogTail implements AutoCloseable {
     return truncations;
   }
 
+  /** Counts the times that another file has taken the log's name. It is read from its start. */
+  long replacements() {
+    return replacements;
+  }
+
   /**
    * Whether the log was empty at the last read, so that a truncation since would leave no trace. A
    * log that has just replaced another is taken not to be truncated so soon.
@@ -90,6 +96,7 @@ final class LogTail implements AutoCloseable {
       renamed = current;
       renamed.grewAtUs = nowUs;
       current = fresh;
+      replacements++;
       fresh.read(nowUs, lines);
     }
   }

@@ -204,6 +204,51 @@ class NginxInputTest {
     aTruncationOfALogThatWasEmptyHidesNoFailure();
   }
 
+  @Test
+  void theOldLinesOfALogThatReplacesAnotherAreNotCountedAgain() throws IOException {
+    replaceALogInUse();
+    for (int line = 0; line < 10; line++) {
+      log("/long-ago", 500);
+    }
+    log("/a", 200);
+
+    assertThat(sampleAfter(1).get("error_rate")).isNaN();
+    assertThat(reader.problem()).contains("old lines");
+    for (int second = 0; second < 5; second++) {
+      log("/b", 200);
+      sampleAfter(1);
+    }
+    assertThat(sampleAfter(0).get("error_rate")).isZero();
+  }
+
+  @Test
+  void theNewLinesOfALogThatReplacesAnotherCount() throws IOException {
+    replaceALogInUse();
+    for (int line = 0; line < 100; line++) {
+      log("/a", 500);
+    }
+
+    // Three requests end between the reading of the status page and that of the log.
+    assertThat(sampleAfter(97).get("error_rate")).isEqualTo(100);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1266: a few old lines look like requests that have only just ended")
+  void oneOldLineOfALogThatReplacesAnotherIsNotCountedAgain() throws IOException {
+    replaceALogInUse();
+    log("/long-ago", 500);
+    log("/a", 200);
+
+    assertThat(sampleAfter(1).get("error_rate")).isIn(Double.NaN, 0.0);
+  }
+
+  private void replaceALogInUse() throws IOException {
+    log(status.lastTarget(), 200);
+    sampleAfter(0);
+    Files.move(log, folder.resolve("access.log.1"));
+    Files.createFile(log);
+  }
+
   private void rotateByRenaming() throws IOException {
     Files.move(log, folder.resolve("access.log.1"));
     Files.createFile(log);
