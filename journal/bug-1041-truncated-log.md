@@ -19,7 +19,7 @@
 **Fix.** A log that was empty at the last sample must show exactly the requests that nginx says have ended since: those that it has counted, less those that it is reading or writing. Otherwise `error_rate` is unknown for a window.
 A log is excused while the one that it replaced is still followed, which is for a minute after a renaming.
 
-**Tests.** `NginxInputTest.aTruncationOfALogThatWasEmptyHidesNoFailure` and `aRequestThatWasUnderWayIsMissedFromAnEmptyLogOnceItHasEnded` failed before.
+**Tests.** `NginxInputTest.aTruncationOfALogThatWasEmptyHidesNoFailure` and `aRequestThatWasUnderWayIsMissedFromAnEmptyLogOnceItHasEnded` failed before. With real nginx, 20 lost failures gave a bounded 0 before and are now unknown, and an empty log that lost nothing gave the true 50.
 
 **Cost.** The first lines of an empty log can make `error_rate` unknown for a window though none was lost, if other requests are not logged there, or one ends between the reading of the status page and that of the log.
 

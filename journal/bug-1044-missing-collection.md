@@ -24,7 +24,7 @@ Nor is the loss of the second collection of a sender that gives no start times, 
   A delta that may be a [whole total](../docs/series.md) is still taken for a restart.
 - While nothing shows a sender's period, its next collection may follow a missing one. So the windows of a sender without start times begin at its second collection. Of two middle steps, the shorter is the usual one, so that a first loss does not hide a second.
 
-**Tests.** Both expected failures of `OtlpLostCollectionsTest` now pass. It also has repeated losses, a short window, and a sender whose gaps are innocent.
+**Tests.** Both expected failures of `OtlpLostCollectionsTest` now pass. It also has repeated losses, a short window, and a sender whose gaps are innocent. With real processes the two losses gave a bounded 90 and 80 before, and are now unknown.
 
 **Cost.** A sender without start times is known one period later. A sender that restarts with the same resource, or that only now and then dates a delta from its first event, is unknown for `max_silence` and a window.
 

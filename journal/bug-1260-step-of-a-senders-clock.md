@@ -8,7 +8,7 @@ Found by a tester of the clients and inputs, with real processes and the SDK for
 
 **Fix.** At each sample the input compares the host's wall clock with its monotonic one (`StepDetector`). After a step of over 10 ms no window starts for `max_silence`, since a collection that was dated before the step may still come.
 
-**Test.** `OtlpClockStepsTest`, whose four steps gave wrong rates before. It also delays the agent between its readings of the two clocks.
+**Test.** `OtlpClockStepsTest`, whose four steps gave wrong rates before. It also delays the agent between its readings of the two clocks. The tester's script now gives only true or unknown rates, which are bounded again after about 32 s.
 
 **Cost.** A step makes OTLP's metrics unknown for `max_silence` and until their next collection, and their windows must then fill again.
 

@@ -9,6 +9,6 @@ Found by a tester of the clients and inputs, with real processes and the SDK for
 **Fix.** So does a sender that returns: its collection is overdue, and it has a new start time, was silent for `max_silence`, or had itself seemed to be replaced (`Cadence.showsAbsence`).
 A punctual collection never counts, or two healthy processes could keep each other doubtful for good. A process that returns with none of those signs looks like one that never left, so the other is taken to have died, and its value stands for `max_silence`, as any does.
 
-**Test.** `OtlpRollbackTest`: slow and quick rollbacks, with and without start times, each of which failed before. A process that returns beside a live one still counts at once.
+**Test.** `OtlpRollbackTest`: slow and quick rollbacks, with and without start times, each of which failed before. A process that returns beside a live one still counts at once. The tester's rollback is now unknown, as a replacement by a third process is.
 
 **Cost.** After a process returns, the metric is unknown until each other process of its job has pushed again.

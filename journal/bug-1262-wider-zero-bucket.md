@@ -8,6 +8,6 @@ Found by a tester of the clients and inputs, with real processes.
 
 **Fix.** A bucket that falls is a reset only if the count falls too, or the start time shows one. Otherwise the buckets are taken afresh, and the metric's windows start again.
 
-**Test.** `OtlpZeroBucketTest`, with and without start times, failed before.
+**Test.** `OtlpZeroBucketTest`, with and without start times, failed before. The tester's script now gives six unknown answers, and then true ones.
 
 **Cost.** Each such widening makes the histogram's windows unknown until they have filled.
