@@ -1,5 +1,6 @@
 package io.leeway.cli.client;
 
+import io.leeway.catalog.state.StandingQuery;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.client.LeewayClient;
@@ -159,6 +160,8 @@ public final class ApplyCommand implements Callable<Integer> {
               }
             });
     if (prune) {
+      // Coordinators put and delete these themselves, while an alert fires.
+      registered.keySet().removeIf(id -> id.startsWith(StandingQuery.RANKING_PREFIX));
       refuseToDeleteAll("queries", manifest.queries().size(), registered.size());
       registered.forEach(
           (id, old) ->

@@ -103,6 +103,22 @@ class ApplyCommandTest {
   }
 
   @Test
+  void theRankingOfAFiringAlertIsNotPruned(@TempDir Path dir) throws IOException {
+    String file = manifest(dir, "[queries]\nhot = 'max(x) > 1 within 1'\n");
+    coordinator.reply(
+        "GET /v1/queries",
+        200,
+        """
+        {"queries":[{"id":"hot","query":"max(x) > 1 within 1"},
+                    {"id":"servers-of:hot","query":"topk(10, x) within 1"}]}""");
+
+    Run run = coordinator.leeway("apply", file, "-n", "--prune");
+
+    assertThat(run.exit()).isZero();
+    assertThat(run.out()).doesNotContain("servers-of:hot");
+  }
+
+  @Test
   void anOutdatedQueryIsPutAgain(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n");
     coordinator.reply(

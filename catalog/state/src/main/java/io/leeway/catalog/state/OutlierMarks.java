@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class OutlierMarks {
   /** The marks of retired sources are dropped in bulk, since one may still count for a beat. */
   private static final int SPARE_SOURCES = 1_000;
+
+  /** So that each entry of a backup fits a command. */
+  private static final int SOURCES_SAVED_TOGETHER = 500;
 
   /** What is known of one source in one metric. The order is part of the wire format. */
   public enum Mark {
@@ -58,14 +63,32 @@ public final class OutlierMarks {
     }
   }
 
-  /** One mark, in a form that means the same in a catalog that numbers its metrics otherwise. */
-  public record Saved(String source, String metric, Mark mark) {
+  /**
+   * The marks that some sources all have, by the names of their metrics, which another catalog may
+   * number otherwise. A whole fleet has the same ones just after a declaration.
+   */
+  public record Saved(List<String> sources, SortedMap<String, List<Mark>> marks) {
+    public Saved {
+      sources = List.copyOf(sources);
+      marks = new TreeMap<>(marks);
+      marks.replaceAll((metric, ofMetric) -> List.copyOf(ofMetric));
+    }
+
     void write(WireWriter out) {
-      out.text(source).text(metric).choice(mark);
+      out.texts(sources)
+          .list(
+              marks.entrySet(),
+              (ofMetric, o) ->
+                  o.text(ofMetric.getKey()).list(ofMetric.getValue(), (mark, w) -> w.choice(mark)));
     }
 
     static Saved read(WireReader in) {
-      return new Saved(in.text(), in.text(), in.choice(Mark.values()));
+      List<String> sources = in.texts();
+      SortedMap<String, List<Mark>> marks = new TreeMap<>();
+      for (int left = in.length(); left > 0; left--) {
+        marks.put(in.text(), in.list(each -> each.choice(Mark.values())));
+      }
+      return new Saved(sources, marks);
     }
   }
 
@@ -113,28 +136,54 @@ public final class OutlierMarks {
     roster
         .declaredMetrics()
         .forEach(metric -> names.put(roster.metricIndex(metric.name()), metric.name()));
+    BitSet ofDeclared = new BitSet();
+    names.keySet().forEach(index -> ofDeclared.set(index * Mark.COUNT, (index + 1) * Mark.COUNT));
+    Map<BitSet, List<String>> byMarks = new LinkedHashMap<>();
+    new TreeMap<>(bySource)
+        .forEach(
+            (source, all) -> {
+              BitSet marks = (BitSet) all.clone();
+              marks.and(ofDeclared);
+              if (!marks.isEmpty() && rosters.member(source) != null) {
+                byMarks.computeIfAbsent(marks, first -> new ArrayList<>()).add(source);
+              }
+            });
     List<Saved> saved = new ArrayList<>();
-    bySource.forEach(
-        (source, marks) -> {
-          for (int bit : marks.stream().toArray()) {
-            String metric = names.get(bit / Mark.COUNT);
-            if (metric != null && rosters.member(source) != null) {
-              saved.add(new Saved(source, metric, Mark.values()[bit % Mark.COUNT]));
-            }
+    byMarks.forEach(
+        (marks, sources) -> {
+          SortedMap<String, List<Mark>> named = named(marks, names);
+          for (int from = 0; from < sources.size(); from += SOURCES_SAVED_TOGETHER) {
+            int to = Math.min(sources.size(), from + SOURCES_SAVED_TOGETHER);
+            saved.add(new Saved(sources.subList(from, to), named));
           }
         });
     return saved;
   }
 
+  private static SortedMap<String, List<Mark>> named(BitSet marks, Map<Integer, String> metrics) {
+    SortedMap<String, List<Mark>> named = new TreeMap<>();
+    for (int bit : marks.stream().toArray()) {
+      named
+          .computeIfAbsent(metrics.get(bit / Mark.COUNT), first -> new ArrayList<>())
+          .add(Mark.values()[bit % Mark.COUNT]);
+    }
+    return named;
+  }
+
   void restore(List<Saved> all, RosterHistory rosters) {
     List<Change> additions = new ArrayList<>();
     for (Saved saved : all) {
-      int metric = rosters.latest().metricIndex(saved.metric());
-      if (metric >= 0) {
-        BitSet set = new BitSet();
-        set.set(saved.mark().bitFor(metric));
-        additions.add(new Change(saved.source(), new BitSet(), set));
-      }
+      BitSet set = new BitSet();
+      saved
+          .marks()
+          .forEach(
+              (name, marks) -> {
+                int metric = rosters.latest().metricIndex(name);
+                if (metric >= 0) {
+                  marks.forEach(mark -> set.set(mark.bitFor(metric)));
+                }
+              });
+      saved.sources().forEach(source -> additions.add(new Change(source, new BitSet(), set)));
     }
     apply(additions, rosters);
   }

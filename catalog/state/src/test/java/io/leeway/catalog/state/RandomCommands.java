@@ -86,7 +86,9 @@ public final class RandomCommands {
                 some(
                     () ->
                         new OutlierMarks.Saved(
-                            name("s"), name("m"), pick(OutlierMarks.Mark.values())))),
+                            sources(),
+                            new TreeMap<>(
+                                Map.of(name("m"), List.of(pick(OutlierMarks.Mark.values()))))))),
         () -> new RecordRead(name("q"), instantUs()),
         () -> new Command.BeginWrite(pick(Command.BeginWrite.Scope.values())),
         () ->

@@ -291,7 +291,7 @@ final class Backup {
     }
     if (!outliers.isEmpty()) {
       commands.addAll(
-          Batches.of(outliers, Batches.IDS_PER_COMMAND, FleetChange.RestoreOutliers::new));
+          Batches.of(outliers, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreOutliers::new));
     }
     for (MaintenanceWindow window : maintenance) {
       commands.addAll(

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whatever users have written, its backup restores to the same state. */
@@ -110,6 +111,31 @@ class RandomBackupsTest {
         .forEach(command -> commit(restored, command, NOW_US));
 
     assertThat(restored.replica.catalog().fleet().outliers().of("a")).isEqualTo(aboveIn(1));
+  }
+
+  @Test
+  void aBackupGrowsLittleWhileAFleetHasYetToBeHeardUnderNewRanges() throws IOException {
+    LoneReplica original = newCluster();
+    List<Member> fleet =
+        IntStream.range(0, 1_200).mapToObj(n -> new Member("s" + n, new TreeMap<>())).toList();
+    commit(original, new Command.Enrol("z", fleet), NOW_US);
+    int bytesBefore = save(original).length;
+
+    for (int metric = 0; metric < 10; metric++) {
+      commit(original, new Command.DeclareMetric(new Metric("m" + metric, "", 0, 100, 1)), NOW_US);
+    }
+    byte[] saved = save(original);
+    LoneReplica restored = newCluster();
+    Json.read(new ByteArrayInputStream(saved), Backup.class)
+        .commands()
+        .forEach(command -> commit(restored, command, NOW_US));
+
+    assertThat(saved.length).isLessThan(2 * bytesBefore);
+    for (Member member : fleet) {
+      assertThat(restored.replica.catalog().fleet().outliers().of(member.id()))
+          .isNotNull()
+          .isEqualTo(original.replica.catalog().fleet().outliers().of(member.id()));
+    }
   }
 
   @Test
