@@ -9,5 +9,15 @@ The wait is a round trip or two when all is well, and up to 10 s if Alertmanager
 
 **Test.** `PageDeliveryTest.aBriefFiringReachesAnAlertmanagerThatIsSlowToBeRead`, which is expected to fail.
 
-**No fix has been tried.** To post it as active afterwards would start a page from an answer that has been overtaken, which is [bug 405](bug-405-expired-verdicts.md).
-It could be posted as ended, but that must not end a later page of the same group. New firings could also be posted before the read, which would shorten the wait and not remove it.
+## Why the rest cannot be mended
+
+Once the firing has ended, it can be posted only as ended or as active.
+
+- To post it as ended was tried by hand, three times, with a real Alertmanager and a `group_wait` of zero. Its receiver was told nothing. Worse, when the same group had a later page, the post resolved that page.
+  Another coordinator can start such a page at any moment, and Alertmanager has no conditional write.
+- To post it as active would start a page from an answer that has been overtaken, which is [bug 405](bug-405-expired-verdicts.md).
+
+So it must be posted while it fires, and an Alertmanager that is slow to take posts has it only after it has ended. Posts that overlapped could also arrive in either order, so that an old end undid a new start.
+
+That does not cover an Alertmanager that is slow only to be read. New firings could be posted during the read, which was not built. They would then go without what the read is for: the limits on undecided pages, and the servers that a page already names.
+Either way such a firing is shorter than Alertmanager's default `group_wait` of 30 s, within which it tells no receiver of an alert that ends.
