@@ -138,6 +138,7 @@ A first version (d7f9e1b6 and 8733e4a5) was undone, because a tester with real p
 | A step of the clock dropped a firing that had been offered after it. | The step is noticed before an answer is queued. |
 
 The tester's scripts now give the twin alerts the same pages (19, 14 and 20 each), and the same firing answers at every speed of the disk. Killing every coordinator just after a firing cleared none of the four alerts that had fired.
+A second tester found [bug 1202](bug-1202-held-firings-of-groups.md).
 
 **The tests.** `HeldFiringsTest` has the times of those rules. `FiringBeforeCrashTest` fires 40 alerts with 100 servers dead in the simulation, and kills the server at fault and every coordinator as soon as all have been told. Alerts were then `clear`, and none is now.
 It also shows that no answer lapses behind 10,000 writes of clients at each coordinator, and that a later restart leaves no mark. `FiringRacesTest` has the single steps, and 1,000 random histories that end in such a crash.

@@ -10,5 +10,10 @@ public interface AnswerRecorder {
   /** Whether an answer that it has seen should wait longer, if there is time. */
   boolean holdsBack(Answer answer);
 
+  /**
+   * An answer has become the latest. If it did not have to wait, it may be seen only afterwards.
+   */
+  void onGiven(Answer answer);
+
   void onDeleted(String query);
 }

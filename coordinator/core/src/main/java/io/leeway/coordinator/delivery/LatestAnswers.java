@@ -35,6 +35,16 @@ public final class LatestAnswers {
   /** An answer that has yet to be given, and when it was offered, on the monotonic clock. */
   private record Offered(Answer answer, long atUs, boolean endsAFiring) {}
 
+  /** How long an answer had waited when it was given. */
+  private record Delay(long lengthUs, long givenAtUs) {
+    /** The longer stands for a while, since a firing is as late as the first answer that has it. */
+    Delay then(long waitedUs, long nowUs) {
+      return waitedUs < lengthUs && nowUs - givenAtUs < CatalogTimes.HELD_FIRING_SHOWN_US
+          ? this
+          : new Delay(Math.min(waitedUs, CatalogTimes.LONGEST_HOLD_US), nowUs);
+    }
+  }
+
   private final AnswerListener answerListener;
   private final List<AnswerRecorder> recorders;
   private final Map<String, Answer> latest = new HashMap<>();
@@ -48,8 +58,8 @@ public final class LatestAnswers {
   /** By query, a firing answer that the recorders may hold back, and those that came after it. */
   private final Map<String, Deque<Offered>> waiting = new LinkedHashMap<>();
 
-  /** How long the latest answer waited, for each query that has had to wait and may be firing. */
-  private final Map<String, Long> lateByUs = new HashMap<>();
+  /** The delay of the latest answers, for each query that has had to wait and may be firing. */
+  private final Map<String, Delay> delays = new HashMap<>();
 
   private List<Answer> unrecorded = new ArrayList<>();
   private List<Answer> batch = new ArrayList<>();
@@ -109,7 +119,7 @@ public final class LatestAnswers {
    */
   public void withdraw(StandingQuery query) {
     waiting.remove(query.id());
-    lateByUs.remove(query.id());
+    delays.remove(query.id());
     Answer last = latest.get(query.id());
     if (last != null && last.timestampUs() >= query.sinceUs()) {
       latest.put(
@@ -123,7 +133,7 @@ public final class LatestAnswers {
     Answer last = latest.remove(query);
     expiresAtUs.remove(query);
     waiting.remove(query);
-    lateByUs.remove(query);
+    delays.remove(query);
     floorUs = last == null ? floorUs : Math.max(floorUs, last.timestampUs());
     answerListener.onDeleted(query);
     recorders.forEach(recorder -> recorder.onDeleted(query));
@@ -157,7 +167,7 @@ public final class LatestAnswers {
     Answer last = lastOffered(query);
     if (follows(answer, last)) {
       unrecorded.add(answer);
-      if (isFiring(answer.result()) || waiting.containsKey(query) || lateByUs.containsKey(query)) {
+      if (isFiring(answer.result()) || waiting.containsKey(query) || delays.containsKey(query)) {
         waiting
             .computeIfAbsent(query, unused -> new ArrayDeque<>())
             .add(new Offered(answer, clock.monotonicUs(), endsAFiring(answer, last)));
@@ -199,17 +209,19 @@ public final class LatestAnswers {
       String query = next.answer().query();
       long dueAtUs = dueAtUs(next, now, deliveryUs);
       if (now.monotonicUs() < dueAtUs) {
-        lateByUs.putIfAbsent(query, 0L);
+        delays.putIfAbsent(query, new Delay(0, now.monotonicUs()));
         return dueAtUs;
       }
       answers.remove();
       if (follows(next.answer(), latest.get(query))) {
         give(next.answer());
         expiresAtUs.put(query, now.monotonicBefore(next.answer().expiresUs()));
-        lateByUs.computeIfPresent(query, (same, before) -> now.monotonicUs() - next.atUs());
+        delays.computeIfPresent(
+            query,
+            (same, before) -> before.then(now.monotonicUs() - next.atUs(), now.monotonicUs()));
       }
       if (answers.isEmpty() && !isFiring(next.answer().result())) {
-        lateByUs.remove(query);
+        delays.remove(query);
       }
     }
     return Long.MAX_VALUE;
@@ -229,8 +241,8 @@ public final class LatestAnswers {
               next.atUs() + CatalogTimes.LONGEST_HOLD_US,
               replacedAtUs - CatalogTimes.HELD_FIRING_SHOWN_US);
     }
-    if (next.endsAFiring() && lateByUs.containsKey(answer.query())) {
-      dueAtUs = Math.max(dueAtUs, next.atUs() + lateByUs.get(answer.query()));
+    if (next.endsAFiring() && delays.containsKey(answer.query())) {
+      dueAtUs = Math.max(dueAtUs, next.atUs() + delays.get(answer.query()).lengthUs());
     }
     long lapsesAtUs = expiresAtUs.getOrDefault(answer.query(), Long.MIN_VALUE);
     return Math.min(
@@ -260,6 +272,7 @@ public final class LatestAnswers {
   private void give(Answer answer) {
     latest.put(answer.query(), answer);
     batch.add(answer);
+    recorders.forEach(recorder -> recorder.onGiven(answer));
     latestTimestampUs = Math.max(latestTimestampUs, answer.timestampUs());
   }
 

@@ -20,6 +20,7 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -52,6 +53,12 @@ public final class EpisodeRecorder implements AnswerRecorder {
 
   /** The queries whose changes did not all fit in the last write. */
   private Set<String> carriedOver = Set.of();
+
+  /** For each alert, the timestamp of the latest answer that clients have been given. */
+  private final Map<String, Long> givenUs = new HashMap<>();
+
+  /** The queries that have an end which waits for a later answer to be given. */
+  private final Set<String> withEarlyEnds = new HashSet<>();
 
   private boolean isWriting;
 
@@ -94,7 +101,6 @@ public final class EpisodeRecorder implements AnswerRecorder {
    */
   public void onRecorded(RecordEpisodes recorded) {
     Catalog catalog = replica.catalog();
-    long nowUs = clock.monotonicUs();
     Set<String> changed = new LinkedHashSet<>();
     recorded.changes().forEach(change -> changed.add(change.query()));
     Set<String> dated = new LinkedHashSet<>();
@@ -108,13 +114,10 @@ public final class EpisodeRecorder implements AnswerRecorder {
       if (query == null || last == null || last.answer().timestampUs() < query.sinceUs()) {
         continue;
       }
-      boolean isCurrent =
-          last.answer().revision() == query.revision()
-              && nowUs - last.givenAtUs() < last.answer().expiresUs() - last.answer().timestampUs();
       // A firing gives its episodes new versions, which the changes that are due do not follow.
       boolean isOvertaken = dated.contains(id) && untold.hasUnwritten(id);
       boolean waits = carriedOver.contains(id) && due.containsKey(id);
-      if (isCurrent && (isOvertaken || (changed.contains(id) && !waits))) {
+      if (isCurrent(last, query) && (isOvertaken || (changed.contains(id) && !waits))) {
         propose(query, last.answer());
       } else if (changed.contains(id)) {
         untold.setUnwritten(id, true);
@@ -130,7 +133,31 @@ public final class EpisodeRecorder implements AnswerRecorder {
   }
 
   @Override
+  public void onGiven(Answer answer) {
+    if (answer.result().alert() != null) {
+      givenUs.put(answer.query(), answer.timestampUs());
+    }
+    if (withEarlyEnds.remove(answer.query())) {
+      StandingQuery query = replica.catalog().queries().get(answer.query());
+      Latest last = latest.get(answer.query());
+      if (query != null && last != null && isCurrent(last, query)) {
+        propose(query, last.answer());
+        maybeWrite();
+      }
+    }
+  }
+
+  private boolean isCurrent(Latest last, StandingQuery query) {
+    Answer answer = last.answer();
+    return answer.revision() == query.revision()
+        && answer.timestampUs() >= query.sinceUs()
+        && clock.monotonicUs() - last.givenAtUs() < answer.expiresUs() - answer.timestampUs();
+  }
+
+  @Override
   public void onDeleted(String query) {
+    givenUs.remove(query);
+    withEarlyEnds.remove(query);
     byQuery.remove(query);
     latest.remove(query);
     untold.forget(query);
@@ -177,6 +204,10 @@ public final class EpisodeRecorder implements AnswerRecorder {
   /** The changes replace those that are still due, which were decided on less. */
   private void propose(StandingQuery query, Answer answer) {
     List<Change> changes = changesBy(answer, query);
+    if (!query.query().tolerance().isNone()
+        && changes.removeIf(change -> isEarlyEnd(change, answer))) {
+      withEarlyEnds.add(query.id());
+    }
     untold.setUnwritten(
         query.id(),
         answer.reason() == Reason.CATALOG_UNCONFIRMED
@@ -186,6 +217,14 @@ public final class EpisodeRecorder implements AnswerRecorder {
     } else {
       due.put(query.id(), changes.iterator());
     }
+  }
+
+  /** No page is sent for an episode that has ended, so its end must not overtake a held firing. */
+  private boolean isEarlyEnd(Change change, Answer answer) {
+    long toldUs = givenUs.getOrDefault(change.query(), Long.MIN_VALUE);
+    return !change.episode().isOpen()
+        && toldUs < answer.timestampUs()
+        && toldUs <= change.episode().lastFiredUs();
   }
 
   /** A query that does not fit in one write goes to the back, so that it holds up no other. */

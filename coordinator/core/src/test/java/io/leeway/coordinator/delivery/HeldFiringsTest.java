@@ -64,6 +64,29 @@ class HeldFiringsTest implements AnswerRecorder {
   }
 
   @Test
+  void soIsOneThatIsAnsweredAgainJustBeforeItsEnd() {
+    beginClear();
+    offer(250, 200, FIRING);
+    offer(445, 200, FIRING);
+    offer(450, 400, CLEAR);
+    commitAt(850);
+    runUntil(1_500);
+
+    assertThat(told).extracting(Told::atMs).containsExactly(850L, 850L, 1_050L);
+  }
+
+  @Test
+  void theEndOfALongFiringIsNotLateBecauseItsBeginningWas() {
+    beginClear();
+    offer(250, 200, FIRING);
+    commitAt(850);
+    offer(1_850, 1_800, FIRING);
+    offer(3_650, 3_600, CLEAR);
+
+    assertThat(told).extracting(Told::atMs).containsExactly(850L, 1_850L, 3_650L);
+  }
+
+  @Test
   void soIsOneGroupsWhileAnotherGoesOnFiring() {
     beginClear();
     offer(250, 200, FIRING, "a", "b");
@@ -176,6 +199,9 @@ class HeldFiringsTest implements AnswerRecorder {
   public boolean holdsBack(Answer answer) {
     return !isCommitted && answer.result().alert() == FIRING;
   }
+
+  @Override
+  public void onGiven(Answer answer) {}
 
   @Override
   public void onDeleted(String query) {}

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.server.alerting.ScriptedCluster.Heard;
 import java.util.HashSet;
 import java.util.List;
@@ -85,6 +86,30 @@ class FiringRacesTest {
 
     assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
     assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"max", "sum"})
+  void aFiringThatIsStillHeldWhenItsEndIsKnownIsPaged(String aggregate) {
+    ScriptedCluster cluster = clusterOf(aggregate);
+    beat(cluster, Set.of(), false);
+    cluster.nextBeat();
+    Answer firing = cluster.node(0).offer(Set.of(), true);
+    cluster.nextBeat();
+    Answer clear = cluster.node(0).offer(Set.of(), false);
+    cluster.node(1).offer(Set.of(), false);
+    cluster.settle();
+
+    cluster.node(0).give(firing);
+    cluster.settle();
+    cluster.node(0).send();
+    assertThat(cluster.page()).isNotNull();
+
+    cluster.node(0).give(clear);
+    cluster.settle();
+    cluster.node(0).send();
+    assertThat(cluster.openEpisodes()).isEmpty();
+    assertThat(cluster.page()).isNull();
   }
 
   /**

@@ -193,9 +193,21 @@ final class ScriptedCluster {
     /** The same for an alert that has groups of members, and the answer is given. */
     Answer answer(List<Heard> groups) {
       Answer answer = draft(groups);
-      latest = answer;
+      give(answer);
       recorder.onAnswers(List.of(answer));
       return answer;
+    }
+
+    /** Makes an answer that only the recorder sees, until it is given. */
+    Answer offer(Set<String> missing, boolean holds) {
+      Answer answer = draft(missing, holds);
+      recorder.onAnswers(List.of(answer));
+      return answer;
+    }
+
+    void give(Answer answer) {
+      latest = answer;
+      recorder.onGiven(answer);
     }
 
     private Answer draft(List<Heard> groups) {
