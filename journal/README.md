@@ -417,3 +417,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *A part is open.* |
 | [1307](bug-1307-prune-deletes-a-ranking.md) | `apply --prune` deleted the ranking of a firing alert. |
 | [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
+| [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
+| [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |

@@ -215,9 +215,14 @@ public final class RosterUpdater {
         .flatMap(Function.identity());
   }
 
-  /** Returns the stand-ins that the roster lacks for twins that its entries do not describe. */
+  /**
+   * Returns the stand-ins that the roster lacks for twins that its entries do not describe. Twins
+   * show themselves in their reports, just after a beat, and that beat must miss them too. So each
+   * is dated as early as it may be.
+   */
   private Stream<Application> unrecordedTwins(
       String zone, RosterRequests applications, TimeFix now) {
+    long oldestUs = now.time().earliestUs() - Timetable.LONGEST_ROUND_TRIP_US;
     return applications.twins().stream()
         .filter(twin -> replica.catalog().version() >= Versions.V6)
         .filter(twin -> isIn(twin.id(), zone))
@@ -231,7 +236,11 @@ public final class RosterUpdater {
             unlike ->
                 standInsFor(unlike, zone).stream()
                     .filter(one -> replica.catalog().fleet().afterEnrolment(one, zone) != null)
-                    .map(one -> new Application(one, dateOf(unlike.get(0), applications, now))));
+                    .map(
+                        one ->
+                            new Application(
+                                one,
+                                Math.min(oldestUs, dateOf(unlike.get(0), applications, now)))));
   }
 
   /**

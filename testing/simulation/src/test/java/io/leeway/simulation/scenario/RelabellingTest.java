@@ -256,6 +256,32 @@ class RelabellingTest {
   }
 
   @Test
+  void aServerStaysAMemberWhenItsTwinIsTakenForARestart() {
+    scene.startRun("a4", "a", 1);
+    scene.run(5 * BEAT_US);
+
+    assertNoMemberIsLostToATwin(2);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1243: a query with no member in a zone does not wait for its news")
+  void soDoesOneThatIsItsQuerysOnlyMemberInTheZone() {
+    assertNoMemberIsLostToATwin(1);
+  }
+
+  /** The twin comes so early that its relabelling counts from the next beat. */
+  private void assertNoMemberIsLostToATwin(int members) {
+    scene.runPastBeat(BEAT_US / 8);
+
+    scene.startRun(ID, "a", 2);
+
+    assertThat(answersTo("r1", scene.run(5 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.UNAVAILABLE || answer.members() == members);
+    assertMissingFrom(scene.run(2 * BEAT_US), "r1", "r2");
+  }
+
+  @Test
   void twinsThatAreCutOffStayMissingUnderBothTheirLabels() {
     SourceHost second = scene.startRun(ID, "a", 2);
     scene.run(5 * BEAT_US);
