@@ -19,4 +19,8 @@ A source had one stand-in in its zone, so of three twins with three sets of labe
 The second is `ID@ZONE~2~duplicate`. The test is `manyTwinsAreMissingUnderAllTheirLabelsUntilOneIsLeft`.
 
 **Still open.** Of ten or more twins with as many sets of labels, nine are missing members at a time (`tenTwinsAreMissingUnderAllTheirLabels`, expected to fail).
-A stand-in for each description would let one server's key fill its zone, so there must be some limit. Beyond it every query that the zone's pins allow could be made unavailable, which would let one server's key do that. That has not been built.
+A stand-in for each description would let one server's key fill its zone, so there must be some limit. Beyond it every query that the zone's pins allow could be made unavailable, which would let one server's key do that.
+
+That was tried with the `Crowd` of bug 212, and taken out: an owner that was told of more than eight unlike twins made the queries that may select them unavailable. With 10 and with 15 twins in the simulation, queries were still bounded without one of them at about every other beat.
+A relay passes on only its latest nine descriptions, so the owner seldom sees too many, and never all. The relay would have to sum up every description that it drops, and the catalog keep that for twins that fall silent.
+Such a fix is possible, but it lets one server's key make unavailable the queries of any label that its twins lack or vary, which [SECURITY.md](../SECURITY.md) rules out.
