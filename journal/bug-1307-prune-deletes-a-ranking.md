@@ -11,3 +11,5 @@ Found by a tester of the operator's tools, with real processes.
 **Test.** `ApplyCommandTest.theRankingOfAFiringAlertIsNotPruned`.
 
 **Cost.** A query of your own that an earlier release let you give such an id must be deleted by name.
+
+**The first case again.** Nothing was changed, and the page kept its server's name.
