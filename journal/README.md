@@ -419,3 +419,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
 | [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
 | [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |
+| [1309](bug-1309-range-narrowed-in-maintenance.md) | A range that was narrowed during a server's maintenance was assumed of its series. |

@@ -183,11 +183,16 @@ public final class OutlierRegistry {
     return known == null ? unchecked : known.and(unchecked);
   }
 
-  /** A source must have given all that was asked of the metric, and its gauge if it has one. */
+  /**
+   * A source must have given all that was asked of the metric, and its gauge if it has one. Nothing
+   * is asked of one that is in maintenance, so its report shows nothing.
+   */
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
-    List<Member> members = evidence.relaySession().zone().members();
+    Zone zone = evidence.relaySession().zone();
+    List<Member> members = zone.members();
     BitSet heard = new BitSet();
     evidence.fullyKnownIn(metric.name()).stream()
+        .filter(source -> !zone.maintenance().containsKey(members.get(source).id()))
         .filter(
             source ->
                 check.measured().get(source)

@@ -100,6 +100,23 @@ class OutlierTest {
     assertThat(upperEnds("b", 2)).containsOnly(5_000.0);
   }
 
+  @Test
+  void aRangeThatIsNarrowedDuringMaintenanceIsNotAssumedOfSeriesUntilTheyAreHeard() {
+    SourceHost source = scene.startWithSeries("a3", "a", 900);
+    scene.put("peak", "max(load{site=\"a\"}) within 1");
+    scene.run(6 * BEAT_US);
+    scene.submit(new FleetChange.StartMaintenance("w", List.of("a3"), null, 60 * SECOND_US, ""));
+    scene.run(2 * BEAT_US);
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 500, 0.1)));
+    scene.run(4 * BEAT_US);
+
+    source.kill();
+    scene.submit(new FleetChange.EndMaintenance("w", ""));
+    scene.run(2 * BEAT_US);
+
+    assertThat(upperEnds("peak", 2)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
   private void expect(String id, String site) {
     Member member = new Member(id, new TreeMap<>(Map.of("site", site)));
     scene.submit(new FleetChange.Expect(List.of(member)));
