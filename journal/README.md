@@ -396,6 +396,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1200](bug-1200-upgrade-clears-an-alert.md) | A rolling upgrade cleared an alert whose server was silent. *Partly open.* |
 | [1201](bug-1201-parameters-are-dropped.md) | A URL's parameters beyond the 1,024th were dropped. |
 | [1202](bug-1202-held-firings-of-groups.md) | The held firings of bug 402 lost short pages of groups. |
+| [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. |
 | [1300](bug-1300-page-outlasts-a-slow-clock.md) | A page never ended if Alertmanager's clock was behind. |
 | [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |
 | [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |

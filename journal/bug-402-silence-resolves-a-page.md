@@ -149,7 +149,7 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 - Each firing answer of a tolerant alert is later by one catalog write, or by up to three, but by no more than 0.8 s. The answer that ends the firing is later by as much.
 - While any such alert fires, each coordinator makes a write at every instant that it answers, of about 30 bytes for each query and 5 for each firing group.
 - An alert that is answered more often than a write takes may not get a shorter list written until it stops firing, since each firing gives the episode a new version. Its mark stays meanwhile.
-- A crash between a mark and its lists leaves those groups unknown until each is clear with nobody missing, even if another coordinator saw the same. A backup holds no marks.
+- A crash between a mark and its lists leaves those groups unknown until each is clear with nobody missing, unless some coordinator sees them fire too ([bug 1203](bug-1203-mark-outlasts-a-restart.md), which leaves a fourth case of this bug). A backup holds no marks.
 - An episode no longer ends at an instant at which some coordinator found it firing, but at the next.
 - `RecordEpisodes` has two more lists, and the snapshot one.
 

@@ -84,9 +84,7 @@ public final class EpisodeRecorder implements AnswerRecorder {
       } else {
         latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
         // A write at every instant would make a slow catalog's confirmations late for every query.
-        if (!replica.isSlow()) {
-          untold.add(query, answer, clock.monotonicUs());
-        }
+        untold.add(query, answer, !replica.isSlow(), clock.monotonicUs());
         propose(query, answer);
         untold.review(query, answer, catalog.episodes());
       }

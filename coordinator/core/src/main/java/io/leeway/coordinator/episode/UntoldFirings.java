@@ -56,11 +56,7 @@ final class UntoldFirings {
       this.query = query;
       this.answer = answer;
       this.expiresAtUs = nowUs + CatalogTimes.LONGEST_HOLD_US;
-      this.groups =
-          QueryEpisodes.groupsOf(query.query(), answer).values().stream()
-              .filter(group -> group.result().alert() == AlertState.FIRING)
-              .map(Answer.Group::labels)
-              .toList();
+      this.groups = firingGroups(query, answer);
     }
   }
 
@@ -74,6 +70,9 @@ final class UntoldFirings {
 
   private final Map<String, List<Lifting>> liftings = new HashMap<>();
 
+  /** By query and then by slot, the latest instant at which a group was seen to fire here. */
+  private final Map<String, Map<Integer, Long>> seenFiringUs = new HashMap<>();
+
   /** Null until the first mark. */
   private @Nullable Long writer;
 
@@ -83,8 +82,16 @@ final class UntoldFirings {
     this.random = random;
   }
 
-  void add(StandingQuery query, Answer answer, long nowUs) {
-    if (answer.result().alert() == AlertState.FIRING && !query.query().tolerance().isNone()) {
+  /** Notes an answer's firing, and keeps it among the untold if it is to wait. */
+  void add(StandingQuery query, Answer answer, boolean waits, long nowUs) {
+    if (answer.result().alert() != AlertState.FIRING || query.query().tolerance().isNone()) {
+      return;
+    }
+    OverflowScope scope = OverflowScope.of(query.query().expression().by(), new BitSet());
+    Map<Integer, Long> seen = seenFiringUs.computeIfAbsent(query.id(), unused -> new HashMap<>());
+    firingGroups(query, answer)
+        .forEach(group -> seen.put(scope.slotOf(group), answer.timestampUs()));
+    if (waits) {
       byQuery
           .computeIfAbsent(query.id(), unused -> new ArrayList<>())
           .add(new Untold(query, answer, nowUs));
@@ -111,6 +118,7 @@ final class UntoldFirings {
 
   void forget(String query) {
     byQuery.remove(query);
+    seenFiringUs.remove(query);
     unwritten.remove(query);
     liftings.remove(query);
   }
@@ -131,6 +139,9 @@ final class UntoldFirings {
       boolean isListed =
           isOwn(mark) && !hasUnwritten(query.id()) && !byQuery.containsKey(query.id());
       OverflowScope over = isListed ? mark.scope() : slotsShownClear(query, mark, latest);
+      if (over.open().isEmpty() && !isOwn(mark) && !hasUnwritten(query.id())) {
+        over = slotsSeenFiring(query, mark);
+      }
       if (!over.open().isEmpty()) {
         liftings
             .computeIfAbsent(query.id(), unused -> new ArrayList<>())
@@ -236,6 +247,27 @@ final class UntoldFirings {
         .filter(others -> !isClearOverAll(others.result()))
         .forEach(others -> slots.clear(scope.slotOf(others.labels())));
     return OverflowScope.of(scope.by(), slots);
+  }
+
+  /**
+   * Those slots of another's mark that have fired here too, and no earlier. The lists from here
+   * stand in for its writer's, which may have stopped.
+   */
+  private OverflowScope slotsSeenFiring(StandingQuery query, FiringMark mark) {
+    OverflowScope scope = mark.scope().dividedBy(query.query().expression().by());
+    Map<Integer, Long> seen = seenFiringUs.getOrDefault(query.id(), Map.of());
+    BitSet slots = new BitSet();
+    scope.open().stream()
+        .filter(slot -> seen.getOrDefault(slot, Long.MIN_VALUE) >= mark.firedUs())
+        .forEach(slots::set);
+    return OverflowScope.of(scope.by(), slots);
+  }
+
+  private static List<SortedMap<String, String>> firingGroups(StandingQuery query, Answer answer) {
+    return QueryEpisodes.groupsOf(query.query(), answer).values().stream()
+        .filter(group -> group.result().alert() == AlertState.FIRING)
+        .map(Answer.Group::labels)
+        .toList();
   }
 
   private static boolean isClearOverAll(Result result) {

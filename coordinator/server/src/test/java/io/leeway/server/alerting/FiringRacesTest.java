@@ -132,6 +132,36 @@ class FiringRacesTest {
   }
 
   @Test
+  void aCoordinatorThatSawTheFiringTooLiftsTheMarkOfOneThatHasStopped() {
+    ScriptedCluster cluster = markedByACoordinatorThatHasStopped(Set.of("z"));
+
+    assertThat(beatOfSites(cluster, Set.of("b", "z"), Set.of("b", "z")))
+        .containsExactly(UNKNOWN, UNKNOWN, CLEAR);
+    assertThat(beatOfSites(cluster, Set.of("z"), Set.of("z"))).containsOnly(CLEAR);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 402: a mark does not say whom its writer had heard")
+  void itWaitsForAServerThatOnlyTheWriterHadHeard() {
+    ScriptedCluster cluster = markedByACoordinatorThatHasStopped(Set.of("b", "z"));
+
+    assertThat(beatOfSites(cluster, Set.of("b", "z"), Set.of("b", "z")))
+        .containsExactly(UNKNOWN, UNKNOWN, CLEAR);
+  }
+
+  /** Both sites fire at the other coordinator too, which lacks these servers. */
+  private static ScriptedCluster markedByACoordinatorThatHasStopped(Set<String> missing) {
+    ScriptedCluster cluster =
+        new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
+    cluster.nextBeat();
+    cluster.node(0).answer(sites(Set.of("z"), Set.of("z"), true));
+    tellAndCrash(cluster);
+    cluster.node(1).answer(sites(missing, missing, true));
+    cluster.settle();
+    return cluster;
+  }
+
+  @Test
   void aMarkIsLiftedOnceItsListsHaveCome() {
     ScriptedCluster cluster =
         new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);

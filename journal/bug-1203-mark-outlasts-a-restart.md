@@ -1,0 +1,16 @@
+# Bug 1203: one restart early in a wide incident left its pages open
+
+Found by a tester of the fix of [bug 402](bug-402-silence-resolves-a-page.md), with real processes.
+
+**How it showed.** 300 tolerant alerts fired at once, with 100 servers long dead. One of three coordinators was restarted a second later. After the incident 273 alerts stayed unknown, and their pages active.
+
+**The cause.** Their lists took seconds to write, so each coordinator had marked them. Only a mark's writer could lift it while a member was missing.
+
+**The fix.** A coordinator that has seen a slot fire, at the mark's instant or later, lifts that slot once its own episodes are written.
+
+**The test.** `FiringRacesTest.aCoordinatorThatSawTheFiringTooLiftsTheMarkOfOneThatHasStopped`.
+
+**The cost.** That coordinator's list may excuse a server that only the writer had heard. If the writer stops before its own list is written, that server is overlooked, as it was before there were marks.
+The next test of that class shows it, as an expected failure of bug 402. A digest of the missing members in the mark could tell the two apart, and was not tried.
+
+A mark still stays if its writer stops and no other process sees the firing, as when a sole coordinator restarts and the fault ends meanwhile. The alert is then unknown until it is clear with no member missing, or is changed.
