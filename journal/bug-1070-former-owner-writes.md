@@ -36,3 +36,5 @@ An hour for all would have each operator's retirement in the hour after a failov
 **Test.** `LateRetirementTest` holds the write for 7 s and for 100 s, changes the relay meanwhile, retires for silence, and repeats the entry. Those cases fail without the fix. Two more show that an operator's retirement, and a second request to leave, still stand.
 
 **Cost.** `Retire` and `RetireSilent` carry a date (version 6). The returned server is missing for a beat or two, like any that joins, and bug 212 applies to it as to those. The fix needs a relay and a catalog of version 6.
+
+A tester showed the same with real processes, by a stall of the catalog for 3 s. That script now finds the server missing.

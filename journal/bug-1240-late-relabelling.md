@@ -22,3 +22,5 @@ A first version repeated the standby's word for the whole minute, and the simula
 
 Found by the same tester, with real processes. The active relay lost its coordinators, heard a server restart with other labels and die, and came back as the standby. Only an active relay repeated relabellings, so the roster never learnt of it.
 The same rule now covers that: a relay tells of any relabelling from an earlier turn, within the hour, that the roster has never shown. `aRelayThatReturnsAsTheStandbyTellsOfARelabellingThatOnlyItHeard` shows it.
+
+The tester's scripts of both cases now find the server missing under its last labels (one run each).

@@ -13,3 +13,5 @@ By reading, that could last a minute and a half if the relay did not come back.
 
 **Cost.** A flag in `Order` (version 6), and one order a beat for each twin. A server that has such a stand-in but no twin, as just after a doubtful relabelling, is relabelled two leases later after a failover.
 An agent of version 5 still takes up to a minute and a half to find the new relay, so its stand-in goes first. Twins that the roster describes alike have no stand-in, so for those two beats an answer is true to one of them, as when they first started.
+
+In the tester's script, four failovers now gave one bounded answer, which was true.

@@ -10,3 +10,5 @@ Its stand-in was in `excluded`, so the sum of its new pool was bounded without i
 **Test.** `TwinsMetricsTest`, whose first case fails without the fix.
 
 **Cost.** A twin that really is another server is also missing from the queries of its namesake's metrics. Series that the entry lacks are bug 900's.
+
+The tester's script of the standby now finds the stand-in missing, and the alert unknown. That of the restore was not run again.
