@@ -11,4 +11,4 @@ A punctual collection never counts, or two healthy processes could keep each oth
 
 **Test.** `OtlpRollbackTest`: slow and quick rollbacks, with and without start times, each of which failed before. A process that returns beside a live one still counts at once. The tester's rollback is now unknown, as a replacement by a third process is.
 
-**Cost.** After a process returns, the metric is unknown until each other process of its job has pushed again.
+**Cost.** After a process returns, the metric is unknown until each other process of its job has pushed again. The first form of the fix caused [1267](bug-1267-bursts-look-like-returns.md).

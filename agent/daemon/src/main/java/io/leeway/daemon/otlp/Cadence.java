@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * When one metric's collections are taken, on its sender's clock. One resource may have several
@@ -88,8 +89,17 @@ final class Cadence {
     if (timesNs.size() < COLLECTIONS_TO_BE_REGULAR) {
       return hasRestarted || wasSilent;
     }
-    return (hasRestarted || wasSilent || seemedReplaced)
-        && timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(data);
+    if (hasRestarted || wasSilent) {
+      return timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(data);
+    }
+    // A sender that pushes in bursts often pauses for much longer than its usual period.
+    return seemedReplaced && timeNs - lastNs >= PERIODS_WITH_ROOM * stepsNs().max().orElseThrow();
+  }
+
+  private LongStream stepsNs() {
+    List<Long> times = List.copyOf(timesNs);
+    return IntStream.range(1, times.size())
+        .mapToLong(index -> times.get(index) - times.get(index - 1));
   }
 
   /**
@@ -98,12 +108,7 @@ final class Cadence {
    * they repeat, or if nothing else is known.
    */
   private long usualPeriodNs(List<DataPoint> deltas) {
-    List<Long> times = List.copyOf(timesNs);
-    long[] stepsNs =
-        IntStream.range(1, times.size())
-            .mapToLong(index -> times.get(index) - times.get(index - 1))
-            .sorted()
-            .toArray();
+    long[] stepsNs = stepsNs().sorted().toArray();
     long medianNs = stepsNs.length == 0 ? UNKNOWN : stepsNs[(stepsNs.length - 1) / 2];
     boolean repeats =
         deltas.stream()

@@ -54,6 +54,17 @@ class OtlpRollbackTest extends OtlpFixture {
     }
   }
 
+  @Test
+  void twoProcessesThatPushInBurstsDoNotKeepEachOtherUnknown() throws IOException {
+    for (; timeS < 220; timeS++) {
+      take(parse(timeS % 8 < 4 ? "blue" : "green", depthSince(99)), probe.nowUs);
+      publishAfter(1);
+      if (timeS >= 140) {
+        assertThat(probe.read(depth)).isEqualTo("200.0");
+      }
+    }
+  }
+
   private void runAlone(String process, int seconds, boolean hasStarts) throws IOException {
     int startS = timeS - 1;
     for (int second = 0; second < seconds; second++, timeS++) {
