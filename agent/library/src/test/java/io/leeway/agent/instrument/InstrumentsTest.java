@@ -8,6 +8,10 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.WindowCall;
 import java.time.Duration;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -65,16 +69,32 @@ class InstrumentsTest {
   }
 
   @Test
-  void aSumThatFallsIsUnknownForASampleAndItsCountIsNot() {
-    Histogram histogram = instruments.histogram("wait");
-    histogram.observe(20, 1_000);
-    assertThat(read("wait_sum")).isEqualTo("20000.0");
+  void aSumThatFallsRestartsOnlyTheWindowsThatWouldReadItAsAReset() {
+    Histogram signed = instruments.histogram("wait", "k", "a");
+    Histogram rising = instruments.histogram("wait", "k", "b");
+    ServerExpression rate = ofSum(WindowCall.Function.RATE, "a");
+    ServerExpression delta = ofSum(WindowCall.Function.DELTA, "a");
+    ServerExpression otherRate = ofSum(WindowCall.Function.RATE, "b");
+    probe.want(rate, delta, otherRate);
+    signed.observe(20, 1_000);
+    for (int second = 0; second < 8; second++) {
+      signed.observe(second == 4 ? -2_000 : 20);
+      rising.observe(5);
+      Scrape.Builder scrape = new Scrape.Builder(feed::wants);
+      instruments.collect(scrape);
+      probe.nowUs += 1_000_000;
+      feed.publish(scrape.build(), probe.nowUs);
+      if (second >= 2) {
+        assertThat(probe.read(rate)).endsWith(second == 4 ? "WINDOW_FILLING" : "=20.0");
+        assertThat(probe.read(delta)).endsWith(second == 4 ? "=-2000.0" : "=20.0");
+        assertThat(probe.read(otherRate)).endsWith("=5.0");
+      }
+    }
+  }
 
-    histogram.observe(-2_000);
-    assertThat(read("wait_sum")).isEqualTo("MALFORMED");
-    assertThat(read("wait_sum")).isEqualTo("18000.0");
-    histogram.observe(-2_000);
-    assertThat(read("wait_count")).isEqualTo("1002.0");
+  private static ServerExpression ofSum(WindowCall.Function function, String k) {
+    LabelMatcher matcher = new LabelMatcher("k", LabelMatcher.Kind.EQUAL, k);
+    return WindowCall.of(function, SeriesSelector.of("wait_sum", matcher), Duration.ofSeconds(1));
   }
 
   @Property
