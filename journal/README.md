@@ -416,6 +416,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
 | [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *A part is open.* |
+| [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. |
+| [1268](bug-1268-signed-histogram.md) | The fix of 1264 let one signed histogram make every query of its sum unknown. |
 | [1307](bug-1307-prune-deletes-a-ranking.md) | `apply --prune` deleted the ranking of a firing alert. |
 | [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
 | [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |

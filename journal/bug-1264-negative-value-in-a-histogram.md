@@ -6,8 +6,8 @@ Found by a tester of the clients and inputs, with real processes.
 
 **Cause.** The value lowered `_sum`, and a total that falls is read as a reset, as in [1043](bug-1043-negative-amount.md). OTLP's histograms and summaries had the same fault.
 
-**Fix.** A sum that falls without a reset is unknown for that sample, which starts its windows again. The count and the buckets are not affected. A page's sums are still read as Prometheus reads them.
+**Fix.** A sum that falls without a reset starts again the windows that would read it as one. The first form of this caused [1268](bug-1268-signed-histogram.md). The count and the buckets are not affected. A page's sums are still read as Prometheus reads them.
 
-**Tests.** `InstrumentsTest.aSumThatFallsIsUnknownForASampleAndItsCountIsNot` and `OtlpFallingSumTest` failed before.
+**Tests.** `InstrumentsTest.aSumThatFallsRestartsOnlyTheWindowsThatWouldReadItAsAReset` and `OtlpFallingSumTest` failed before.
 
-**Cost.** The windows of a sum that often falls are never known.
+**Cost.** The `rate`, `irate` and `increase` of a sum that often falls are never known.

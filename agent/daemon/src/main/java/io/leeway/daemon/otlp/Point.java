@@ -216,11 +216,7 @@ final class Point {
   void collect(Scrape.Builder scrape) {
     isNew = false;
     values.forEach((part, value) -> collect(part, value, scrape));
-    if (hasNegativeValues) {
-      // Windows would read the sum's fall as a reset, so they must start again.
-      scrape.unknown(stream.name() + Part.SUM.suffix(), Unknown.MALFORMED);
-      hasNegativeValues = false;
-    }
+    hasNegativeValues = false;
     if (hasDoubtfulRise) {
       scrape.doubtLastRise(stream.name());
       hasDoubtfulRise = false;
@@ -251,6 +247,9 @@ final class Point {
         scrape.add(metric, value.labels, value.number);
       } else {
         value.total.addTo(scrape, metric, value.labels);
+      }
+      if (hasNegativeValues && part.equals(Part.SUM)) {
+        scrape.noteLastFall(metric);
       }
     }
   }

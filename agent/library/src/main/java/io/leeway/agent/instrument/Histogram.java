@@ -97,8 +97,7 @@ public final class Histogram implements Instrument {
     scrape.add(metric + "_count", labels, count);
     sum.addTo(scrape, metric + "_sum", labels);
     if (sum.value() < collectedSum) {
-      // Windows would read the fall as a reset, so they must start again.
-      scrape.unknown(metric + "_sum", Unknown.MALFORMED);
+      scrape.noteLastFall(metric + "_sum");
     }
     collectedSum = sum.value();
     if (scrape.accepts(metric)) {

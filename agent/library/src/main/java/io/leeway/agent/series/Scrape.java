@@ -32,6 +32,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
    * @param residuals by index, what rounding has taken from each total that the agent keeps exactly
    * @param doubtfulRises the indexes of the totals that may have risen by less than they seem to
    *     have since the scrape before
+   * @param falls the series of the totals that have fallen since then, and were not reset
    * @param problem why they are not given, though the input may have some
    */
   public record Family(
@@ -40,22 +41,30 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       double[] upperValues,
       Map<Integer, Range> residuals,
       Set<Integer> doubtfulRises,
+      List<Labels> falls,
       @Nullable Unknown problem) {
     private static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
 
     public static Family of(List<Labels> series, double[] values) {
-      return new Family(series, values, values, Map.of(), Set.of(), null);
+      return new Family(series, values, values, Map.of(), Set.of(), List.of(), null);
     }
 
     /** Makes one series without labels, for an input that no window will be taken of. */
     public static Family within(double lo, double hi) {
       return new Family(
-          List.of(Labels.NONE), new double[] {lo}, new double[] {hi}, Map.of(), Set.of(), null);
+          List.of(Labels.NONE),
+          new double[] {lo},
+          new double[] {hi},
+          Map.of(),
+          Set.of(),
+          List.of(),
+          null);
     }
 
     public static Family unknown(Unknown problem) {
-      return new Family(List.of(), new double[0], new double[0], Map.of(), Set.of(), problem);
+      return new Family(
+          List.of(), new double[0], new double[0], Map.of(), Set.of(), List.of(), problem);
     }
 
     /** Writes one series' value into an array. A range with an open end is unknown. */
@@ -157,6 +166,14 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       }
     }
 
+    /** Says that the metric's last total has fallen, and was not reset. */
+    public void noteLastFall(String metric) {
+      Gathered family = gathered.get(metric);
+      if (family != null) {
+        family.falls.add(family.series.get(family.series.size() - 1));
+      }
+    }
+
     public long maxBytes() {
       return maxBytes;
     }
@@ -205,7 +222,13 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
               metrics.put(
                   name,
                   new Family(
-                      it.series, it.values, it.values, it.residuals, it.doubtfulRises, null)));
+                      it.series,
+                      it.values,
+                      it.values,
+                      it.residuals,
+                      it.doubtfulRises,
+                      it.falls,
+                      null)));
       return new Scrape(metrics, others, mayBeOld);
     }
 
@@ -238,6 +261,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     final List<Labels> series = new ArrayList<>();
     final Map<Integer, Range> residuals = new HashMap<>();
     final Set<Integer> doubtfulRises = new HashSet<>();
+    final List<Labels> falls = new ArrayList<>();
     double[] values = new double[4];
     long bytes;
 

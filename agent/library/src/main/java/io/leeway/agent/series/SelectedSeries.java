@@ -142,9 +142,18 @@ final class SelectedSeries {
   }
 
   private boolean wouldBeMisledBy(Family family) {
-    return !family.doubtfulRises().isEmpty()
-        && stages.length > 0
-        && !stages[0].allowsForDoubtfulRises();
+    if (stages.length == 0) {
+      return false;
+    }
+    // Only the functions of counters allow for doubtful rises, and they read a fall as a reset.
+    return stages[0].allowsForDoubtfulRises()
+        ? !family.falls().isEmpty() && selectsAnyOf(family.falls())
+        : !family.doubtfulRises().isEmpty();
+  }
+
+  private boolean selectsAnyOf(List<Labels> some) {
+    Map<Labels, Integer> selected = selection.select(some, feed.config());
+    return selected == null || !selected.isEmpty();
   }
 
   private ScrapeContext withDoubtsOf(Family family, ScrapeContext scrape) {
