@@ -15,3 +15,6 @@ Another had its own limit of 5,000, and lost it when the same inventory was load
 **Cost.** A query stays open on one side while such a server is away. To be rid of a retired server's own labels and limits, take it out of the inventory and put it back.
 
 **The first case again.** All three queries stayed widened, and both alerts unknown, through the stop and the second load.
+
+**Attack.** A tester found [bug 1310](bug-1310-moved-server-kept-out.md). It also showed that a listed server which enrols anew starts afresh in its series: one whose exporter then failed was assumed to be in range, or was no member for a declared metric until its first series.
+That is as for any server that was retired, and is what makes a retirement the way to drop a metric or a mark. Restart a listed server in maintenance, and not with `retire_on_stop`.

@@ -153,6 +153,22 @@ class StolenCredentialTest {
   }
 
   @Test
+  void pinsDoNotKeepOutAListedServerForALabelThatOnlyItsFormerAgentGaveIt() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      Agent first = startWithKey(cluster, "moved", ZONE);
+      await(first::isEnrolled, Boolean::booleanValue);
+      Inventory listed = new Inventory("[{\"targets\": [\"moved\"]}]", null);
+      cluster.admin.fleet().loadInventory(listed, Inventory.LargeChange.FORCE);
+      first.close();
+      cluster.admin.retireSource("moved");
+
+      cluster.authority.issueRelay(ZONE, List.of(new Pin("site", "renamed")));
+
+      await(startWithKey(cluster, "moved", "renamed")::isEnrolled, Boolean::booleanValue);
+    }
+  }
+
+  @Test
   void newPinsTakeNoServerOutOfTheQueriesOfItsOwnLabels() throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {
       cluster.admin.putQuery("all", "sum(load{site=\"%s\"}) within 1".formatted(ZONE));

@@ -425,8 +425,9 @@ public final class RosterUpdater {
     } else if (!home.isOfUnenrolled()) {
       return "enrolled in zone " + home.name();
     }
-    for (Map.Entry<String, String> label :
-        requireNonNull(rosters().member(id)).labels().entrySet()) {
+    // A retired source's entry also has labels from its former agent, which say nothing of now.
+    Member expected = requireNonNull(replica.catalog().fleet().inventory().get(id));
+    for (Map.Entry<String, String> label : expected.labels().entrySet()) {
       Set<String> allowed = pins.get(label.getKey());
       if (allowed != null && !label.getValue().isEmpty() && !allowed.contains(label.getValue())) {
         return "expected with " + label + ", beyond the zone's pins";
