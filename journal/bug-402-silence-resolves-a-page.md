@@ -150,6 +150,8 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 - While any such alert fires, each coordinator makes a write at every instant that it answers, of about 30 bytes for each query and 5 for each firing group.
 - An alert that is answered more often than a write takes may not get a shorter list written until it stops firing, since each firing gives the episode a new version. Its mark stays meanwhile.
 - A crash between a mark and its lists leaves those groups unknown until each is clear with nobody missing, unless some coordinator sees them fire too ([bug 1203](bug-1203-mark-outlasts-a-restart.md), which leaves a fourth case of this bug). A backup holds no marks.
+- The last writes before a catalog is seen to be slow can put its confirmations out of step, as any write can. With a disk that took 900 ms, all queries were then bounded at 2 to 12 of 12 beats.
+  Without this fix they were at 10 to 12, and at 4 after one ordinary put.
 - An episode no longer ends at an instant at which some coordinator found it firing, but at the next.
 - `RecordEpisodes` has two more lists, and the snapshot one.
 
