@@ -424,3 +424,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |
 | [1309](bug-1309-range-narrowed-in-maintenance.md) | A range that was narrowed during a server's maintenance was assumed of its series. |
 | [1310](bug-1310-moved-server-kept-out.md) | The fix of 1302 kept a listed server out of a zone with other pins. |
+| [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. |
+| [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |

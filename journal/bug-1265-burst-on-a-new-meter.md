@@ -12,4 +12,4 @@ Found by a tester of the clients and inputs, with real processes.
 
 **Cost.** That window, after a `FunctionCounter` or a `FunctionTimer` is added.
 
-**A tester's attack** found that the window of a rate's very first meter begins with that meter. So 30 events gave 16.7 a second at first, where a full window gives 1. That is the rate over the time covered, as after any start, and was left as it is.
+**A tester's attack** found that the window of a rate's very first meter begins with that meter. So 30 events gave 16.7 a second at first, where a full window gives 1. That is [bug 1312](bug-1312-first-meter-reads-high.md).

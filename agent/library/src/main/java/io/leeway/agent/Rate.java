@@ -25,6 +25,9 @@ public final class Rate {
   /** The share of a rate that doubt about the times of its samples may change it by. */
   private static final double LARGEST_DOUBT = 0.01;
 
+  /** Stands for the totals that are yet to be made. */
+  private static final Map<Object, Double> NOTHING_COUNTED = Map.of(new Object(), 0.0);
+
   /** Each end of a step is dated by the middle of its read. */
   private record Step(TimeInterval start, TimeInterval end, double rise) {
     long lengthUs() {
@@ -95,10 +98,14 @@ public final class Rate {
 
   /**
    * Takes totals of which none that is new may be passed over. One that is known to have started at
-   * zero counts from there, and any other that has risen leaves the rate unknown for a window.
+   * zero counts from there, and any other that has risen leaves the rate unknown for a window. The
+   * rate is unknown while there is no total, but that time is part of the first one's window.
    */
   public <K> double update(TimeInterval read, Map<K, Double> totals, Predicate<K> startsAtZero) {
-    if (wasLastKnown) {
+    if (totals.isEmpty() && (lastTotals.isEmpty() || lastTotals.equals(NOTHING_COUNTED))) {
+      update(read, NOTHING_COUNTED);
+      return Double.NaN;
+    } else if (wasLastKnown) {
       Map<Object, Double> before = new HashMap<>(lastTotals);
       totals.forEach(
           (name, total) ->

@@ -55,6 +55,20 @@ class SelectionTest {
   }
 
   @Test
+  void theTimeBeforeTheFirstMeterIsPartOfItsWindow() {
+    Rate rate = new Rate(Duration.ofSeconds(10), Duration.ofSeconds(2));
+    Selection errors = new Selection("errors", "http", Tags.empty(), rate);
+    for (int second = 0; second < 20; second++) {
+      long nowUs = second * 1_000_000L;
+      assertThat(errors.sample(registry, () -> nowUs)).isNaN();
+    }
+
+    registry.counter("http").increment(30);
+
+    assertThat(errors.sample(registry, () -> 20_000_000)).isEqualTo(3);
+  }
+
+  @Test
   void aNewFunctionsTotalMayBeOldSoItsRateIsUnknownForAWindow() {
     Rate rate = new Rate(Duration.ofSeconds(1), Duration.ofSeconds(2));
     Selection gets = new Selection("gets", "cache", Tags.empty(), rate);

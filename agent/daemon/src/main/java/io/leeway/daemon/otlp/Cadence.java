@@ -35,7 +35,16 @@ final class Cadence {
   /** The latest time of any metric in the request that began the latest collection. */
   private long companyNs;
 
-  void onCollection(long timeNs, long latestInRequestNs) {
+  /** Whether the latest collection's start was older than the collection before it. */
+  private boolean keepsItsStart;
+
+  void onCollection(long timeNs, long latestInRequestNs, List<DataPoint> data) {
+    keepsItsStart =
+        !timesNs.isEmpty()
+            && data.stream()
+                .anyMatch(
+                    one ->
+                        one.hasStart() && timesNs.getLast() - one.startNs() > MetricStream.SKEW_NS);
     periodNs = timesNs.isEmpty() ? 0 : timeNs - timesNs.getLast();
     companyNs = latestInRequestNs;
     if (timesNs.size() == REMEMBERED) {
@@ -75,7 +84,8 @@ final class Cadence {
 
   /**
    * Whether a collection that is yet to be taken may be the first since its sender was away. A
-   * punctual one never is, or two senders of one job could keep taking each other for replacements.
+   * punctual one is only if a start that had stayed the same has moved, or two senders of one job
+   * could keep taking each other for replacements.
    */
   boolean showsAbsence(
       long timeNs, List<DataPoint> data, boolean wasSilent, boolean seemedReplaced) {
@@ -89,7 +99,9 @@ final class Cadence {
     if (timesNs.size() < COLLECTIONS_TO_BE_REGULAR) {
       return hasRestarted || wasSilent;
     }
-    if (hasRestarted || wasSilent) {
+    if (hasRestarted && keepsItsStart && !data.isEmpty()) {
+      return true;
+    } else if (hasRestarted || wasSilent) {
       return timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(data);
     }
     // A sender that pushes in bursts often pauses for much longer than its usual period.

@@ -372,7 +372,7 @@ final class MetricStream {
       beganAtUs = nowUs;
       outdatedSinceUs = Long.MAX_VALUE;
       mayBeReplaced = false;
-      cadence.onCollection(requestTimeNs, latestInRequestNs);
+      cadence.onCollection(requestTimeNs, latestInRequestNs, data);
     }
     if (isOfLatestCollection(requestTimeNs)) {
       lastRequestAtUs = nowUs;

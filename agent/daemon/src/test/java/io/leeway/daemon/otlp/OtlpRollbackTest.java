@@ -42,6 +42,33 @@ class OtlpRollbackTest extends OtlpFixture {
     assertThat(probe.read(depth)).isEqualTo("100.0");
   }
 
+  /** An SDK that exports as it starts and as it stops is never overdue. */
+  @Test
+  void aProcessThatRestartsInTimeIsNotAddedToTheOneThatItReplaces() throws IOException {
+    for (; timeS <= 200; timeS += 4) {
+      pushAfter(4, "blue", depthSince(99));
+    }
+    timeS = 202;
+    pushAfter(2, "green", depthSince(201));
+    timeS = 204;
+    pushAfter(2, "green", depthSince(201));
+
+    for (timeS = 206; timeS < 260; timeS += 2) {
+      pushAfter(2, "blue", depthSince(205));
+      assertThat(probe.read(depth)).matches("[A-Z_]+|100\\.0");
+    }
+  }
+
+  @Test
+  void twoProcessesWhoseGaugesStartAtEachPushDoNotKeepEachOtherUnknown() throws IOException {
+    for (; timeS < 220; timeS++) {
+      pushAfter(1, timeS % 2 == 0 ? "blue" : "green", depthSince(timeS));
+      if (timeS >= 140) {
+        assertThat(probe.read(depth)).isEqualTo("200.0");
+      }
+    }
+  }
+
   @Test
   void aProcessThatReturnsBesideAnotherCountsOnceThatIsHeardAgain() throws IOException {
     runAlone("blue", 15, true);

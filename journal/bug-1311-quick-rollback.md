@@ -1,0 +1,13 @@
+# Bug 1311: a quick rollback still counted a dead OTLP process
+
+Found by a tester who attacked the fix of 1261, with the SDK for Java.
+
+**How it showed.** A process that exports as it starts and stops was replaced for one period, and came back. Its gauge of 100 was bounded at 200, and the alert fired for up to 13 beats.
+
+**Cause.** The fix of [1261](bug-1261-rollback-counts-a-dead-process.md) takes a sender to have returned only if its collection is overdue, and this one was in time.
+
+**Fix.** A new start time is enough, if the start had stayed the same until then. One that moves at every push, as a delta's does, still shows nothing by itself.
+
+**Test.** `OtlpRollbackTest.aProcessThatRestartsInTimeIsNotAddedToTheOneThatItReplaces` failed before. The case after it shows that starts which always move leave two healthy processes known.
+
+**Cost.** After any such restart, the metric is unknown until each other process of the job has pushed again.
