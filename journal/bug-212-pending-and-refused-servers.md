@@ -60,11 +60,11 @@ Pinned labels are always followed, so a zone still costs only the queries that i
 `ApplicantsTest.aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex` was expected to fail, and passes. The test after it shows that both coordinators know, that another pool stays bounded, and that the answers return.
 While a zone is that far over its limits, a query that selects by `instance`, or by a label that one of those servers lacks, is unavailable though it may include none of them.
 
-**Still open.** The first two have a test that is expected to fail.
+**Still open.** Each has a test that is expected to fail.
 
 - *A query with no member in a zone knows of a server there only once its application has come from the relay* (`ArrivalsTest.itIsMissedWhileItsApplicationIsOnItsWayToItsOwner`). That takes one trip, or as long as the zone is cut off.
 - *A server is forgotten if it is cut off and its relay restarts before the catalog has it* (`aServerThatOnlyItsRelayHasHeardIsMissed`), and so are new labels if the other relay takes over.
-- *Beyond 100 applications of a zone at a time*, one that the catalog has room for is missed only from its commit on.
+- *Beyond 100 applications of a zone at a time*, one that the catalog has room for is missed only from its commit on (`ArrivalsTest.itIsMissedBehindAHundredOthersThatAreApplying`). With 99 others that test passes.
 
 **Why the rest cannot be mended.**
 
@@ -91,3 +91,8 @@ Another review agreed that each open part has a core that cannot be mended, but 
   To wait only for the zones whose pins allow the query would keep that promise where zones have pins. That needs the pins in the catalog, and was not built. Neither would help while the zone is cut off.
 - **A file of applications at the relay,** written before the next digest, would mend a restart on the same host. It was not built. A relay has no folder of its own to write to, so this needs a new option and a change to every installation, and it would put a disk's delays before the zone's evidence.
   That is a cost and not an impossibility. The argument above holds only if the relays' hosts are lost too.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **It is sound for a zone that is cut off, and for relays whose hosts are lost. Three fixes are left to try.** Two are named above: the wait for the zones whose pins allow a query, and the relay's file.
+The third is to sum up as a `Crowd` the applicants beyond the hundredth, until the catalog has them. What stands against it is only that a fleet which starts at once would have fewer answers, and that is a cost, where today's answers are wrong.

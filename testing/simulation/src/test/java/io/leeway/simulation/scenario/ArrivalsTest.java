@@ -12,6 +12,7 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.evidence.Applications;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
@@ -184,6 +185,36 @@ class ArrivalsTest {
         .allMatch(answer -> answer.result().actOn() != null);
     mend.run();
     assertCountedInTheEnd();
+  }
+
+  @Test
+  void itIsMissedAsTheHundredthOfItsZoneToApply() {
+    assertIsMissedBehind(Applications.MAX_IN_ZONE - 1);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 212: coordinators are told of only 100 applications of a zone at a time")
+  void itIsMissedBehindAHundredOthersThatAreApplying() {
+    assertIsMissedBehind(Applications.MAX_IN_ZONE);
+  }
+
+  /** The query has a member in the zone, and selects none of the others, whose commit is slow. */
+  private void assertIsMissedBehind(int others) {
+    scene.startRun("a4", "a", 2);
+    scene.run(4 * BEAT_US);
+    Host owner = scene.ownerOf("a");
+    scene.runPastBeat(BEAT_US - 600_000);
+    scene
+        .world
+        .log()
+        .impair((host, way) -> host == owner && way == Way.WRITING, Conditions.delayed(900_000, 0));
+    IntStream.range(0, others).forEach(index -> scene.startRun("new" + index, "a", 1));
+    scene.run(400_000);
+    scene.startRun("a3", "a", 2);
+
+    assertThat(answersTo("second", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .noneMatch(answer -> answer.status() == Status.BOUNDED);
   }
 
   private Runnable delayUplinksOfItsZone(long delayUs) {
