@@ -9,7 +9,7 @@ The stand-in stays until the source is heard alone and as the roster describes i
 
 **Test.** `RelabellingTest.twinsAreMissingUnderBothTheirLabelsUntilOneStops` and `twinsThatAreCutOffStayMissingUnderBothTheirLabels`.
 
-The tester's script now passes. The first server is still left out at the one beat at which the two are first heard to alternate, when an answer need only be true to one of them.
+The tester's script now passes. The first server is still left out at the one beat at which the two are first heard to alternate, which is [bug 1243](bug-1243-twin-taken-for-a-restart.md).
 
 **Cost.** One more frame a beat while there are such twins. The queries of the one that stops are widened for two or three leases longer. A restart with new labels that is mistaken for twins, through a delayed datagram, costs the same.
 
@@ -24,3 +24,8 @@ A stand-in for each description would let one server's key fill its zone, so the
 That was tried with the `Crowd` of bug 212, and taken out: an owner that was told of more than eight unlike twins made the queries that may select them unavailable. With 10 and with 15 twins in the simulation, queries were still bounded without one of them at about every other beat.
 A relay passes on only its latest nine descriptions, so the owner seldom sees too many, and never all. The relay would have to sum up every description that it drops, and the catalog keep that for twins that fall silent.
 Such a fix is possible, but it lets one server's key make unavailable the queries of any label that its twins lack or vary, which [SECURITY.md](../SECURITY.md) rules out.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **It is sound against a summary of labels,** which must take in queries that select no twin. **One fix is left to try.** The relay could pass on every description, at a limited rate, and the owner match each with the standing queries and keep only which of them it touched.
+That takes room for each query and none for each twin, and costs only queries that do include that id. It would still miss a query that is put after the twin has fallen silent.

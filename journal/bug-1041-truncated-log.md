@@ -29,3 +29,8 @@ A log can be truncated within a minute of replacing another, and before the agen
 The files are then as after a renaming alone. Only nginx's count differs, and that also has the requests that it logs elsewhere or not at all, and those that end between the agent's two reads.
 So a busy server's count seldom matches, and to be cautious would make `error_rate` unknown after the plain renaming that is promised to lose nothing.
 For the same reason, lost lines go unseen if exactly as many requests end between those two reads.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **It is sound for a loss of a few lines. For a large loss one fix is left to try.** In the minute after a renaming, the lines of both logs could be held against nginx's count with a margin, as [bug 1266](bug-1266-replaced-log-with-old-lines.md) does for too many lines.
+To do that only where the count matched before the renaming would spare the servers that log some requests elsewhere.

@@ -37,3 +37,8 @@ A lost collection shows only by the hole that it leaves, and in these cases a he
 - An extra collection is lost, and the next delta is no less than all before it. That looks like a restart, after which a callback sends its whole total.
 
 To be cautious in the first two would leave healthy senders unknown for good. In the third the rate is already wide, from zero to all that arrived.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **It is sound for the first two cases, and does not cover the third.** That rate is wide, but its upper end still lacks what was lost, so the truth can be outside it.
+In a series that has mostly had no gaps, such a delta could be taken for a loss too. That would cost `max_silence` and a window at each restart of a sender, and leave no healthy sender unknown for good. It is left to try.

@@ -23,3 +23,8 @@ The kernel keeps no count of established connections apart from those in `CLOSE_
 A socket that opens and closes between two listings leaves the same counts whether it was established or in `CLOSE_WAIT` when `CurrEstab` was read. A gauge is one number, and to call it unknown whenever sockets change would leave every busy host unknown.
 
 That argument covers only sockets that pass through the state. The error from leaked ones can be removed, as above, but no way was found that keeps the promise on the agent's cost.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **It is sound for sockets that pass through the state. For leaked ones a fix is left to try.** The cost was measured only for listings of every socket.
+Netlink can list just those in `CLOSE_WAIT`, as `ss state close-wait` does. Its cost was not measured, and Java 17 would need native code or another process for it.

@@ -13,3 +13,8 @@ The next beat of the first pool was bounded without the server. That ended the p
 
 **Still open.** If the server was the query's only member in its zone, the query has no reason to wait for that zone, and is answered before the news comes, as in bug 212. `soDoesOneThatIsItsQuerysOnlyMemberInTheZone` is expected to fail.
 By reading, the same happens if the zone's digest leaves between the reports of the two twins. Holding each relabelling back until a beat has shown the earlier run to be silent would mend both, but would prolong bug 811 for every restart. That has not been tried.
+
+## A review of the argument
+
+Someone who wrote none of it read it. **Nothing here is impossible, and the answer is wrong, so this should be mended.** Bug 212's argument does not carry over, since this query had a member in the zone one beat earlier.
+It could go on waiting for that zone for a beat or two after a relabelling has taken its last member there, which delays no query that never included the zone. That and the holding back are left to try.

@@ -16,3 +16,8 @@ Found by a tester of the clients and inputs, with real processes and the SDK for
 
 A sender on another host has another clock (`aStepOfAnotherHostsClockGivesNoWrongRate`, which is expected to fail). When that goes back by 3 s, the agent receives just what it would if the sender had collected 3 s early, had been busier, and was delayed by 3 s more from then on.
 A step forward looks like a delay that has ended. Rates are promised to be right however late their pushes come, and a Collector that batches changes its delay at every push, so to be cautious would leave healthy senders unknown.
+
+## A review of the argument
+
+Someone who wrote none of it read it. **The two histories are indeed alike, but a cautious answer is left to try.** The argument rules out distrusting every change of delay. A step changes the delay, and by the same amount one interval between the sender's collections, whose timer is monotonic.
+A Collector that batches changes only the first. To start the windows again when both change together would cost a healthy sender a window at some forced flushes, and would still miss steps that are smaller than its usual unevenness.

@@ -13,3 +13,8 @@ This bug is open. No answer is wrong.
 **What does help.** With the old coordinator drained, the upgraded one owned every zone. The query was then bounded there, and the alert paged.
 
 **Test.** `ChangedServersTest.coordinatorsOfBothVersionsAgreeOnTheTermsOfAQueryWhoseLabelOneServerLacks` is expected to fail. It passes if every server has the label.
+
+## A review of the argument
+
+Someone who wrote none of it read it. **It is sound while an old coordinator owns a zone.** What is left to try is to make the remedy automatic, so that upgraded coordinators take every zone while such a query stands.
+That could put a whole fleet on the first of them, which is why it is left to the operator.

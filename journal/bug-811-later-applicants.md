@@ -84,3 +84,9 @@ It could call a query unavailable until the server counts, if the query has no o
 That has not been built. The wait that 212 describes was built, and taken out because it let a dead zone delay every query. Neither covers a coordinator that has given up on a silent zone in which the query has members.
 
 The shared test checks only that the server is not left out. It does not compare the coordinators, so the first remedy would need a test of its own.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **Neither part is shown to be impossible, and the file does not claim so.** For the first, the coordinator that knows more can call the query unavailable.
+For the second, the objection that a tally may hold the server's value is now weaker, since a relay of version 6 takes no gauge from it once it has applied. So it could be taken out of its old queries at the beats whose evidence has it missing.
+The objection that this would bound those queries on an application that does not count yet still stands, and is reason enough to leave a count that is one too high in true answers.

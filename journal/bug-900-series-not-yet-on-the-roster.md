@@ -67,3 +67,8 @@ That review agrees with the argument above for series that first appear while th
 - **Each agent tells all its names, or a filter of them, and the roster keeps that.** An input may have two million characters of names, and a filter that seldom errs takes some bytes for each name. That needs a transfer in pieces with acknowledgements,
   and room for each server in the catalog, in backups and in the limits of a zone. Each new name of any exporter would also be a write to the catalog.
 - **A server that has inputs is missing from a new metric's queries until it has been heard about it.** That needs one bit for each server. But a dead server that has any exporter would then widen the queries of a gauge that it never had, which is bug 810 again.
+
+## A review of the argument
+
+Someone who wrote none of it read it again. **It is sound for series that first appear behind a cut, and for version 5.** For a metric that is declared afterwards, the first fix above is left to try: it is costly, and breaks no promise. The second breaks one.
+A standby could also ask before two leases have passed, if it limited how many agents it asks at once. That would shorten the wait of a lone stranded server, and send no list to a whole zone.

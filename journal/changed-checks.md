@@ -97,3 +97,21 @@ A reviewer who wrote none of them read each.
 | A case of `SmallLagTest` is gone (79290288). | It went with the attempt at bug 1102, and had passed without it. The file is as it was before that attempt. |
 | A script may declare a metric twice (a80d3a03), and `narrowed-range-of-a-window.test` has one more step (b5dce433). | **Stricter.** Every earlier expectation is kept. |
 | `FleetTest` and `RosterRequestFloodTest` (e41ca8d3, 9c285168). | They only gained cases. |
+
+## The changes after 14a42718
+
+A reviewer who wrote none of them read each, and every other line that was taken out of a test or a judge. None is looser without need.
+
+| change | verdict |
+| --- | --- |
+| A relabelled server is missing from its old group, where that was bounded (173d0a9f). | It asserted bug 811. It now names the missing server, and still demands the same members and groups, and the recovery. |
+| The truth has a moving server in its new group too (c4fd0437). | **Stricter,** for a group that has other members. A group that the server alone would make is still not demanded, which the known issues say (811). |
+| Two tests of deltas begin with regular collections (4bb6a01d). | Their assertions are the same, but their **workload changed:** one has a collection more before its first rate, and the other's first step is 5 s, where it was 1 s. Both follow from the recorded cost of bug 1044, and `OtlpLostCollectionsTest` demands that those early rates are true or unknown. Neither test is about a sender's start. |
+| The expected failure of bug 402 gives way to `FiringRacesTest` (a923ef94). | Right, since the old one could not pass under any fix that holds an answer back. The new one lets up to three writes commit, and so is **easier** by those. It demands more otherwise: a sum too, the page, and the recovery. The crash with no write committed is still an expected failure, in `FiringBeforeCrashTest`. |
+| The server that a restore shuts out has a salt (8713e3b5). | As strict. No assertion changed, and the old case, a key without a salt, asserted bug 1304 and has its own test. |
+| An offender's count of members is held to the whole query's (9b4ba32c). | Right, and still exact. Only a condition that agents judge is treated so, since no other query that the truth models has an optional term. Its seed is not among those that the build runs. |
+| `NarrowedRanges` has the inventory's retired servers (f955cce0). | **Looser,** as the fix of bug 1302 needs: such a server may be open on a side that was narrowed, until its mark is cleared after its return. It follows `Fleet` and `OutlierMarks` exactly. A server that never enrolled gets no such excuse, and no check of a value changed. `OutlierTest` demands both the open end and the closed one. |
+| The expected failure of a long stand-in's id is gone from `FleetTest` (in 84031a1b). | **Stricter.** `StandInIdsTest` has the same case for every kind of stand-in, three zones and a snapshot. |
+| Four more expected failures pass, and lost their marks (30533a46, de15116a, 0dfefaee). | Their assertions are unchanged. The imitation of nginx's status page can now have requests under way. |
+| `ScriptedCluster` tells the recorder when an answer is given (238d7057, 51eaf1a2, 620cfc11). | No assertion changed. It gives each answer at once unless a test says otherwise, so only `HeldFiringsTest` and the simulation cover the wait itself. |
+| `GraphTest`, `SourceTableTest`, `UplinkTest`, `StolenCredentialTest`, `RandomCommands` and the scenarios' fixtures follow new signatures or share code. | No assertion or timing changed. |
