@@ -427,3 +427,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. |
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
 | [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
+| [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |

@@ -24,7 +24,7 @@ One that is outside its range and has not reported yet, as between beats, breaks
 
 - A stand-in. `aRefusedServerThatIsInsideItsRangeCostsNoMore` is expected to fail. It was tried to have the relay name the refused server under its stand-in's id, as it names an applicant.
   That closed the interval, but was not kept. The catalog remembers no outliers of a stand-in and the simulation's truth has no values for one, so nothing would have checked the narrower answers under faults.
-- A relabelled server, in a term that only its new labels select.
+- A relabelled server, in a term that only its new labels select, if that is of series or the server also changes its limits or gauges.
 - An applicant whose zone's evidence has not come. A query does not wait for a zone in which it has no member, and to wait would let any zone delay every query.
 - More than 100 applicants in one zone, those of a relay's first two leases as the active one, and those of a relay or an owner of version 5.
 

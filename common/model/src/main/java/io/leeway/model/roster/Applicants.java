@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Applicants {
   public static final Applicants NONE =
-      new Applicants(Roster.EMPTY, Roster.EMPTY, List.of(), Map.of(), Map.of());
+      new Applicants(Roster.EMPTY, Roster.EMPTY, List.of(), Map.of(), Map.of(), Map.of());
 
   private static final Positions NOBODY = Positions.of(new BitSet());
 
@@ -41,7 +41,11 @@ public final class Applicants {
   /** The positions of those that are taken as the roster which counts describes them. */
   private final BitSet overlooked = new BitSet();
 
+  /** By id, the zone of each that stays in it and changes nothing but its labels. */
+  private final Map<String, Integer> zonesOfRelabelled;
+
   private Applicants(Applicants all, BitSet overlooked) {
+    this.zonesOfRelabelled = all.zonesOfRelabelled;
     this.roster = all.roster;
     this.zone = all.zone;
     this.former = all.former;
@@ -54,7 +58,9 @@ public final class Applicants {
       Roster latest,
       List<Member> members,
       Map<String, Member> known,
-      Map<String, Long> maintenance) {
+      Map<String, Long> maintenance,
+      Map<String, Integer> zonesOfRelabelled) {
+    this.zonesOfRelabelled = zonesOfRelabelled;
     int number = counting.zones().size();
     List<Member> formerly = members.stream().map(one -> known.getOrDefault(one.id(), one)).toList();
     this.roster = latest;
@@ -75,6 +81,7 @@ public final class Applicants {
     Set<String> resting = new HashSet<>();
     List<Member> members = new ArrayList<>();
     Map<String, Long> maintenance = new HashMap<>();
+    Map<String, Integer> relabelled = new HashMap<>();
     for (int number : latest.zonesUnlike(counting)) {
       Zone before = counting.zone(number);
       if (before != null) {
@@ -88,13 +95,33 @@ public final class Applicants {
             .forEach(members::add);
         maintenance.putAll(after.maintenance());
       }
+      if (before != null && after != null && !after.isOfUnenrolled()) {
+        relabelledBetween(before, after).forEach(id -> relabelled.put(id, number));
+      }
     }
     members.removeIf(
         one ->
             one.equals(known.get(one.id()))
                 || resting.contains(one.id())
                 || isLater.test(one.id()));
-    return members.isEmpty() ? NONE : new Applicants(counting, latest, members, known, maintenance);
+    return members.isEmpty()
+        ? NONE
+        : new Applicants(counting, latest, members, known, maintenance, relabelled);
+  }
+
+  private static List<String> relabelledBetween(Zone before, Zone after) {
+    List<String> ids = new ArrayList<>();
+    for (Member member : after.members()) {
+      int position = before.positionOf(member.id());
+      Member old = position < 0 ? member : before.members().get(position);
+      if (!old.equals(member)
+          && old.limits().equals(member.limits())
+          && old.metrics().equals(member.metrics())
+          && !StandIns.isStandIn(member.id())) {
+        ids.add(member.id());
+      }
+    }
+    return ids;
   }
 
   /**
@@ -115,7 +142,9 @@ public final class Applicants {
         }
       }
     }
-    return applying.isEmpty() ? NONE : new Applicants(latest, latest, applying, known, maintenance);
+    return applying.isEmpty()
+        ? NONE
+        : new Applicants(latest, latest, applying, known, maintenance, Map.of());
   }
 
   /** Returns the same applicants, of which a term misses only those whose ids pass a test. */
@@ -190,6 +219,11 @@ public final class Applicants {
     Zone home = roster.zone(zoneNumber);
     int position = home == null || home.positionOf(id) < 0 ? -1 : zone.positionOf(id);
     return position >= 0 && (newcomers.get(position) || isExpected(position)) ? position : -1;
+  }
+
+  /** Returns the number of its zone if one is changing only its labels, and otherwise -1. */
+  public int zoneOfRelabelled(int position) {
+    return zonesOfRelabelled.getOrDefault(zone.members().get(position).id(), -1);
   }
 
   /** Only the inventory's description of a server leaves its metrics open. */

@@ -138,7 +138,7 @@ final class TermResults {
           "the counted and the absent are not the members of " + term.term());
     }
     if (pending.size() > 0) {
-      parts.add(addApplicants(term, pending, values));
+      parts.add(addApplicants(term, pending, assumed, values));
     }
     for (Part part : guests.parts()) {
       values.add(Range.ALL, part.sources().size());
@@ -163,13 +163,47 @@ final class TermResults {
   }
 
   /** Adds the term's applicants to the missing values, and returns them. */
-  private Part addApplicants(ResolvedTerm term, Positions pending, MissingValues values) {
-    IntFunction<Range> ranges = applicantRanges.of(term, pending);
+  private Part addApplicants(
+      ResolvedTerm term, Positions pending, AssumedRanges assumed, MissingValues values) {
+    IntFunction<Range> ofOthers = applicantRanges.of(term, pending);
+    Map<Integer, Range> ofRelabelled = rangesOfRelabelled(term, pending, assumed);
+    IntFunction<Range> ranges = place -> ofRelabelled.getOrDefault(place, ofOthers.apply(place));
     Map<Range, Integer> counts = new LinkedHashMap<>();
     IntStream.range(0, pending.size())
         .forEach(one -> counts.merge(ranges.apply(one), 1, Integer::sum));
     counts.forEach(values::addApplicants);
     return new Part(applicants.zone(), pending, Reason.NOT_ENROLLED, term.assuming(ranges));
+  }
+
+  /**
+   * By place among the pending. A relay compares a gauge with its range whatever labels it has, so
+   * where its evidence has come, the same is assumed under a server's new labels as under its old.
+   */
+  private Map<Integer, Range> rangesOfRelabelled(
+      ResolvedTerm term, Positions pending, AssumedRanges assumed) {
+    Map<Integer, Map<Integer, Integer>> placesByZone = new HashMap<>();
+    for (int place = 0; place < pending.size() && term.term().isOfGauge(); place++) {
+      int number = applicants.zoneOfRelabelled(pending.get(place));
+      Zone home = number >= 0 && merger.covers(number) ? roster.zone(number) : null;
+      String id = applicants.zone().members().get(pending.get(place)).id();
+      if (home != null && home.positionOf(id) >= 0) {
+        placesByZone
+            .computeIfAbsent(number, first -> new HashMap<>())
+            .put(home.positionOf(id), place);
+      }
+    }
+    Map<Integer, Range> byPlace = new HashMap<>();
+    placesByZone.forEach(
+        (number, placeByPosition) -> {
+          BitSet inZone = new BitSet();
+          placeByPosition.keySet().forEach(inZone::set);
+          Positions sources = Positions.of(inZone);
+          IntFunction<Range> ranges = assumed.of(term, roster.zones().get(number), sources);
+          for (int index = 0; index < sources.size(); index++) {
+            byPlace.put(placeByPosition.get(sources.get(index)), ranges.apply(index));
+          }
+        });
+    return byPlace;
   }
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */

@@ -2,10 +2,12 @@ package io.leeway.simulation.scenario;
 
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
+import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RelabelledServerTest {
@@ -87,6 +90,30 @@ class RelabelledServerTest {
     assertThat(answersTo("runs", scene.run(BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.status() == Status.BOUNDED && answer.groups().size() == 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1100", "5000, Infinity"})
+  void inItsNewGroupItCostsTheRangeThatIsAssumedOfItInItsOld(double value, double most) {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.startRun("a4", "a", 2);
+    scene.run(3 * BEAT_US);
+    scene.put("runs", "sum by (run) (load{run=~\"r.\"}) > 50 within 1");
+    scene.run(4 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 500_000);
+    before.kill();
+    scene.startRun("a3", "a", 2, value);
+
+    assertThat(answersTo("runs", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .map(answer -> answer.groups().get(1).result())
+        .allSatisfy(
+            group -> {
+              assertThat(group.missing()).isOne();
+              assertThat(group.alert()).isEqualTo(AlertState.FIRING);
+              assertThat(requireNonNull(group.range()).hi()).isBetween(most, most + 1);
+            });
   }
 
   @Test
