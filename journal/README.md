@@ -428,3 +428,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
 | [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
 | [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
+| [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |
+| [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. *Open.* |

@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of 1261, with the SDK for Java.
 **Test.** `OtlpRollbackTest.aProcessThatRestartsInTimeIsNotAddedToTheOneThatItReplaces` failed before. The case after it shows that starts which always move leave two healthy processes known.
 
 **Cost.** After any such restart, the metric is unknown until each other process of the job has pushed again.
+
+**The first case again.** The alert was unknown after the rollback, and never fired.

@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of 1265, with real processes.
 **Test.** `SelectionTest.theTimeBeforeTheFirstMeterIsPartOfItsWindow`.
 
 **Cost.** None.
+
+**The first case again.** The rate was 1.01, as for a meter that had always been there.

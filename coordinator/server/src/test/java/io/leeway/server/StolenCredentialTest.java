@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A valid key or join token is misused, against a real relay and a real coordinator. */
 @ResourceLock(SecureCluster.LOCK)
@@ -165,6 +166,32 @@ class StolenCredentialTest {
       cluster.authority.issueRelay(ZONE, List.of(new Pin("site", "renamed")));
 
       await(startWithKey(cluster, "moved", "renamed")::isEnrolled, Boolean::booleanValue);
+    }
+  }
+
+  /** The first is stopped for a moment, so that the twin is sure to be heard alone at first. */
+  @Test
+  @ExpectedToFail("Bug 1315: a zone cannot speak for labels that its pins now rule out")
+  void aServerWhoseLabelsThePinsNoLongerAllowIsStillMissedAfterATwinHasRelabelledIt()
+      throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.admin.putQuery("all", "sum(load{site=\"%s\"}) within 1".formatted(ZONE));
+      cluster.admin.putQuery("renamed", "sum(load{site=\"renamed\"}) within 1");
+      join(cluster, "own", 1);
+      Agent first = startWithKey(cluster, "old", ZONE);
+      awaitBoundedOverTwo(cluster);
+      cluster.authority.issueRelay(ZONE, List.of(new Pin("site", "renamed")));
+      first.close();
+      startWithKey(cluster, "old", "renamed");
+      await(() -> cluster.admin.answer("renamed"), sum -> sum.bounded().isPresent());
+
+      startWithKey(cluster, "old", ZONE);
+
+      Answer doubted = await(() -> cluster.admin.answer("renamed"), sum -> sum.missing() > 0);
+      long fromUs = doubted.timestampUs() + 4_000_000;
+      assertThat(
+              await(() -> cluster.admin.answer("all"), sum -> sum.timestampUs() > fromUs).members())
+          .isEqualTo(2);
     }
   }
 

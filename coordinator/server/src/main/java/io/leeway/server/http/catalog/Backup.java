@@ -29,8 +29,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,6 +93,16 @@ final class Backup {
       this.metrics = member.metrics().open() ? null : member.metrics().names();
       this.series = member.metrics().series();
       this.salt = member.salt();
+    }
+
+    /** Version 5 saved a retired source's whole entry as the inventory's own. */
+    boolean isOfAnAgent() {
+      return metrics != null;
+    }
+
+    /** Nothing shows which of such an entry's labels were the inventory's, until the next load. */
+    Member asExpected() {
+      return isOfAnAgent() ? new Member(id, new TreeMap<>()) : member();
     }
 
     Member member() {
@@ -282,10 +294,13 @@ final class Backup {
               Batches.SOURCES_PER_COMMAND,
               some -> new FleetChange.RestoreSources(zone.name(), some)));
     }
-    List<Member> expected = inventory.stream().map(SavedSource::member).toList();
+    List<Member> expected = inventory.stream().map(SavedSource::asExpected).toList();
     commands.addAll(Batches.of(expected, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
-    if (!retired.isEmpty()) {
-      List<Member> members = retired.stream().map(SavedSource::member).toList();
+    List<Member> members =
+        Stream.concat(inventory.stream().filter(SavedSource::isOfAnAgent), retired.stream())
+            .map(SavedSource::member)
+            .toList();
+    if (!members.isEmpty()) {
       commands.addAll(
           Batches.of(members, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreRetired::new));
     }

@@ -138,6 +138,29 @@ class RandomBackupsTest {
     }
   }
 
+  /** Version 5 saved a retired source's whole entry as the inventory's own. */
+  @Test
+  void aRetiredSourceOfAnEarlierReleaseKeepsItsOwnLabelsAndLimitsThroughALoad() throws IOException {
+    ObjectNode backup = (ObjectNode) Json.read(new String(save(newCluster()), UTF_8));
+    backup.set(
+        "inventory",
+        Json.read(
+            """
+            [{"id": "a", "labels": {"site": "ams", "rack": "r1"},
+              "limits": {"load": 5000}, "metrics": ["load"]}]"""));
+    LoneReplica restored = newCluster();
+    Json.read(new ByteArrayInputStream(Json.write(backup)), Backup.class)
+        .commands()
+        .forEach(command -> commit(restored, command, NOW_US));
+
+    Member listed = new Member("a", new TreeMap<>(Map.of("site", "ams")));
+    commit(restored, new FleetChange.Expect(List.of(listed)), NOW_US);
+
+    Member entry = requireNonNull(restored.replica.catalog().rosters().member("a"));
+    assertThat(entry.labels()).isEqualTo(Map.of("site", "ams", "rack", "r1"));
+    assertThat(entry.limits().byMetric()).isEqualTo(Map.of("load", 5_000.0));
+  }
+
   @Test
   void openEpisodesAreBackBeforeTheirQueryAndASecondRestoreReopensNone() throws IOException {
     LoneReplica original = withEpisodes();
