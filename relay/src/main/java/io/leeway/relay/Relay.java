@@ -8,6 +8,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.OutdatedApplications;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.RosterRequests;
@@ -485,6 +486,8 @@ public final class Relay implements StateMachine, Link.Listener {
     public void onOwnerFrame(Frame frame) {
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
+      } else if (frame instanceof OutdatedApplications outdated) {
+        sourceTable.endComebacks(outdated.sources());
       } else if (session != null) {
         onSessionFrame(session, frame);
       }

@@ -128,6 +128,10 @@ final class SourceState {
     return joining;
   }
 
+  boolean isRejoining() {
+    return isRejoining;
+  }
+
   /** When it last said anything that counts as an application. */
   long appliedAtUs() {
     return isRejoining ? comeback.atUs() : heardAtUs;
@@ -356,7 +360,7 @@ final class SourceState {
     return joining && !leaving && current != null;
   }
 
-  /** The roster has its stand-in, which is the answer until it is heard again. */
+  /** Its stand-in, or a later retirement, is the answer until it is heard again. */
   void onRefused() {
     joining = false;
   }

@@ -97,6 +97,17 @@ final class SourceTable {
     return before.stream().filter(source -> source.position() < 0).toList();
   }
 
+  /**
+   * Stops applying for the sources whose comebacks were before their retirements, since a restored
+   * catalog would not know of those. One that has been heard again goes on applying.
+   */
+  void endComebacks(List<String> retiredSince) {
+    retiredSince.stream()
+        .flatMap(id -> Stream.ofNullable(byId.get(id)))
+        .filter(SourceState::isRejoining)
+        .forEach(SourceState::onRefused);
+  }
+
   void locate(SourceState source, InetSocketAddress address, long nowUs) {
     if (source.locate(address)) {
       source.noteMoved(nowUs);

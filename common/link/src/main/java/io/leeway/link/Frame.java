@@ -28,6 +28,7 @@ public interface Frame extends MessageCodec.Message {
         .with(45, RelayKeys.class, RelayKeys::read)
         .with(46, GaugeRequest.class, GaugeRequest::read)
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
+        .with(48, OutdatedApplications.class, OutdatedApplications::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

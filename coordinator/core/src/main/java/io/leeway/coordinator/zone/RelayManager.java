@@ -20,6 +20,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
+import io.leeway.link.OutdatedApplications;
 import io.leeway.link.Poll;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
@@ -329,6 +330,10 @@ public final class RelayManager {
             now.monotonicUs());
     if (!news.all().isEmpty() || news.crowd() != null) {
       peers.broadcast(news);
+    }
+    List<String> outdated = rosterUpdater.outdatedIn(zone, applications, now);
+    if (!outdated.isEmpty()) {
+      connection.link().send(new OutdatedApplications(outdated));
     }
     long servedForUs =
         now.monotonicUs() - Math.max(ownedZone.ownedSinceUs(), connection.arrivedAtUs());

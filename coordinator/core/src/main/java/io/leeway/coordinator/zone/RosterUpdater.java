@@ -157,6 +157,14 @@ public final class RosterUpdater {
         null);
   }
 
+  /** Returns the ids of the applicants that have been retired since their relay heard them. */
+  List<String> outdatedIn(String zone, RosterRequests applications, TimeFix now) {
+    return Stream.concat(applications.joining().stream(), applications.refused().stream())
+        .map(Member::id)
+        .filter(id -> isOutdated(id, zone, applications, now))
+        .toList();
+  }
+
   /**
    * Returns the applicants that the catalog lacks, and has no room for even in the zone's annex.
    */

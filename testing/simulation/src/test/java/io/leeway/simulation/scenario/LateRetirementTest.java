@@ -9,9 +9,11 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.link.RosterRequests;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Network.Lie;
 import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server comes back while its retirement is on its way to the roster. */
 class LateRetirementTest {
@@ -117,6 +120,26 @@ class LateRetirementTest {
   }
 
   @Test
+  void itAlsoStandsOnceTheCatalogHasForgottenIt() {
+    retireJustAfterAComeback();
+    scene.run(3 * BEAT_US);
+
+    forgetRetirements();
+
+    assertRetiredUntilItStarts();
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1360: the relay was never told of the retirement")
+  void itStandsIfTheCatalogForgetsItAtOnce() {
+    retireJustAfterAComeback();
+
+    forgetRetirements();
+
+    assertRetiredUntilItStarts();
+  }
+
+  @Test
   void aServerThatComesBackAndLeavesAgainIsRetired() {
     leave(7 * SECOND_US);
     SourceHost second = scene.startRun(ID, "a", 1);
@@ -148,6 +171,34 @@ class LateRetirementTest {
     SourceHost second = scene.startRun(ID, "a", 1);
     scene.run(SECOND_US / 10);
     second.kill();
+  }
+
+  private void retireJustAfterAComeback() {
+    first.kill();
+    startAndFallSilent();
+    scene.run(2 * BEAT_US);
+    scene.scrap(ID);
+    scene.submit(new Command.Retire(List.of(ID)));
+  }
+
+  /** A restored catalog knows of none, so it takes applications as if they had no dates. */
+  private void forgetRetirements() {
+    Lie undated =
+        sent ->
+            List.of(
+                sent instanceof RosterRequests dated
+                    ? new RosterRequests(dated.joining(), dated.leaving())
+                    : sent);
+    scene.world.relaysOf("a").forEach(relay -> scene.world.network().corrupt(relay, undated));
+  }
+
+  private void assertRetiredUntilItStarts() {
+    scene.run(5 * BEAT_US);
+    assertThat(scene.catalog().rosters().isEnrolled(ID)).isFalse();
+
+    scene.startRun(ID, "a", 1);
+    scene.run(4 * BEAT_US);
+    assertBounded(1);
   }
 
   private void assertMissingUntilItReports(long heldForUs, Class<? extends Command> retirement) {
