@@ -308,7 +308,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (expressions != null && source.position() >= 0) {
       expressions.onReport(source.position(), report, nowUs);
     }
-    if (moves != null && collected && credible && source.isTrusted(report.incarnation(), nowUs)) {
+    boolean counts = collected && credible && source.isTrusted(report.incarnation(), nowUs);
+    if (moves != null && counts && !source.isRelabelled(assigned.sources())) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }
     rosterBatcher.onAgentHeard(source, assigned, nowUs);
@@ -350,7 +351,7 @@ public final class Relay implements StateMachine, Link.Listener {
     // Agents keep their rules through a failover, when moves are of no use until a plan comes.
     if (!move.isAlarm() && (moves == null || !moves.isPlanned())) {
       pause(source);
-    } else if (moves != null) {
+    } else if (moves != null && !source.isRelabelled(assigned.sources())) {
       moves
           .onMove(source.tracked(), gauges, move, now)
           .forEach(position -> pause(sourceTable.roster().get(position)));

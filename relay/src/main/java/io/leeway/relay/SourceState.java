@@ -309,6 +309,12 @@ final class SourceState {
     return position >= 0 && isCurrent(incarnation) && !isTwinned(nowUs);
   }
 
+  /** Whether a trusted source's agent has other labels than its entry. */
+  boolean isRelabelled(List<Assignment.Enrolled> roster) {
+    Incarnation run = requireNonNull(current);
+    return roster.get(position).isRelabelled(run.member(), run.fingerprint());
+  }
+
   /** Null unless the source is enrolled, and its agent has said hello. */
   @Nullable RunningAgent agent() {
     if (current == null || address == null || position < 0) {

@@ -1,6 +1,7 @@
 package io.leeway.link;
 
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
@@ -56,6 +57,13 @@ public record Assignment(
     /** Of a source that has lost no gauge, and has no series of a declared metric. */
     public Enrolled(String id, long fingerprint, Limits limits) {
       this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
+    }
+
+    /** Whether the roster chose it as a member by labels that its agent no longer has. */
+    public boolean isRelabelled(Member stated, long statedFingerprint) {
+      return statedFingerprint != fingerprint
+          && fingerprintOfLabels != 0
+          && fingerprintOfLabels != stated.fingerprintOfLabels();
     }
 
     void write(WireWriter out) {

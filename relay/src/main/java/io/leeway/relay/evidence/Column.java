@@ -91,7 +91,7 @@ final class Column {
   @Nullable ExpressionReading read(
       SourceReport said, Map<Long, ExpressionReading> evaluated, Enrolled enrolled) {
     if (gauge != null) {
-      return isRelabelled(said, enrolled)
+      return enrolled.isRelabelled(said.member(), said.fingerprint())
           ? ExpressionReading.unknown(Unknown.INVALID_KEY)
           : ofGauge(said.gauge(gauge));
     }
@@ -134,13 +134,6 @@ final class Column {
   private boolean namesAnyOf(List<String> metrics) {
     return !metrics.isEmpty()
         && (expression == null || !Collections.disjoint(expression.metrics(), metrics));
-  }
-
-  /** The roster chose it as a member by labels that its gauges no longer have. */
-  private static boolean isRelabelled(SourceReport said, Enrolled enrolled) {
-    return said.fingerprint() != enrolled.fingerprint()
-        && enrolled.fingerprintOfLabels() != 0
-        && enrolled.fingerprintOfLabels() != said.member().fingerprintOfLabels();
   }
 
   /**

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
@@ -114,6 +115,53 @@ class RelabelledServerTest {
               assertThat(group.alert()).isEqualTo(AlertState.FIRING);
               assertThat(requireNonNull(group.range()).hi()).isBetween(most, most + 1);
             });
+  }
+
+  @Test
+  void itsSpikesMakeNoticesOnlyUnderItsNewLabels() {
+    ScenarioCluster scene = sceneJustAfterARelabelling();
+
+    spike(scene, 900);
+    assertThat(scene.notices()).extracting(Notice::query).doesNotContain("old", "new");
+
+    scene.run(4 * BEAT_US);
+    spike(scene, 900);
+    assertThat(scene.notices()).extracting(Notice::query).contains("new").doesNotContain("old");
+  }
+
+  @Test
+  void aSpikeThatMakesNoNoticeStillShowsThatItHasLeftItsRange() {
+    ScenarioCluster scene = sceneJustAfterARelabelling();
+
+    scene.set("a3", 5_000);
+    scene.run(100_000);
+    scene.source("a3").kill();
+    scene.run(4 * BEAT_US);
+
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> Double.isInfinite(requireNonNull(answer.result().range()).hi()));
+  }
+
+  /** Returns between the beat that misses the server and the beat that moves it. */
+  private static ScenarioCluster sceneJustAfterARelabelling() {
+    ScenarioCluster scene = new ScenarioCluster();
+    SourceHost before = scene.startRun("a3", "a", 1);
+    scene.put("old", "max(load{run=\"r1\"}) > 800");
+    scene.put("new", "max(load{run=\"r2\"}) > 800");
+    scene.run(8 * BEAT_US);
+    scene.runPastBeat(BEAT_US - 300_000);
+    before.kill();
+    scene.startRun("a3", "a", 2);
+    scene.run(400_000);
+    return scene;
+  }
+
+  private static void spike(ScenarioCluster scene, double value) {
+    scene.set("a3", value);
+    scene.run(100_000);
+    scene.set("a3", 100);
+    scene.run(100_000);
   }
 
   @Test

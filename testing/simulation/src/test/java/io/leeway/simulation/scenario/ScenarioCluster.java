@@ -62,6 +62,7 @@ final class ScenarioCluster {
   private final Map<String, Values.Series> series = new HashMap<>();
   private final Map<Host, AnswerListener> listeners = new HashMap<>();
   private final List<Told> told = new ArrayList<>();
+  private final List<Notice> notices = new ArrayList<>();
 
   /** Returns once everything is bounded, a second after a beat. */
   ScenarioCluster() {
@@ -109,6 +110,11 @@ final class ScenarioCluster {
         .filter(host -> catalog().placement().owns(host.config().id(), zone))
         .findAny()
         .orElseThrow();
+  }
+
+  /** All that any coordinator has given. */
+  List<Notice> notices() {
+    return List.copyOf(notices);
   }
 
   Pages pages() {
@@ -259,6 +265,7 @@ final class ScenarioCluster {
       @Override
       public void onNotice(Notice notice) {
         checker.onNotice(notice);
+        notices.add(notice);
       }
 
       @Override
