@@ -64,6 +64,18 @@ class LateRetirementTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 1362: only that relay knows that the server has come back")
+  void soIsOneWhoseRelayIsPausedAsTheRetirementArrives() {
+    leave(7 * SECOND_US);
+    startAndFallSilent();
+    scene.run(2 * BEAT_US);
+
+    scene.world.relaysOf("a").get(1).pause();
+
+    assertAMemberOf(scene.run(6 * BEAT_US));
+  }
+
+  @Test
   void soIsOneThatWasBeingRetiredForItsSilence() {
     scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 41 * BEAT_US / 2)));
     Runnable resume = first.pause();
