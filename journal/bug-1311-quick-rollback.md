@@ -13,3 +13,6 @@ Found by a tester who attacked the fix of 1261, with the SDK for Java.
 **Cost.** After any such restart, the metric is unknown until each other process of the job has pushed again.
 
 **The first case again.** The alert was unknown after the rollback, and never fired.
+
+**Attack.** A tester showed the same for a gauge of an SDK that prefers deltas, whose start is always its last collection. So the rule is now that a gauge's or a total's start leaves a gap, where the last one left none (`norIsOneWhoseStartsHadFollowedItsCollections`).
+A sender that gives no start times shows nothing of a quick rollback, and the dead process then counts for `max_silence`, as any that dies does.

@@ -35,16 +35,17 @@ final class Cadence {
   /** The latest time of any metric in the request that began the latest collection. */
   private long companyNs;
 
-  /** Whether the latest collection's start was older than the collection before it. */
-  private boolean keepsItsStart;
+  /** Whether the latest collection's start left no gap after the collection before it. */
+  private boolean leftNoGap;
 
   void onCollection(long timeNs, long latestInRequestNs, List<DataPoint> data) {
-    keepsItsStart =
+    leftNoGap =
         !timesNs.isEmpty()
             && data.stream()
                 .anyMatch(
                     one ->
-                        one.hasStart() && timesNs.getLast() - one.startNs() > MetricStream.SKEW_NS);
+                        one.hasStart()
+                            && one.startNs() - timesNs.getLast() <= MetricStream.SKEW_NS);
     periodNs = timesNs.isEmpty() ? 0 : timeNs - timesNs.getLast();
     companyNs = latestInRequestNs;
     if (timesNs.size() == REMEMBERED) {
@@ -84,8 +85,8 @@ final class Cadence {
 
   /**
    * Whether a collection that is yet to be taken may be the first since its sender was away. A
-   * punctual one is only if a start that had stayed the same has moved, or two senders of one job
-   * could keep taking each other for replacements.
+   * punctual one is only if its start leaves a gap where the last left none, or two senders of one
+   * job could keep taking each other for replacements.
    */
   boolean showsAbsence(
       long timeNs, List<DataPoint> data, boolean wasSilent, boolean seemedReplaced) {
@@ -99,7 +100,7 @@ final class Cadence {
     if (timesNs.size() < COLLECTIONS_TO_BE_REGULAR) {
       return hasRestarted || wasSilent;
     }
-    if (hasRestarted && keepsItsStart && !data.isEmpty()) {
+    if (hasRestarted && leftNoGap && !data.isEmpty()) {
       return true;
     } else if (hasRestarted || wasSilent) {
       return timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(data);

@@ -372,7 +372,9 @@ final class MetricStream {
       beganAtUs = nowUs;
       outdatedSinceUs = Long.MAX_VALUE;
       mayBeReplaced = false;
-      cadence.onCollection(requestTimeNs, latestInRequestNs, data);
+      // Some senders date a delta from its first event, so a gap before one shows no restart.
+      cadence.onCollection(
+          requestTimeNs, latestInRequestNs, kind() == Kind.DELTA ? List.of() : data);
     }
     if (isOfLatestCollection(requestTimeNs)) {
       lastRequestAtUs = nowUs;

@@ -59,6 +59,23 @@ class OtlpRollbackTest extends OtlpFixture {
     }
   }
 
+  /** With delta temporality, an SDK starts each gauge at its last collection. */
+  @Test
+  void norIsOneWhoseStartsHadFollowedItsCollections() throws IOException {
+    for (; timeS <= 200; timeS += 4) {
+      pushAfter(4, "blue", depthSince(timeS - 4));
+    }
+    timeS = 202;
+    pushAfter(2, "green", depthSince(201));
+    timeS = 204;
+    pushAfter(2, "green", depthSince(202));
+
+    for (timeS = 206; timeS < 260; timeS += 2) {
+      pushAfter(2, "blue", depthSince(timeS == 206 ? 205 : timeS - 2));
+      assertThat(probe.read(depth)).matches("[A-Z_]+|100\\.0");
+    }
+  }
+
   @Test
   void twoProcessesWhoseGaugesStartAtEachPushDoNotKeepEachOtherUnknown() throws IOException {
     for (; timeS < 220; timeS++) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,8 +111,12 @@ public final class OutlierRegistry {
         Metric declared = metrics.get(metric);
         BitSet ofGaugesAlone = (BitSet) check.measured().clone();
         ofGaugesAlone.or(check.remembered());
-        recorded.onChecked(
-            inSession, metric, declared, () -> heard(evidence, declared, check), ofGaugesAlone);
+        // A poll between beats covers only some subjects, and so shows nothing of the others.
+        Supplier<BitSet> heard =
+            recorded.isBeat(evidence.instantUs())
+                ? () -> heard(evidence, declared, check)
+                : BitSet::new;
+        recorded.onChecked(inSession, metric, declared, heard, ofGaugesAlone);
       }
       if (inSession.version() != zone.version()) {
         found.above().or(aboveOldLimits(zone, inSession, metrics.get(metric), earlier));

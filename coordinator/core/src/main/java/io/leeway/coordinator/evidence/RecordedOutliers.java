@@ -87,6 +87,10 @@ public final class RecordedOutliers {
         });
   }
 
+  boolean isBeat(long instantUs) {
+    return replica.catalog().settings().timetable().isBeat(instantUs);
+  }
+
   /** Returns the sources that were last heard outside a metric's range. */
   Outliers lastHeard(Zone zone, int metric) {
     return new Outliers(

@@ -117,6 +117,23 @@ class OutlierTest {
     assertThat(upperEnds("peak", 2)).containsOnly(Double.POSITIVE_INFINITY);
   }
 
+  @Test
+  void aFreshReadOfAnotherQueryIsNoCheckOfANarrowedRange() {
+    scene.put("peak", "max(max_over_time(load{site=\"a\"}[25s])) within 1");
+    scene.run(18 * BEAT_US);
+    scene.startRun("a3", "a", 1, 400);
+    scene.run(3 * BEAT_US);
+    scene.submit(new Command.DeclareMetric(new Metric("load", "", 0, 500, 0.1)));
+    scene.run(3 * BEAT_US);
+    assertThat(upperEnds("peak", 1)).containsOnly(Double.POSITIVE_INFINITY);
+
+    scene.runPastBeat(BEAT_US / 2);
+    scene.ownerOf("a").coordinatorApi().refresh("all").orElseThrow();
+    scene.run(BEAT_US);
+
+    assertThat(upperEnds("peak", 2)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
   private void expect(String id, String site) {
     Member member = new Member(id, new TreeMap<>(Map.of("site", site)));
     scene.submit(new FleetChange.Expect(List.of(member)));
