@@ -11,3 +11,5 @@ Found by a tester who attacked that fix, with real processes. No release had it.
 **Test.** `OtlpRollbackTest.twoProcessesThatPushInBurstsDoNotKeepEachOtherUnknown` failed before.
 
 **Cost.** A sender without start times that returns within `max_silence`, after a pause like one of its last 32, looks like one that never left.
+
+**Attack.** A tester showed the same with gauges that are dated from their first event, whose every push looks like a restart. Such a start now needs that long a pause too (`norDoTwoWhoseGaugesStartAtEachPushOfABurst`).

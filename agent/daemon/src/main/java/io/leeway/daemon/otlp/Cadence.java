@@ -102,11 +102,12 @@ final class Cadence {
     }
     if (hasRestarted && leftNoGap && !data.isEmpty()) {
       return true;
-    } else if (hasRestarted || wasSilent) {
+    } else if (wasSilent) {
       return timeNs - lastNs >= PERIODS_WITH_ROOM * usualPeriodNs(data);
     }
     // A sender that pushes in bursts often pauses for much longer than its usual period.
-    return seemedReplaced && timeNs - lastNs >= PERIODS_WITH_ROOM * stepsNs().max().orElseThrow();
+    return (hasRestarted || seemedReplaced)
+        && timeNs - lastNs >= PERIODS_WITH_ROOM * stepsNs().max().orElseThrow();
   }
 
   private LongStream stepsNs() {

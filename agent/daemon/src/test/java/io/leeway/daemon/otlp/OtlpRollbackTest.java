@@ -109,6 +109,16 @@ class OtlpRollbackTest extends OtlpFixture {
     }
   }
 
+  @Test
+  void norDoTwoWhoseGaugesStartAtEachPushOfABurst() throws IOException {
+    for (; timeS < 220; timeS++) {
+      pushAfter(1, timeS % 8 < 4 ? "blue" : "green", depthSince(timeS));
+      if (timeS >= 140) {
+        assertThat(probe.read(depth)).isEqualTo("200.0");
+      }
+    }
+  }
+
   private void runAlone(String process, int seconds, boolean hasStarts) throws IOException {
     int startS = timeS - 1;
     for (int second = 0; second < seconds; second++, timeS++) {
