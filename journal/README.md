@@ -433,5 +433,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. *Partly open.* |
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |
-| [1316](bug-1316-judge-and-held-answers.md) | The simulation's judge held a waiting answer to a roster that came after it was made. |
 | [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
