@@ -434,3 +434,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |
 | [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
+| [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |

@@ -11,3 +11,5 @@ Found by a tester who attacked the fix of 1309, with real processes.
 **Test.** `OutlierTest.aFreshReadOfAnotherQueryIsNoCheckOfANarrowedRange`.
 
 **Cost.** None: a beat comes every 1.8 s.
+
+**The first case again.** The answer stayed open above, and the alert unknown, through three fresh reads.

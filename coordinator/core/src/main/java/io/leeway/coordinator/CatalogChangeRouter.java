@@ -46,6 +46,9 @@ record CatalogChangeRouter(
     RelayManager relayManager) {
   void onApplied(Command command) {
     replica.catalog().lastCorrected().forEach(this::syncQuery);
+    if (replica.catalog().rosters().latest().version() == replica.catalog().revision()) {
+      latestAnswers.onRosterChanged(replica.catalog().queries());
+    }
     if (command instanceof PutQuery put) {
       syncQuery(put.id());
     } else if (command instanceof RestoreQueries backup) {
@@ -83,6 +86,7 @@ record CatalogChangeRouter(
     replica.catalog().queries().values().stream()
         .sorted(Comparator.comparingLong(StandingQuery::revision))
         .forEach(query -> syncQuery(query.id()));
+    latestAnswers.onRosterChanged(replica.catalog().queries());
     syncPlacement();
   }
 

@@ -79,7 +79,7 @@ class OtlpRollbackTest extends OtlpFixture {
   @Test
   void twoProcessesWhoseGaugesStartAtEachPushDoNotKeepEachOtherUnknown() throws IOException {
     for (; timeS < 220; timeS++) {
-      pushAfter(1, timeS % 2 == 0 ? "blue" : "green", depthSince(timeS));
+      pushAfter(1, timeS % 2 == 0 ? "blue" : "green", depthSince(timeS - 1));
       if (timeS >= 140) {
         assertThat(probe.read(depth)).isEqualTo("200.0");
       }
@@ -111,8 +111,8 @@ class OtlpRollbackTest extends OtlpFixture {
 
   @Test
   void norDoTwoWhoseGaugesStartAtEachPushOfABurst() throws IOException {
-    for (; timeS < 220; timeS++) {
-      pushAfter(1, timeS % 8 < 4 ? "blue" : "green", depthSince(timeS));
+    for (; timeS < 220; timeS += 2) {
+      pushAfter(2, timeS % 12 < 6 ? "blue" : "green", depthSince(timeS - 1));
       if (timeS >= 140) {
         assertThat(probe.read(depth)).isEqualTo("200.0");
       }

@@ -33,7 +33,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LatestAnswers {
   /** An answer that has yet to be given, and when it was offered, on the monotonic clock. */
-  private record Offered(Answer answer, long atUs, boolean endsAFiring) {}
+  private record Offered(Answer answer, long atUs, boolean endsAFiring) {
+    Offered withoutUnconfirmedMembers(@Nullable StandingQuery query) {
+      Reason reason = answer.reason();
+      if (query == null || reason != Reason.CATALOG_UNCONFIRMED) {
+        return this;
+      }
+      Answer none = Answer.unavailable(query, answer.timestampUs(), answer.expiresUs(), reason);
+      return new Offered(none, atUs, endsAFiring);
+    }
+  }
 
   /** How long an answer had waited when it was given. */
   private record Delay(long lengthUs, long givenAtUs) {
@@ -127,6 +136,18 @@ public final class LatestAnswers {
           Answer.unavailable(
               query, last.timestampUs(), last.timestampUs(), Reason.NO_CURRENT_ANSWER));
     }
+  }
+
+  /**
+   * The roster has changed. An unconfirmed answer that is still waiting may now go by one that is
+   * known to be out of date, so it becomes unavailable, as it would be if it were made now.
+   */
+  public void onRosterChanged(Map<String, StandingQuery> queries) {
+    waiting.replaceAll(
+        (id, answers) ->
+            answers.stream()
+                .map(offered -> offered.withoutUnconfirmedMembers(queries.get(id)))
+                .collect(toCollection(ArrayDeque::new)));
   }
 
   public void delete(String query) {
