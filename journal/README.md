@@ -435,3 +435,4 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |
 | [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
 | [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
+| [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Open.* |

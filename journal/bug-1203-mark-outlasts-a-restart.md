@@ -14,3 +14,4 @@ Found by a tester of the fix of [bug 402](bug-402-silence-resolves-a-page.md), w
 The next test of that class shows it, as an expected failure of bug 402. A digest of the missing members in the mark could tell the two apart, and was not tried.
 
 A mark still stays if its writer stops and no other process sees the firing, as when a sole coordinator restarts and the fault ends meanwhile. The alert is then unknown until it is clear with no member missing, or is changed.
+That is open, since a server that was dead before the firing is promised to hold nothing up. `FiringRacesTest.aServerThatWasDeadBeforeAMarkedFiringHoldsNothingUp` is expected to fail.

@@ -132,6 +132,18 @@ class FiringRacesTest {
   }
 
   @Test
+  @ExpectedToFail("Bug 1203: a mark whose lists never came excuses nobody")
+  void aServerThatWasDeadBeforeAMarkedFiringHoldsNothingUp() {
+    ScriptedCluster cluster =
+        new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
+    cluster.nextBeat();
+    cluster.node(0).answer(sites(Set.of("z"), Set.of("z"), true));
+    tellAndCrash(cluster);
+
+    assertThat(beatOfSites(cluster, Set.of("z"), Set.of("z"))).containsOnly(CLEAR);
+  }
+
+  @Test
   void aCoordinatorThatSawTheFiringTooLiftsTheMarkOfOneThatHasStopped() {
     ScriptedCluster cluster = markedByACoordinatorThatHasStopped(Set.of("z"));
 

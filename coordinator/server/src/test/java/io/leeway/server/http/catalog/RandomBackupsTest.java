@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever users have written, its backup restores to the same state. */
 class RandomBackupsTest {
@@ -138,9 +139,28 @@ class RandomBackupsTest {
     }
   }
 
-  /** Version 5 saved a retired source's whole entry as the inventory's own. */
   @Test
   void aRetiredSourceOfAnEarlierReleaseKeepsItsOwnLabelsAndLimitsThroughALoad() throws IOException {
+    LoneReplica restored = withRetiredSourceOfVersion5();
+
+    Member listed = new Member("a", new TreeMap<>(Map.of("site", "ams")));
+    commit(restored, new FleetChange.Expect(List.of(listed)), NOW_US);
+
+    Member entry = requireNonNull(restored.replica.catalog().rosters().member("a"));
+    assertThat(entry.labels()).isEqualTo(Map.of("site", "ams", "rack", "r1"));
+    assertThat(entry.limits().byMetric()).isEqualTo(Map.of("load", 5_000.0));
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1341: it is expected with no labels, so no zone's pins rule it out")
+  void theInventoryStillSaysWhereSuchASourceIsExpected() throws IOException {
+    Member expected = withRetiredSourceOfVersion5().replica.catalog().fleet().inventory().get("a");
+
+    assertThat(requireNonNull(expected).labels()).containsEntry("site", "ams");
+  }
+
+  /** Version 5 saved a retired source's whole entry as the inventory's own. */
+  private static LoneReplica withRetiredSourceOfVersion5() throws IOException {
     ObjectNode backup = (ObjectNode) Json.read(new String(save(newCluster()), UTF_8));
     backup.set(
         "inventory",
@@ -152,13 +172,7 @@ class RandomBackupsTest {
     Json.read(new ByteArrayInputStream(Json.write(backup)), Backup.class)
         .commands()
         .forEach(command -> commit(restored, command, NOW_US));
-
-    Member listed = new Member("a", new TreeMap<>(Map.of("site", "ams")));
-    commit(restored, new FleetChange.Expect(List.of(listed)), NOW_US);
-
-    Member entry = requireNonNull(restored.replica.catalog().rosters().member("a"));
-    assertThat(entry.labels()).isEqualTo(Map.of("site", "ams", "rack", "r1"));
-    assertThat(entry.limits().byMetric()).isEqualTo(Map.of("load", 5_000.0));
+    return restored;
   }
 
   @Test
