@@ -21,3 +21,7 @@ To wait for every server that was missing at the upgrade would leave each tolera
 
 With an Alertmanager the page does show it, so that part is not impossible. A page is taken for an episode only once an active coordinator has found its group clear, which is the wrong answer that is left.
 To take it sooner was considered and not tried. Such an episode excuses nobody, so every alert that was still firing during an upgrade would then wait for servers that were dead before it.
+
+## A review of the argument
+
+Someone who wrote none of it read it. **It is sound without an Alertmanager.** With one, a fix is left to try that needs no episode: to answer unknown, and not clear, for a group with a missing member until the coordinator has read the pages once.

@@ -21,3 +21,7 @@ So it must be posted while it fires, and an Alertmanager that is slow to take po
 
 That does not cover an Alertmanager that is slow only to be read. New firings could be posted during the read, which was not built. They would then go without what the read is for: the limits on undecided pages, and the servers that a page already names.
 Either way such a firing is shorter than Alertmanager's default `group_wait` of 30 s, within which it tells no receiver of an alert that ends.
+
+## A review of the argument
+
+Someone who wrote none of it read it. **It is sound for an Alertmanager that is slow to take posts.** The test has one that is slow only to be read, and for that the file names the fix that is left to try: to post new firings during the read.

@@ -157,7 +157,7 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 
 ## Why the rest cannot be mended
 
-Three cases are left. `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others. In each, the catalog cannot take what one coordinator knows, and that coordinator crashes.
+Three cases are left, besides [that of a mark](bug-1203-mark-outlasts-a-restart.md). `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others. In each, the catalog cannot take what one coordinator knows, and that coordinator crashes.
 
 **The write is not committed in time.** The two histories above then differ only in what A has told. So A must not tell, or the others must answer both alike.
 
@@ -172,3 +172,8 @@ That is no proof: each case has a finer record that was not built, since it woul
   To count nobody as innocent in an overflow was tried. The expected failure then passed, but `EpisodeRacesTest` failed, since the witnesses of a max may be heard one after the other. The finer record is a date for each slot.
 - An episode without its list is ended by a coordinator that saw it begin, by its own witnesses. Another that heard more opens it again, unless it has crashed.
   If nobody could end it so, its page would wait for thousands of servers that were dead before it began. The finer record is a digest of the list, which would show whether two coordinators know the same.
+
+## A review of the argument
+
+Someone who wrote none of it read it. **The first case is sound if A is cut off from its peers too, or if every coordinator crashes,** as in its test. It does not cover a slow catalog with peers in reach.
+A could send its peers the firing and whom it lacked before it tells a client, and the two histories would then differ for them. That is left to try. So are the two finer records, and the digest in a mark, as the file says.

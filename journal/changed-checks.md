@@ -100,7 +100,7 @@ A reviewer who wrote none of them read each.
 
 ## The changes after 14a42718
 
-A reviewer who wrote none of them read each, and every other line that was taken out of a test or a judge. None is looser without need.
+A reviewer who wrote none of them read each, and every other line that was taken out of a test or a judge. One was looser without need, and has been undone.
 
 | change | verdict |
 | --- | --- |
@@ -115,3 +115,5 @@ A reviewer who wrote none of them read each, and every other line that was taken
 | Four more expected failures pass, and lost their marks (30533a46, de15116a, 0dfefaee). | Their assertions are unchanged. The imitation of nginx's status page can now have requests under way. |
 | `ScriptedCluster` tells the recorder when an answer is given (238d7057, 51eaf1a2, 620cfc11). | No assertion changed. It gives each answer at once unless a test says otherwise, so only `HeldFiringsTest` and the simulation cover the wait itself. |
 | `GraphTest`, `SourceTableTest`, `UplinkTest`, `StolenCredentialTest`, `RandomCommands` and the scenarios' fixtures follow new signatures or share code. | No assertion or timing changed. |
+| The test of a falling sum checks which windows start again (2420bec6). | It asserted bug 1268. The new one demands exact values at six samples, of the rate, the `delta` and another series. It no longer reads the count, which `OtlpFallingSumTest` does only for OTLP. |
+| A tolerant alert's answer could go by any roster that its coordinator knew in the last 0.8 s (680a4ad1). | **Looser without need,** since the system could be made to meet the old check ([bug 1316](bug-1316-held-answer-with-an-old-roster.md)). It was undone. |
