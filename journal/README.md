@@ -436,3 +436,5 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
 | [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
 | [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Open.* |
+| [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
+| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. *Open.* |

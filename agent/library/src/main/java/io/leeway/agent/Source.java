@@ -386,8 +386,12 @@ public final class Source implements StateMachine {
     // If the host has slept since the instant, that was at a later reading than it now seems.
     long untilUs =
         Math.max(Math.min(then.monotonicAfter(instantUs), now.monotonicUs()), time.awakeSinceUs());
+    // A clock that was corrected since the previous beat may have stood still meanwhile.
+    long previousInstantUs = instantUs - timetable.beatUs();
     long previousBeatUs =
-        Math.max(then.monotonicAfter(instantUs - timetable.beatUs()), time.awakeSinceUs());
+        Math.max(
+            time.forInstant(previousInstantUs, now).monotonicAfter(previousInstantUs),
+            time.awakeSinceUs());
     long spikesSinceUs = instantUs == lastBeatUs ? previousBeatUs : NEVER;
     List<Reading> readings = new ArrayList<>(filters.size());
     for (Filter filter : filters) {

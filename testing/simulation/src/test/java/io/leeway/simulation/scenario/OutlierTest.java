@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutlierTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -132,6 +133,21 @@ class OutlierTest {
     scene.run(BEAT_US);
 
     assertThat(upperEnds("peak", 2)).containsOnly(Double.POSITIVE_INFINITY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Bug 1319: the reports of twins are dropped before they are compared with a range")
+  void aValueOutsideThatOnlyATwinReportsOpensTheRange() {
+    scene.startRun("a3", "a", 1, 100);
+    scene.run(4 * BEAT_US);
+    scene.startRun("a3", "a", 1, 100);
+    scene.run(4 * BEAT_US);
+
+    scene.set("a3", 60_000);
+    scene.run(2 * BEAT_US);
+
+    assertThat(upperEnds("all", 2)).containsOnly(Double.POSITIVE_INFINITY);
   }
 
   private void expect(String id, String site) {

@@ -50,6 +50,16 @@ class HardshipTest {
         .isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-4100694, -4100602})
+  void aSpikeFromBeforeAHostStoodStillIsNoPeakOfALaterBeat(long seed) {
+    Set<Hardship> hardships =
+        Set.of(Hardship.FROZEN_CLOCKS, Hardship.TRENDS, Hardship.MOVED_SERVERS);
+
+    assertThat(Trial.run(seed, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
+  }
+
   @Test
   void aTolerantRatioStaysUsableBetweenBeats() {
     Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS, Hardship.FROZEN_CLOCKS);
