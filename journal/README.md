@@ -144,6 +144,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [audit-daemons](audit-daemons.md) | The audit of real daemons on messy inputs, of how pages end, and of one credential against the rest. |
 | [audit-late-withdrawals](audit-late-withdrawals.md) | Why the Python client once withdrew answers late in the audit. |
 | [audit-first-rate](audit-first-rate.md) | Why the audit once refused a true rate of bursty traffic. |
+| [audit-earlier-runs](audit-earlier-runs.md) | Every run of the audit, the recorder and the simulation before the last check. |
 | [changed-checks](changed-checks.md) | The reviews of the checks that changed while the bugs were mended, and those that were not as strict. |
 | [clock-steps-on-a-test-host](clock-steps-on-a-test-host.md) | Why a run of CI failed on a machine that had been restored from a snapshot. |
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |

@@ -17,7 +17,7 @@ These were made by argument, and the other options were not tried.
 
 ## Findings
 
-[The audit's page](../docs/audit.md#earlier-results) lists every run. None of the mended system found a page that ended early, or a lost write. The last found a wrong interval.
+[The history of runs](audit-earlier-runs.md) lists every run. None of the mended system found a page that ended early, or a lost write. The last found a wrong interval.
 
 1. **A delta that is sent again after eight later ones makes its metric unknown,** for up to 19 s in a window of 10 s (seed 53). That is safe, but the documents said that it counts once.
 2. **A far coordinator doubted the catalog once** during an attack (seed 53, lossy), as [it has before](audit-series-and-attacks.md#findings).

@@ -15,7 +15,7 @@ tried no valid credential beyond three refused requests.
 
 ## Runs
 
-[The audit's page](../docs/audit.md#earlier-results) lists every one. Seeds 41 to 45 had two clusters at a time on eight cores that they shared with builds.
+[The history of runs](audit-earlier-runs.md) lists every one. Seeds 41 to 45 had two clusters at a time on eight cores that they shared with builds.
 In seeds 44 and 45 those cores were 3% idle at the median, and the load of the 32-core machine reached 115.
 
 Seeds 46 and 47 ran together, on 16 cores each, and six JVMs of another test ran beside them for five minutes. The load reached 190. Seed 48 came after three more changes, and had

@@ -23,6 +23,6 @@ The check asks too much in both, and is left as strict as it was. So a rare seed
 
 **Since then.** A seed's run changes with the code, so these no longer give the same runs. A later run of 1,000 seeds failed two, both by the checks' fault and both since mended:
 in 588 an outlier rightly stayed open through a wider range, and in 787 the truth went by an agent's labels and not the roster's. A review found this entry's checks no looser than the doubts of clocks require.
-`simulate --seeds 1000` has passed since. [The audit's page](../docs/audit.md#runs-of-the-simulation) has the runs.
+`simulate --seeds 1000` has passed since. [The list of earlier runs](audit-earlier-runs.md#runs-of-the-simulation-and-of-the-scripts) has the runs.
 
 Six planted bugs that as few as one seed in 207 caught are now caught by the scripts in `RareCases`, so that a change which reshuffles the seeds cannot let them through.
