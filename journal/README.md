@@ -170,9 +170,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |
 | [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
 | [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
-| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. |
-| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. |
-| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. |
+| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *Partly open.* |
+| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Partly open.* |
+| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Partly open.* |
 | [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
 | [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |
 | [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
@@ -196,9 +196,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
 | [208](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
 | [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
-| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. |
+| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *Partly open.* |
 | [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
-| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.*. |
+| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.* |
 | [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
 | [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
 | [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
@@ -215,12 +215,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [302](bug-302-micrometer-gauges.md) | A Micrometer gauge that threw or hung was left out. |
 | [303](bug-303-statsd-lines.md) | StatsD lines were dropped or misread. |
 | [304](bug-304-second-uplink.md) | `[host]` counted one of two uplinks. |
-| [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. |
+| [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. *Partly open.* |
 | [306](bug-306-wild-total.md) | One wild value spoiled a total's rate for good. |
 | [307](bug-307-nginx-own-requests.md) | `[nginx]` took clients' requests for its own. |
 | [308](bug-308-own-up-series.md) | An input's own `up` series were dropped. |
 | [309](bug-309-stale-values.md) | Dead or stale values stayed bounded. |
-| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. |
+| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. *Partly open.* |
 | [311](bug-311-pages-and-offsets.md) | A slow exporter, a cut page, a page that was no page, many timers and an offset each gave a wrong value. |
 | [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
 | [313](bug-313-large-reports.md) | Many grouped queries took a server out of every query. |
@@ -229,10 +229,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
 | [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
 | [401](bug-401-colliding-label-names.md) | One exporter's label names stopped every page. |
-| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.*. |
-| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.*. |
+| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.* |
+| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.* |
 | [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
-| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.*. |
+| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.* |
 | [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
 | [407](bug-407-wide-incident-never-fires.md) | An alert on each series with a `for` never fired in a wide incident. |
 | [408](bug-408-all-clear-without-a-catalog.md) | A coordinator without a catalog said that nothing was firing. |
@@ -254,18 +254,18 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
 | [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
 | [517](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
-| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. |
+| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. *Open.* |
 | [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
 | [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
-| [521](bug-521-crowding-out.md) | A token or a key could crowd out others. |
+| [521](bug-521-crowding-out.md) | A token or a key could crowd out others. *Partly open.* |
 | [522](bug-522-last-known-addresses.md) | A failure of DNS or of a UDP port lasted longer than it had to. |
-| [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.*. |
+| [601](bug-601-follower-leaves-a-slow-leader.md) | After a restart of all with one member far away, the catalog was without a leader for 25 s. *Open for far coordinators.* |
 | [602](bug-602-deaf-standby.md) | A relay was safe to restart although its partner could hear no agent. |
-| [603](bug-603-bystanders-on-long-links.md) | A ranking with changing leaders was too wide over long links. *Open for a confirmation that lost packets make late.*. |
+| [603](bug-603-bystanders-on-long-links.md) | A ranking with changing leaders was too wide over long links. *Open for a confirmation that lost packets make late.* |
 | [604](bug-604-five-members-one-dead.md) | With one of five catalog members dead, two restarts in turn stopped every answer. |
 | [605](bug-605-bound-cannot-be-changed.md) | A bound could not always be changed. |
-| [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. |
-| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1 of classic histograms.*. |
+| [606](bug-606-polls-beyond-the-budget.md) | A frequent query outgrew the budget of polls as its servers joined. *Partly open.* |
+| [607](bug-607-three-small-faults-of-cells.md) | `within_bound` was withheld at an exact fit, and cells leaked. *Open for the quantile 1 of classic histograms.* |
 | [608](bug-608-untrue-examples-and-figures.md) | The README's example was never usable. |
 | [609](bug-609-narrowed-trials.md) | The simulation had been narrowed, and never went where several bugs were. |
 | [610](bug-610-seeds-that-fail-a-wrong-check.md) | `LivingWithMissing` blamed answers for the doubt of their sources' clocks. |
@@ -289,7 +289,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
 | [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. |
-| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.*. |
+| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
@@ -301,14 +301,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
 | [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
-| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. *Open for the groups of other aggregates.*. |
+| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. *Open for the groups of other aggregates.* |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
 | [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
-| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.*. |
-| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.*. |
+| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.* |
+| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
 | [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
 | [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
 | [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. |
@@ -327,7 +327,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
-| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.*. |
+| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.* |
 | [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
@@ -344,7 +344,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
 | [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
 | [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. |
-| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a tenth.*. |
+| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a tenth.* |
 | [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
 | [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
 | [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
@@ -353,10 +353,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1032](bug-1032-cut-off-coordinator-lists-sources.md) | A coordinator that was cut off called every server silent, or none missing. |
 | [1033](bug-1033-uncertain-given-as-unchanged.md) | A write that may have been made was reported as not made. |
 | [1040](bug-1040-expressions-hold-up-reports.md) | One token's new expressions held up a server's report. |
-| [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. |
+| [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. *Partly open.* |
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
-| [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. |
+| [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. *Partly open.* |
 | [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |
 | [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
@@ -397,45 +397,45 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1200](bug-1200-upgrade-clears-an-alert.md) | A rolling upgrade cleared an alert whose server was silent. *Partly open.* |
 | [1201](bug-1201-parameters-are-dropped.md) | A URL's parameters beyond the 1,024th were dropped. |
 | [1202](bug-1202-held-firings-of-groups.md) | The held firings of bug 402 lost short pages of groups. |
-| [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. |
-| [1300](bug-1300-page-outlasts-a-slow-clock.md) | A page never ended if Alertmanager's clock was behind. |
-| [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |
-| [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |
-| [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. |
-| [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |
-| [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *A part is open.* |
-| [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
-| [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
-| [1303](bug-1303-mixed-coordinators-split-a-query.md) | Coordinators of two versions cannot answer a query whose label one server lacks. *Open.* |
-| [1304](bug-1304-restore-over-an-operators-key.md) | A restore undid the labels of a server whose new key was made for its id. |
-| [1305](bug-1305-stand-in-outside-maintenance.md) | A server in maintenance widened its queries if its new labels were refused. |
-| [1263](bug-1263-unknown-start-of-a-histogram.md) | An exponential histogram with an unknown start had its history counted as a rise. |
-| [1264](bug-1264-negative-value-in-a-histogram.md) | A negative value made a histogram's whole sum a rise. |
-| [1265](bug-1265-burst-on-a-new-meter.md) | A rate of Micrometer's meters missed a burst on a new one. |
-| [1306](bug-1306-offenders-share-their-members.md) | The simulation's judge miscounted the members of an alert that lists offenders. |
+| [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. *Partly open.* |
 | [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
-| [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *A part is open.* |
-| [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. |
-| [1268](bug-1268-signed-histogram.md) | The fix of 1264 let one signed histogram make every query of its sum unknown. |
-| [1307](bug-1307-prune-deletes-a-ranking.md) | `apply --prune` deleted the ranking of a firing alert. |
-| [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
 | [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
 | [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |
+| [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Partly open.* |
+| [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
+| [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
+| [1263](bug-1263-unknown-start-of-a-histogram.md) | An exponential histogram with an unknown start had its history counted as a rise. |
+| [1264](bug-1264-negative-value-in-a-histogram.md) | A negative value made a histogram's whole sum a rise. |
+| [1265](bug-1265-burst-on-a-new-meter.md) | A rate of Micrometer's meters missed a burst on a new one. |
+| [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *Partly open.* |
+| [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. |
+| [1268](bug-1268-signed-histogram.md) | The fix of 1264 let one signed histogram make every query of its sum unknown. |
+| [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. *Open.* |
+| [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |
+| [1300](bug-1300-page-outlasts-a-slow-clock.md) | A page never ended if Alertmanager's clock was behind. |
+| [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |
+| [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |
+| [1303](bug-1303-mixed-coordinators-split-a-query.md) | Coordinators of two versions cannot answer a query whose label one server lacks. *Open.* |
+| [1304](bug-1304-restore-over-an-operators-key.md) | A restore undid the labels of a server whose new key was made for its id. |
+| [1305](bug-1305-stand-in-outside-maintenance.md) | A server in maintenance widened its queries if its new labels were refused. |
+| [1306](bug-1306-offenders-share-their-members.md) | The simulation's judge miscounted the members of an alert that lists offenders. |
+| [1307](bug-1307-prune-deletes-a-ranking.md) | `apply --prune` deleted the ranking of a firing alert. |
+| [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
 | [1309](bug-1309-range-narrowed-in-maintenance.md) | A range that was narrowed during a server's maintenance was assumed of its series. |
 | [1310](bug-1310-moved-server-kept-out.md) | The fix of 1302 kept a listed server out of a zone with other pins. |
 | [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. |
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
-| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
 | [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
 | [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |
 | [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. *Open.* |
+| [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
+| [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
+| [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
+| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. *Open.* |
+| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
+| [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Open.* |
 | [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. *Partly open.* |
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |
-| [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
-| [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
-| [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Open.* |
-| [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
-| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. *Open.* |

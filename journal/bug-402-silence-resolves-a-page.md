@@ -155,6 +155,26 @@ It replaces the expected failure of `EpisodeRacesTest`, which gave its answer wi
 - An episode no longer ends at an instant at which some coordinator found it firing, but at the next.
 - `RecordEpisodes` has two more lists, and the snapshot one.
 
+### With and without the fix
+
+A third tester compared 1347a79c with 14a42718, with real processes on a heavily loaded machine. Unless a row says otherwise there were three coordinators, an Alertmanager, a catalog 80 ms away and 100 dead servers.
+The fix was kept, since it turns wrong `clear` answers into `unknown`, and added no wrong answer in those runs. These alerts were cleared after the server at fault had died, in one run each:
+
+| case | without | with |
+| --- | --- | --- |
+| A sole coordinator is stopped at the first firing. | 21 of 30, for good and with no page | 0 |
+| All three are killed 0.3 s after the firing. | 264 of 300, briefly | 0 |
+| A rolling restart begins 4 s after the firing. | 31 of 1,000, briefly | 0 |
+
+A single alert was right either way. Four things are worse with the fix:
+
+- If the server recovers during such restarts, alerts stay unknown and their pages open. [Bug 1203](bug-1203-mark-outlasts-a-restart.md) has the figures.
+- After a short incident of 1,500 to 2,000 alerts, with servers missing and no other fault, most stayed unknown for 5 to 15 s. They used to clear at once.
+- Firings came about 0.2 s later, and up to 1 s later with 2,000 alerts.
+- While every answer ends some group's firing, a delay is passed on and grows. After one pause of the catalog for 0.7 s, answers were 0.93 s old, against 0.12 s. The pages matched the strict twin's to within one.
+
+It did not try a catalog without room, a change of its leader, slow disks or partitions.
+
 ## Why the rest cannot be mended
 
 Three cases are left, besides [that of a mark](bug-1203-mark-outlasts-a-restart.md). `FiringBeforeCrashTest` shows the first as an expected failure, and `FiringRacesTest` the others. In each, the catalog cannot take what one coordinator knows, and that coordinator crashes.
