@@ -14,3 +14,5 @@ So every evaluation took work that grew with the square of the expression's dept
 **The first case again.** On four cores of a busy machine, `bystanders_stay_bounded` failed 576 times, which is what [bug 977](bug-977-burst-of-costly-queries.md) leaves.
 
 **Cost.** When a report computes a result again, a part that its expression has twice is computed and charged twice.
+
+**Attack.** A tester ran 31 expressions of gauges and series with real processes, and all 713 answers were bounded and right.

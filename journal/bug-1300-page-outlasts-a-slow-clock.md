@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors, with a real Alertmanager.
 **Cost.** None with good clocks. Otherwise a page ends at the first resend after Alertmanager's clock has reached its end, so at most 15 s after that.
 
 **The first case again.** With skews of 3 and 30 s the page ended after 15 and 31 s.
+
+**Attack.** With a skew of 5 s and three coordinators, a tester found firings again, deletions and ends all right.

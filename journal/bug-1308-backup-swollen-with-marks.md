@@ -13,3 +13,5 @@ Found by a tester of the operator's tools, with real processes.
 **Cost.** The list `outliers` of a backup, and the command `RestoreOutliers`, have another form. Both are new in version 6, which is unreleased, and the earlier form is not read.
 
 **The first case again.** After ten declarations the backup had 5.5 MB, and was restored.
+
+**Attack.** 60,000 listed sources and 30 declarations gave a backup of 8.5 MB, whose marks outlasted a restart and two restores.

@@ -15,3 +15,5 @@ Found by a tester of the core, with real processes.
 **What stays an assumption.** Series that no query asks for are never heard, under the old range or the new. A query that is put after their server has fallen silent assumes the declared range of them, as it does of any that were never heard outside it.
 
 **The first case again.** The answer was open above, and the alert unknown.
+
+**Attack.** Seven histories of maintenance, each also with a failover and a restart, left the answer open. A fresh read did not, which is [bug 1317](bug-1317-fresh-read-checks-every-range.md).

@@ -16,3 +16,6 @@ Found by a tester who attacked the fix of 1261, with the SDK for Java.
 
 **Attack.** A tester showed the same for a gauge of an SDK that prefers deltas, whose start is always its last collection. So the rule is now that a gauge's or a total's start leaves a gap, where the last one left none (`norIsOneWhoseStartsHadFollowedItsCollections`).
 A sender that gives no start times shows nothing of a quick rollback, and the dead process then counts for `max_silence`, as any that dies does.
+
+**A second attack** found a cost of that rule. Two hand-made workers whose gauges' starts only sometimes left a gap made each other unknown at 5 to 15 of 40 beats, against none before. That was kept, since the old bug gave a real SDK wrong values.
+It also showed that gauges which are dated from their first event, like those with no start, still count twice after a quick rollback.

@@ -13,3 +13,5 @@ Found by a tester who attacked the fix of 811, with real processes.
 **The first case again.** The alerts of a sum and of a mean fired after 10.2 s. An alert that the missing server's range leaves undecided is still unknown throughout, which is the cost of 811's fix.
 
 **Cost.** None. Queries of series, and servers that also change their limits or gauges, are still open there ([915](bug-915-joins-open-every-sum.md)).
+
+**Attack.** A tester checked 43,000 intervals of 14 shapes of query while servers were relabelled, with values in and out of range, and through a stall, a relay's death and a pause. They held, but for beats within 0.1 s of a new process's start, and [bug 1319](bug-1319-twins-are-not-compared.md).

@@ -13,3 +13,5 @@ Found by a tester who attacked the fix of 1302, with real processes.
 **Cost.** Until that load, any zone may enrol that server, whatever its pins, which is [bug 1341](bug-1341-old-backup-loosens-pins.md). So load the inventory after such a restore.
 
 **The first case again.** The server kept its label through the load.
+
+**Attack.** Labels and limits outlasted repeated restores, a second backup and loads.

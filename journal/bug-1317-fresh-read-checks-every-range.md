@@ -13,3 +13,5 @@ Found by a tester who attacked the fix of 1309, with real processes.
 **Cost.** None: a beat comes every 1.8 s.
 
 **The first case again.** The answer stayed open above, and the alert unknown, through three fresh reads.
+
+**Attack.** The mark outlasted two fresh reads and eight other events.

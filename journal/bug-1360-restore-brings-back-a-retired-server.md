@@ -23,3 +23,5 @@ The catalog may be lost before the relay has had the reply: within two beats of 
 
 The relay sees only a roster without the server, as it would if a late retirement had been the last write before the backup. To stop applying would then leave a real server out of bounded answers, which is worse.
 A backup that kept the retirements, and a restore that took out again whoever had enrolled by an earlier date, could tell the two apart. That has not been built.
+
+**Attack.** A tester's runs with failovers of the relay, and the cases of 1070 again, found nothing.
