@@ -425,7 +425,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
 | [1309](bug-1309-range-narrowed-in-maintenance.md) | A range that was narrowed during a server's maintenance was assumed of its series. |
 | [1310](bug-1310-moved-server-kept-out.md) | The fix of 1302 kept a listed server out of a zone with other pins. |
-| [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. |
+| [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. *Open.* |
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
 | [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
 | [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |

@@ -10,4 +10,4 @@ This was a fault of the judge, and not of Leeway.
 
 **Fix.** It holds an offender's count of members to the true count of the whole query, exactly. Values and alerts are judged as before.
 
-**Test.** That seed failed before, and passes now.
+**Test.** That seed failed before, and is now in `HardshipTest`.

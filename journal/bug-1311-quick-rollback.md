@@ -19,3 +19,5 @@ A sender that gives no start times shows nothing of a quick rollback, and the de
 
 **A second attack** found a cost of that rule. Two hand-made workers whose gauges' starts only sometimes left a gap made each other unknown at 5 to 15 of 40 beats, against none before. That was kept, since the old bug gave a real SDK wrong values.
 It also showed that gauges which are dated from their first event, like those with no start, still count twice after a quick rollback.
+
+**That part is open.** Such a history is the same as one in which both processes ran and one died, whose value stands for `max_silence`. `aProcessWithoutStartsThatRestartsInTimeIsNotAddedToTheOneThatItReplaces` is expected to fail.

@@ -61,6 +61,15 @@ class HardshipTest {
   }
 
   @Test
+  void theOffendersOfAnAlertThatAgentsJudgeShareItsMembers() {
+    Set<Hardship> hardships =
+        Set.of(Hardship.FROZEN_CLOCKS, Hardship.DELETED_METRICS, Hardship.LARGE_ZONES);
+
+    assertThat(Trial.run(4002097, ClusterSize.SMALL, Inputs.GAUGES, hardships, null).failures())
+        .isEmpty();
+  }
+
+  @Test
   void aTolerantRatioStaysUsableBetweenBeats() {
     Set<Hardship> hardships = Set.of(Hardship.WRONG_CLOCKS, Hardship.FROZEN_CLOCKS);
 
