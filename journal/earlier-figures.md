@@ -2,6 +2,32 @@
 
 [The benchmarks](../docs/benchmarks.md) have the present figures. These are the ones that they replaced, with the words of the time.
 
+## Part of the way through the fixes
+
+These are real processes, on the same workloads at `bbc28c73` and after most of the [bugs](README.md#bugs) were mended. Each cell gives the figure after, and then before.
+`kestrel` is the median of three runs at `637e256a`, and the others are one run each at `45bdf887`. No run had an offence or an unacknowledged operation.
+
+| workload, seed | bounded away from faults | reports | messages | sources send | age, p99 | central cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `kestrel`, 3101 | 100, 100 | **1.81**, **1.84** | 0.49, 0.50 | 11.31, 11.28 | **0.267**, **0.277** s | 2.62, 2.57 |
+| `weathered`, 3102 | 100, 100 (of those with no member missing) | 2.40, 2.35 | 0.66, 0.66 | 11.35, 11.31 | 0.300, 0.301 s | 2.90, 2.65 |
+| `storm`, 3103 | **98.76**, 100 | 2.28, 2.24 | 0.60, 0.59 | 11.59, 11.47 | 0.438, 0.475 s | 3.90, 3.51 |
+| `planet`, 3104 | 99.96, 99.98 | 3.31, 3.14 | 0.98, 0.93 | **12.23**, 11.90 | 0.636, 0.633 s | 4.80, 4.48 |
+
+`weathered` was 100% usable both times. In `storm`, about 2,300 answers were not bounded at each of two beats around the first surge, and recovery from a cut took 3.6 s where it had taken 1.5.
+The host withheld 151 s of processor time from that run, and 137 s from the earlier one. A busy relay [gave up on reports while it checked their time](bug-930-dating-outlasts-the-wait.md), which is the likely cause. That is mended, as the next table shows.
+
+These are one run each at `3b554832`, and then at `289226e4`. Between them came the cover of small lags ([210](bug-210-slewed-and-paused-clocks.md)) and the fixes of most bugs from 1000 on.
+No run had an offence or an unacknowledged operation. The host withheld more processor time from the earlier commit's runs, so the ages cannot be compared.
+
+| workload, seed | bounded away from faults | reports | messages | sources send | age, p99 | central cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `kestrel`, 3301 | 100, 100 | **1.87**, 1.79 | 0.53, 0.51 | 11.59, 11.25 | 0.241, **0.360** s | 2.79, 2.78 |
+| `weathered`, 3303 | 99.99, 100 (of those with no member missing) | 2.52, 2.45 | 0.73, 0.72 | 11.67, 11.21 | 0.287, 0.301 s | 3.09, 3.16 |
+| `storm`, 3302 | 100, 100 | 2.38, 2.35 | 0.64, 0.61 | 11.82, 11.55 | 0.345, 0.368 s | 3.74, 3.69 |
+
+`weathered` was 99.96% usable, against 100%.
+
 ## Before estimates were on by default
 
 Here "now" and "the present version" mean the commit that is named beside them. Estimates were off unless a run says otherwise.
