@@ -70,7 +70,7 @@ final class SpikeGate {
             .filter(term -> term.reduction() instanceof Extreme)
             .map(LiveTerm::key)
             .toList();
-    String source = zone.session().zone().members().get(move.position()).id();
+    String source = zone.session().zone().member(move.position()).id();
     TimeInterval told = requireNonNull(move.spikeAt());
     TimeInterval when = new TimeInterval(told.earliestUs(), Math.max(told.latestUs(), arrivalUs));
     return new Spike(source, move.value(), when, terms);

@@ -107,7 +107,7 @@ final class FleetChangeHandler {
     if (selector != null) {
       for (MemberSet.Slice slice : scanner.findMembers(selector, rosters.latest()).slices()) {
         for (int i = 0; i < slice.positions().size(); i++) {
-          sources.add(slice.zone().members().get(slice.positions().get(i)).id());
+          sources.add(slice.zone().member(slice.positions().get(i)).id());
         }
       }
     }

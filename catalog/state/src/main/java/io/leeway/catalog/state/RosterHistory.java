@@ -131,7 +131,7 @@ public final class RosterHistory {
   /** In the latest roster. */
   public @Nullable Member member(String source) {
     Zone zone = zoneOf(source);
-    return zone == null ? null : zone.members().get(zone.positionOf(source));
+    return zone == null ? null : zone.member(zone.positionOf(source));
   }
 
   /**
@@ -145,7 +145,7 @@ public final class RosterHistory {
     }
     Zone earlier = then.versionOf(zone);
     int position = earlier.positionOf(source);
-    return position >= 0 && earlier.members().get(position).equals(member(source));
+    return position >= 0 && earlier.member(position).equals(member(source));
   }
 
   /** Whether it is in the latest roster because its agent applied, and not only as expected. */

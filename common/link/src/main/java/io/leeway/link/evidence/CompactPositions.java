@@ -33,7 +33,7 @@ public final class CompactPositions {
     if (in.version() < Versions.V6 || !in.flag()) {
       return Positions.read(in);
     }
-    BitSet set = Runs.read(in, Zone.MAX_SOURCES);
+    BitSet set = Runs.read(in, Zone.MAX_SLOTS);
     in.countElements(set.cardinality());
     return Positions.of(set);
   }

@@ -27,6 +27,6 @@ public record NewSeries(int metric, BitSet sources) {
   }
 
   private static NewSeries read(WireReader in) {
-    return new NewSeries(in.index(), Runs.read(in, Zone.MAX_SOURCES));
+    return new NewSeries(in.index(), Runs.read(in, Zone.MAX_SLOTS));
   }
 }

@@ -37,7 +37,7 @@ public record Presence(
   }
 
   static Presence read(WireReader in) {
-    int limit = Zone.MAX_SOURCES;
+    int limit = Zone.MAX_SLOTS;
     return new Presence(
         Runs.read(in, limit),
         Runs.read(in, limit),

@@ -40,7 +40,7 @@ public record RangeCheck(
   }
 
   static RangeCheck read(WireReader in) {
-    BitSet measured = Runs.read(in, Zone.MAX_SOURCES);
+    BitSet measured = Runs.read(in, Zone.MAX_SLOTS);
     Outliers outliers = Outliers.read(in);
     return in.version() >= Versions.V6
         ? new RangeCheck(
@@ -48,7 +48,7 @@ public record RangeCheck(
             outliers,
             readIfAny(outliers.metric(), in),
             readIfAny(outliers.metric(), in),
-            Runs.read(in, Zone.MAX_SOURCES))
+            Runs.read(in, Zone.MAX_SLOTS))
         : new RangeCheck(measured, outliers);
   }
 

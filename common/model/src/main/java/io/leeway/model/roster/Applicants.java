@@ -67,7 +67,7 @@ public final class Applicants {
     this.zone = new Zone(number, Zone.NOT_ENROLLED, counting.version(), members, maintenance);
     this.former = new Zone(number, Zone.NOT_ENROLLED, counting.version(), formerly, Map.of());
     for (int position = 0; position < zone.size(); position++) {
-      newcomers.set(position, !known.containsKey(zone.members().get(position).id()));
+      newcomers.set(position, !known.containsKey(zone.member(position).id()));
     }
   }
 
@@ -113,7 +113,7 @@ public final class Applicants {
     List<String> ids = new ArrayList<>();
     for (Member member : after.members()) {
       int position = before.positionOf(member.id());
-      Member old = position < 0 ? member : before.members().get(position);
+      Member old = position < 0 ? member : before.member(position);
       if (!old.equals(member)
           && old.limits().equals(member.limits())
           && old.metrics().equals(member.metrics())
@@ -136,7 +136,7 @@ public final class Applicants {
     for (Member member : applying) {
       Zone home = zoneOf.apply(member.id());
       if (home != null) {
-        known.put(member.id(), home.members().get(home.positionOf(member.id())));
+        known.put(member.id(), home.member(home.positionOf(member.id())));
         if (home.maintenance().containsKey(member.id())) {
           maintenance.put(member.id(), home.maintenance().get(member.id()));
         }
@@ -151,7 +151,7 @@ public final class Applicants {
   public Applicants only(Predicate<String> ids) {
     BitSet others = new BitSet();
     for (int position = 0; position < zone.size(); position++) {
-      others.set(position, !ids.test(zone.members().get(position).id()));
+      others.set(position, !ids.test(zone.member(position).id()));
     }
     return others.cardinality() == zone.size() ? NONE : besides(others);
   }
@@ -223,12 +223,12 @@ public final class Applicants {
 
   /** Returns the number of its zone if one is changing only its labels, and otherwise -1. */
   public int zoneOfRelabelled(int position) {
-    return zonesOfRelabelled.getOrDefault(zone.members().get(position).id(), -1);
+    return zonesOfRelabelled.getOrDefault(zone.member(position).id(), -1);
   }
 
   /** Only the inventory's description of a server leaves its metrics open. */
   private boolean isExpected(int position) {
-    return former.members().get(position).metrics().open();
+    return former.member(position).metrics().open();
   }
 
   /** Returns the positions of those that a term misses. */
@@ -282,15 +282,15 @@ public final class Applicants {
     if (some != null) {
       some.within(among.countingFor(MemberSet.metricOf(term)))
           .where(
-              at -> metric == null || among.members().get(at).metrics().series().contains(metric))
+              at -> metric == null || among.member(at).metrics().series().contains(metric))
           .addTo(found);
     }
     return found;
   }
 
   private boolean changes(int position, String label) {
-    String value = zone.members().get(position).label(label);
-    return !value.equals(former.members().get(position).label(label));
+    String value = zone.member(position).label(label);
+    return !value.equals(former.member(position).label(label));
   }
 
   private BitSet missedBy(List<Term> terms) {

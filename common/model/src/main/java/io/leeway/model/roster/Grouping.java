@@ -70,7 +70,7 @@ public final class Grouping {
   static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {
-      Member member = slice.zone().members().get(slice.positions().get(i));
+      Member member = slice.zone().member(slice.positions().get(i));
       SortedMap<String, String> labels = new TreeMap<>();
       expression.by().forEach(name -> labels.put(name, member.label(name)));
       groups.add(Collections.unmodifiableSortedMap(labels));

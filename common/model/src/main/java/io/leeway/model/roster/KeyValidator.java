@@ -58,7 +58,7 @@ public final class KeyValidator {
   private boolean isKeyOfOne(Zone zone, Positions sources, List<String> key) {
     int position = key.isEmpty() ? -1 : zone.positionOf(key.get(0));
     return sources.contains(position)
-        && isKeyOf(zone.members().get(position), key.subList(1, key.size()));
+        && isKeyOf(zone.member(position), key.subList(1, key.size()));
   }
 
   /** A key that is listed only to say that no server has it may have any values. */
@@ -87,7 +87,7 @@ public final class KeyValidator {
   private Predicate<String> valuesOf(String label, Zone zone, Positions sources) {
     Set<String> values = new HashSet<>(Set.of(""));
     for (int index = 0; index < sources.size(); index++) {
-      String fixed = fixedValue(label, zone.members().get(sources.get(index)));
+      String fixed = fixedValue(label, zone.member(sources.get(index)));
       if (fixed.isEmpty()) {
         return any -> true;
       }

@@ -120,7 +120,7 @@ public final class Positions implements Comparable<Positions> {
     long next = 0;
     for (int i = 0; i < positions.length; i++) {
       next += in.index();
-      WireReader.require(next < Zone.MAX_SOURCES, "a position is beyond any zone");
+      WireReader.require(next < Zone.MAX_SLOTS, "a position is beyond any zone");
       positions[i] = (int) next++;
     }
     return new Positions(positions);

@@ -212,7 +212,7 @@ public final class SchemaChecker {
                 ? zone.select(selector)
                 : null;
         for (int index = 0; candidates != null && index < candidates.size(); index++) {
-          Member member = zone.members().get(candidates.get(index));
+          Member member = zone.member(candidates.get(index));
           boolean hasSeries = !Collections.disjoint(member.metrics().series(), metrics);
           if (member.metrics().open()) {
             continue;

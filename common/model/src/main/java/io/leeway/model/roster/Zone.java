@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Zone {
   public static final int MAX_SOURCES = 20_000;
 
+  /** A vacant slot is held while any of the dozen rosters that the catalog keeps has it filled. */
+  public static final int MAX_SLOTS = 16 * MAX_SOURCES;
+
   /** Begins the name of each zone that holds sources which are expected and not enrolled. */
   public static final String NOT_ENROLLED = "(not enrolled)";
 
@@ -105,11 +108,29 @@ public final class Zone {
     return version;
   }
 
-  /** In order of id. */
-  public List<Member> members() {
+  /** Returns the members in order of id, which is not the order of their positions. */
+  public Collection<Member> members() {
     return members;
   }
 
+  /** Returns the member at a position, which must not be vacant. */
+  public Member member(int position) {
+    return members.get(position);
+  }
+
+  /** Returns how many positions the zone has, including the vacant ones. */
+  public int slots() {
+    return members.size();
+  }
+
+  /** Returns the positions that have members, as a new set. */
+  public BitSet occupied() {
+    BitSet occupied = new BitSet();
+    occupied.set(0, slots());
+    return occupied;
+  }
+
+  /** Returns how many members the zone has. */
   public int size() {
     return members.size();
   }

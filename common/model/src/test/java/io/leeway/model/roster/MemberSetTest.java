@@ -162,7 +162,7 @@ class MemberSetTest {
         .flatMap(
             slice ->
                 IntStream.range(0, slice.positions().size())
-                    .mapToObj(i -> slice.zone().members().get(slice.positions().get(i)).id()))
+                    .mapToObj(i -> slice.zone().member(slice.positions().get(i)).id()))
         .toList();
   }
 }

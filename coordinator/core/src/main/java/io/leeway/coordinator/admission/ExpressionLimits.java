@@ -147,7 +147,7 @@ final class ExpressionLimits {
     List<Slice> slices = scanner.findMembers(term, roster).slices();
     List<Member> some = new ArrayList<>();
     for (int i = 0; i < slices.size(); i += 1 + slices.size() / SERVERS_CHECKED) {
-      some.add(slices.get(i).zone().members().get(slices.get(i).positions().get(0)));
+      some.add(slices.get(i).zone().member(slices.get(i).positions().get(0)));
     }
     return some;
   }

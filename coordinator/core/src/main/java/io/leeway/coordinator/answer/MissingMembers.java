@@ -33,7 +33,7 @@ public final class MissingMembers {
   /** Members of one zone that lack a value of one metric or expression, for one reason. */
   public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
     public String id(int member) {
-      return zone.members().get(sources.get(member)).id();
+      return zone.member(sources.get(member)).id();
     }
 
     @Override
@@ -42,7 +42,7 @@ public final class MissingMembers {
     }
 
     private Part without(Set<String> ids) {
-      Positions rest = sources.where(position -> !ids.contains(zone.members().get(position).id()));
+      Positions rest = sources.where(position -> !ids.contains(zone.member(position).id()));
       return new Part(zone, rest, reason, assumed);
     }
 
@@ -149,7 +149,7 @@ public final class MissingMembers {
     Set<String> ids = new HashSet<>(sources());
     for (Part part : parts()) {
       for (int place = 0; place < part.sources().size(); place++) {
-        Member member = part.zone().members().get(part.sources().get(place));
+        Member member = part.zone().member(part.sources().get(place));
         Set<String> lacked = lacking().getOrDefault(member.id(), Set.of());
         for (int term = 0; term < terms.size(); term++) {
           if (!lacked.contains(names.get(term)) && isAskedOf(terms.get(term), member)) {

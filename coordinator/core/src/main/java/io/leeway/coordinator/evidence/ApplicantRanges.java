@@ -33,7 +33,7 @@ final class ApplicantRanges {
       for (Newcomer newcomer : zone.newcomers()) {
         int position = applicants.positionOfNewcomer(newcomer.id(), zone.zone());
         if (position >= 0
-            && applicants.zone().members().get(position).fingerprint() == newcomer.fingerprint()) {
+            && applicants.zone().member(position).fingerprint() == newcomer.fingerprint()) {
           named.put(position, newcomer);
         }
       }
@@ -70,7 +70,7 @@ final class ApplicantRanges {
     }
     Map<Integer, Range> wider = new HashMap<>();
     for (int place = 0; place < sources.size(); place++) {
-      int position = applicants.zone().positionOf(zone.members().get(sources.get(place)).id());
+      int position = applicants.zone().positionOf(zone.member(sources.get(place)).id());
       if (position >= 0
           && !assumed.apply(place).contains(of(term, Positions.only(position)).apply(0))) {
         wider.put(place, openRangeOf(term));

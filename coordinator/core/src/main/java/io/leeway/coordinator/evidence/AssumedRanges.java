@@ -80,7 +80,7 @@ final class AssumedRanges {
         term.assumedRange(
             metrics,
             byMetric.stream().map(ranges -> ranges.apply(sources.get(member))).toList(),
-            zone.members().get(sources.get(member)));
+            zone.member(sources.get(member)));
   }
 
   private @Nullable List<Range> findCommon(Zone zone) {

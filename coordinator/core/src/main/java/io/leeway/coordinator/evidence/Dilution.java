@@ -96,7 +96,7 @@ final class Dilution {
     Map<List<String>, Integer> missingByGroup = new HashMap<>();
     for (Part part : result.missingMembers().parts()) {
       for (int index = 0; index < part.sources().size(); index++) {
-        Member member = part.zone().members().get(part.sources().get(index));
+        Member member = part.zone().member(part.sources().get(index));
         if ((!takesGauges || member.metrics().hasGaugeOrSeries(gauge))
             && required.stream().noneMatch(label -> member.label(label).isEmpty())) {
           missingByGroup.merge(groupOf(member::label), 1, Integer::sum);

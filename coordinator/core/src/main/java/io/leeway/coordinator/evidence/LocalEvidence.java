@@ -259,7 +259,7 @@ public final class LocalEvidence {
   private static Absence inRoster(Absence absence, Zone inSession, Zone inRoster) {
     BitSet sources = new BitSet();
     for (int i = 0; i < absence.sources().size(); i++) {
-      sources.set(inRoster.positionOf(inSession.members().get(absence.sources().get(i)).id()));
+      sources.set(inRoster.positionOf(inSession.member(absence.sources().get(i)).id()));
     }
     return new Absence(absence.zone(), Positions.of(sources), absence.reason(), absence.awaited());
   }

@@ -77,7 +77,7 @@ public final class OutlierRegistry {
       for (Zone zone : roster.zones()) {
         Outliers outliers = known(zone, metric, new Scope(roster, roster, false));
         if (outliers != null) {
-          outliers.all().stream().forEach(source -> sources.add(zone.members().get(source).id()));
+          outliers.all().stream().forEach(source -> sources.add(zone.member(source).id()));
         }
       }
       if (!sources.isEmpty()) {
@@ -169,7 +169,7 @@ public final class OutlierRegistry {
     }
     List<Range> ranges = new ArrayList<>(zone.assumedRanges(metric));
     for (int source = 0; source < zone.size(); source++) {
-      Member member = zone.members().get(source);
+      Member member = zone.member(source);
       int position = later.positionOf(member.id());
       if (position >= 0) {
         ranges.set(source, ranges.get(source).hull(later.assumedRanges(metric).get(position)));
@@ -194,14 +194,14 @@ public final class OutlierRegistry {
    */
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
     Zone zone = evidence.relaySession().zone();
-    List<Member> members = zone.members();
+    
     BitSet heard = new BitSet();
     evidence.fullyKnownIn(metric.name()).stream()
-        .filter(source -> !zone.maintenance().containsKey(members.get(source).id()))
+        .filter(source -> !zone.maintenance().containsKey(zone.member(source).id()))
         .filter(
             source ->
                 check.measured().get(source)
-                    || !members.get(source).metrics().includes(metric.name()))
+                    || !zone.member(source).metrics().includes(metric.name()))
         .forEach(heard::set);
     return heard;
   }
@@ -224,7 +224,7 @@ public final class OutlierRegistry {
   private static BitSet withoutGauge(Outliers outliers, Zone zone, Metric metric) {
     BitSet without = new BitSet();
     outliers.all().stream()
-        .filter(source -> !zone.members().get(source).metrics().includes(metric.name()))
+        .filter(source -> !zone.member(source).metrics().includes(metric.name()))
         .forEach(without::set);
     return without;
   }
@@ -245,7 +245,7 @@ public final class OutlierRegistry {
         .filter(
             source ->
                 !check.measured().get(source)
-                    && zone.members().get(source).metrics().includes(metric.name()))
+                    && zone.member(source).metrics().includes(metric.name()))
         .forEach(withGauge::set);
     return check
         .outliers()
@@ -265,7 +265,7 @@ public final class OutlierRegistry {
     earlier.above().stream()
         .forEach(
             source -> {
-              Member member = inSession.members().get(source);
+              Member member = inSession.member(source);
               int position = atInstant.positionOf(member.id());
               above.set(
                   source,
@@ -302,7 +302,7 @@ public final class OutlierRegistry {
       byMetric.put(metric, outliers);
       if (logged.add(metric)) {
         logged.retainAll(metrics);
-        Member member = zone.members().get(outliers.all().nextSetBit(0));
+        Member member = zone.member(outliers.all().nextSetBit(0));
         Range range = member.assumedRange(metric);
         LOG.warn(
             "{} of source {} is outside its declared range, {} to {}. It counts as it is, but"
@@ -336,7 +336,7 @@ public final class OutlierRegistry {
   private static BitSet moved(BitSet positions, Zone from, Zone to) {
     BitSet moved = new BitSet();
     positions.stream()
-        .map(position -> to.positionOf(from.members().get(position).id()))
+        .map(position -> to.positionOf(from.member(position).id()))
         .filter(position -> position >= 0)
         .forEach(moved::set);
     return moved;

@@ -22,7 +22,7 @@ final class PositionMap {
       altered.set(
           source,
           targets[source] >= 0
-              && isAltered(from.members().get(source), to.members().get(targets[source])));
+              && isAltered(from.member(source), to.member(targets[source])));
     }
   }
 

@@ -174,7 +174,7 @@ public final class RecordedOutliers {
     BitSet differing = (BitSet) marked.clone();
     differing.xor(having(zone, bit));
     for (int source : differing.stream().toArray()) {
-      String id = zone.members().get(source).id();
+      String id = zone.member(source).id();
       if (marked.get(source)) {
         changeOf(id).set().set(bit);
       } else if (clearable.get(source) && placement.owns(self, zone.number())) {
@@ -203,7 +203,7 @@ public final class RecordedOutliers {
   private static Map<Integer, BitSet> index(Zone zone, OutlierMarks marks) {
     Map<Integer, BitSet> byBit = new HashMap<>();
     for (int position = 0; position < zone.size(); position++) {
-      BitSet ofSource = marks.of(zone.members().get(position).id());
+      BitSet ofSource = marks.of(zone.member(position).id());
       for (int bit : ofSource == null ? new int[0] : ofSource.stream().toArray()) {
         byBit.computeIfAbsent(bit, first -> new BitSet()).set(position);
       }

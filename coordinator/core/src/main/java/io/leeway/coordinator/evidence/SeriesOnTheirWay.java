@@ -50,13 +50,13 @@ final class SeriesOnTheirWay {
     for (String metric : term.expression().metrics()) {
       for (Holders holders : byMetric.getOrDefault(metric, List.of())) {
         Positions candidates = SchemaChecker.candidatesOf(term, roster, holders.zone());
-        List<Member> members = holders.zone().members();
+        
         BitSet selected = new BitSet();
         if (candidates != null) {
           candidates.addTo(selected);
         }
         selected.and(holders.positions());
-        if (selected.stream().anyMatch(at -> !givesGauge(members.get(at), metric, expression))) {
+        if (selected.stream().anyMatch(at -> !givesGauge(holders.zone().member(at), metric, expression))) {
           return true;
         }
       }
@@ -70,13 +70,13 @@ final class SeriesOnTheirWay {
   }
 
   private void add(@Nullable Zone zone, NewSeries some, Zone applicants) {
-    if (zone == null || !some.areAmong(roster.metrics().size(), zone.size())) {
+    if (zone == null || !some.areAmong(roster.metrics().size(), zone.slots())) {
       return;
     }
     String metric = roster.metrics().get(some.metric()).name();
     BitSet positions = new BitSet();
     for (int position : some.sources().stream().toArray()) {
-      Member member = zone.members().get(position);
+      Member member = zone.member(position);
       positions.set(
           position,
           !zone.maintenance().containsKey(member.id())
@@ -94,6 +94,6 @@ final class SeriesOnTheirWay {
 
   private static boolean lists(Zone zone, String id, String metric) {
     int position = zone.positionOf(id);
-    return position >= 0 && zone.members().get(position).metrics().series().contains(metric);
+    return position >= 0 && zone.member(position).metrics().series().contains(metric);
   }
 }

@@ -185,7 +185,7 @@ final class TermResults {
     for (int place = 0; place < pending.size() && term.term().isOfGauge(); place++) {
       int number = applicants.zoneOfRelabelled(pending.get(place));
       Zone home = number >= 0 && merger.covers(number) ? roster.zone(number) : null;
-      String id = applicants.zone().members().get(pending.get(place)).id();
+      String id = applicants.zone().member(pending.get(place)).id();
       if (home != null && home.positionOf(id) >= 0) {
         placesByZone
             .computeIfAbsent(number, first -> new HashMap<>())
@@ -231,9 +231,9 @@ final class TermResults {
   }
 
   private static Part silentPart(ResolvedTerm term, Slice slice, Range ofSeries, Range ofGauge) {
-    List<Member> all = slice.zone().members();
+    
     IntFunction<Range> ranges =
-        member -> term.isReadAsGauge(all.get(slice.positions().get(member))) ? ofGauge : ofSeries;
+        member -> term.isReadAsGauge(slice.zone().member(slice.positions().get(member))) ? ofGauge : ofSeries;
     return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 

@@ -121,7 +121,7 @@ public final class ZoneEvidence {
     for (NewSeries some : latest.presence().newSeries()) {
       BitSet sources = new BitSet();
       some.sources().stream()
-          .map(source -> inRoster.positionOf(relaySession.zone().members().get(source).id()))
+          .map(source -> inRoster.positionOf(relaySession.zone().member(source).id()))
           .filter(position -> position >= 0)
           .forEach(sources::set);
       all.add(new NewSeries(some.metric(), sources));

@@ -75,7 +75,7 @@ record FilterSurveyor(RoundContext context, ZonePlans plans, GaugeCache gauges, 
         .map(
             source ->
                 new SourceFilter(
-                    zone.session().zone().members().get(source.position()).id(),
+                    zone.session().zone().member(source.position()).id(),
                     noiseOf(source, zone),
                     source.width()));
   }

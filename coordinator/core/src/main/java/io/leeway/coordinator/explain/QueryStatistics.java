@@ -84,9 +84,9 @@ public final class QueryStatistics {
     Set<List<String>> groups = new HashSet<>();
     int parts = 0;
     for (Map.Entry<Integer, BitSet> inZone : membersByZone.entrySet()) {
-      List<Member> all = roster.zones().get(inZone.getKey()).members();
+      Zone zone = roster.zones().get(inZone.getKey());
       List<List<String>> here =
-          inZone.getValue().stream().mapToObj(all::get).map(this::groupOf).distinct().toList();
+          inZone.getValue().stream().mapToObj(zone::member).map(this::groupOf).distinct().toList();
       groups.addAll(here);
       parts += here.size();
     }
@@ -189,7 +189,7 @@ public final class QueryStatistics {
   }
 
   private Member memberOf(Row row) {
-    return roster.zones().get(row.zone()).members().get(row.source().position());
+    return roster.zones().get(row.zone()).member(row.source().position());
   }
 
   private static String describe(Term term) {

@@ -166,7 +166,7 @@ public final class OwnedZone {
           int position = zone.positionOf(applicant.id());
           return position >= 0
               && requests.heardByUs().getOrDefault(applicant.id(), Long.MAX_VALUE) < sinceUs
-              && zone.members().get(position).fingerprint() != applicant.fingerprint();
+              && zone.member(position).fingerprint() != applicant.fingerprint();
         });
   }
 

@@ -352,7 +352,7 @@ public final class RelayManager {
   /** Pins that came after a server's enrolment do not take it out of its queries. */
   private static boolean keepsItsLabels(Member applicant, Zone roster) {
     int position = roster.positionOf(applicant.id());
-    return position >= 0 && roster.members().get(position).labels().equals(applicant.labels());
+    return position >= 0 && roster.member(position).labels().equals(applicant.labels());
   }
 
   private void onOwnedZoneFrame(

@@ -83,7 +83,7 @@ public final class SilenceRetirer {
     for (Zone zone : silentSources.roster().zones()) {
       if (silentSources.wasHeard(zone)) {
         silentSources.silentIn(zone).stream()
-            .mapToObj(position -> zone.members().get(position).id())
+            .mapToObj(position -> zone.member(position).id())
             .filter(replica.catalog().fleet()::mayRetireForSilence)
             .forEach(id -> sinceUs.put(id, silentSinceUs.getOrDefault(id, nowUs)));
       }

@@ -148,7 +148,7 @@ final class Sampled {
     BitSet present = new BitSet();
     BitSet unknown = new BitSet();
     for (int source = 0; source < zone.size(); source++) {
-      Server server = requireNonNull(byId.get(zone.members().get(source).id()));
+      Server server = requireNonNull(byId.get(zone.member(source).id()));
       if (server.evidence() != null) {
         Range part = term.reduction().contributionOf(server.evidence());
         combiner.add(server.id(), List.of(KeyedValue.of(Key.NONE, part.lo(), part.hi())));

@@ -154,7 +154,7 @@ final class Recovery {
 
   private Stream<String> complaints(Server server) {
     Zone zone = context.catalog().rosters().zoneOf(server.id());
-    Member enrolled = zone == null ? null : zone.members().get(zone.positionOf(server.id()));
+    Member enrolled = zone == null ? null : zone.member(zone.positionOf(server.id()));
     SourceConfig config = server.host().config();
     Member wanted =
         server.isStaying()

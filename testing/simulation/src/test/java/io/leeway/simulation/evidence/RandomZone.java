@@ -79,7 +79,7 @@ final class RandomZone {
   /** Returns what a source says, which is sometimes less sharp than the truth. */
   SourceReport reportOf(int source) {
     Held truth = held.get(source);
-    Member member = ZONE.members().get(source);
+    Member member = ZONE.member(source);
     float none = Float.NaN;
     Reading reading =
         truth.gauge() == null

@@ -210,12 +210,12 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
             var absent = new java.util.HashSet<String>();
             for (Absence one : absences(summary, scope, new java.util.BitSet())) {
               for (int i = 0; i < one.sources().size(); i++) {
-                absent.add(roster.zones().get(one.zone()).members().get(one.sources().get(i)).id());
+                absent.add(roster.zones().get(one.zone()).member(one.sources().get(i)).id());
               }
             }
             for (Slice slice : scope.slices()) {
               for (int i = 0; i < slice.positions().size(); i++) {
-                String id = slice.zone().members().get(slice.positions().get(i)).id();
+                String id = slice.zone().member(slice.positions().get(i)).id();
                 if (!absent.contains(id)) heard.add(id);
               }
             }

@@ -43,7 +43,7 @@ public final class ClusterEndpoints {
       @Nullable Long maintenanceUntilUs) {
     static SourceJson of(ZoneState state, int position) {
       Zone zone = state.zone();
-      Member member = zone.members().get(position);
+      Member member = zone.member(position);
       return new SourceJson(
           member.id(),
           zone.name(),
@@ -60,7 +60,7 @@ public final class ClusterEndpoints {
       return (zone == null || zone.equals(state.zone().name()))
           && (!silentOnly || state.silent().get(position))
           && (withoutMetric == null
-              || !state.zone().members().get(position).metrics().includes(withoutMetric));
+              || !state.zone().member(position).metrics().includes(withoutMetric));
     }
   }
 
