@@ -281,8 +281,7 @@ public final class Applicants {
     Positions some = among.select(selector);
     if (some != null) {
       some.within(among.countingFor(MemberSet.metricOf(term)))
-          .where(
-              at -> metric == null || among.member(at).metrics().series().contains(metric))
+          .where(at -> metric == null || among.member(at).metrics().series().contains(metric))
           .addTo(found);
     }
     return found;

@@ -57,8 +57,7 @@ public final class KeyValidator {
   /** Checks a key that begins with its server's id. */
   private boolean isKeyOfOne(Zone zone, Positions sources, List<String> key) {
     int position = key.isEmpty() ? -1 : zone.positionOf(key.get(0));
-    return sources.contains(position)
-        && isKeyOf(zone.member(position), key.subList(1, key.size()));
+    return sources.contains(position) && isKeyOf(zone.member(position), key.subList(1, key.size()));
   }
 
   /** A key that is listed only to say that no server has it may have any values. */
