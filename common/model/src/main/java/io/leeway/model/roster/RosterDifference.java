@@ -112,6 +112,6 @@ final class RosterDifference {
   }
 
   private static List<Member> membersOf(@Nullable Zone zone) {
-    return zone == null ? List.of() : zone.members();
+    return zone == null ? List.of() : List.copyOf(zone.members());
   }
 }
