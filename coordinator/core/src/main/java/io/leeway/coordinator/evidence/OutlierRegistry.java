@@ -194,7 +194,7 @@ public final class OutlierRegistry {
    */
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
     Zone zone = evidence.relaySession().zone();
-    
+
     BitSet heard = new BitSet();
     evidence.fullyKnownIn(metric.name()).stream()
         .filter(source -> !zone.maintenance().containsKey(zone.member(source).id()))

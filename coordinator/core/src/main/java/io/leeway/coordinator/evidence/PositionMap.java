@@ -21,8 +21,7 @@ final class PositionMap {
     for (int source = 0; source < targets.length; source++) {
       altered.set(
           source,
-          targets[source] >= 0
-              && isAltered(from.member(source), to.member(targets[source])));
+          targets[source] >= 0 && isAltered(from.member(source), to.member(targets[source])));
     }
   }
 

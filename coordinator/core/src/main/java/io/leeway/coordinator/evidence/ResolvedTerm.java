@@ -197,12 +197,15 @@ public class ResolvedTerm {
     int count = 0;
     if (gaugeReading != null) {
       for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {
-        
+
         count +=
             readAsGauges.computeIfAbsent(
                 slice.zone().number(),
                 zone ->
-                    slice.positions().where(position -> isReadAsGauge(slice.zone().member(position))).size());
+                    slice
+                        .positions()
+                        .where(position -> isReadAsGauge(slice.zone().member(position)))
+                        .size());
       }
     }
     return count;

@@ -50,13 +50,14 @@ final class SeriesOnTheirWay {
     for (String metric : term.expression().metrics()) {
       for (Holders holders : byMetric.getOrDefault(metric, List.of())) {
         Positions candidates = SchemaChecker.candidatesOf(term, roster, holders.zone());
-        
+
         BitSet selected = new BitSet();
         if (candidates != null) {
           candidates.addTo(selected);
         }
         selected.and(holders.positions());
-        if (selected.stream().anyMatch(at -> !givesGauge(holders.zone().member(at), metric, expression))) {
+        if (selected.stream()
+            .anyMatch(at -> !givesGauge(holders.zone().member(at), metric, expression))) {
           return true;
         }
       }

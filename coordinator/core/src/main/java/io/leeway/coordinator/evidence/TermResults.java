@@ -11,7 +11,6 @@ import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Applicants;
-import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -231,9 +230,12 @@ final class TermResults {
   }
 
   private static Part silentPart(ResolvedTerm term, Slice slice, Range ofSeries, Range ofGauge) {
-    
+
     IntFunction<Range> ranges =
-        member -> term.isReadAsGauge(slice.zone().member(slice.positions().get(member))) ? ofGauge : ofSeries;
+        member ->
+            term.isReadAsGauge(slice.zone().member(slice.positions().get(member)))
+                ? ofGauge
+                : ofSeries;
     return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 
