@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import java.util.Collection;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.model.roster.Member;
@@ -109,7 +110,7 @@ final class RosterLimits {
   }
 
   /** Members intern their strings, so each counts once. */
-  private static long measure(List<Member> members) {
+  private static long measure(Collection<Member> members) {
     Set<String> strings = Collections.newSetFromMap(new IdentityHashMap<>());
     long bytes = 0;
     for (Member member : members) {
