@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import java.util.Collection;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.model.roster.Member;
@@ -9,6 +8,7 @@ import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
