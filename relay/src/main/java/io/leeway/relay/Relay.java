@@ -202,9 +202,7 @@ public final class Relay implements StateMachine, Link.Listener {
     SourceState source = sourceTable.find(id);
     boolean enrolled = source != null && source.position() >= 0;
     boolean reporting = source != null && source.isAwaited(now.monotonicUs());
-    boolean recordsSalts = assignment != null && assignment.recordsSalts();
-    return new SourceStatus(
-        now.time().latestUs(), isActive(), enrolled, reporting, saltOf(id), recordsSalts);
+    return new SourceStatus(now.time().latestUs(), isActive(), enrolled, reporting, saltOf(id));
   }
 
   /** Returns the salt of the key that a source enrolled with, or 0 if it is not enrolled. */

@@ -82,9 +82,7 @@ final class RosterBatcher {
     List<SourceState> applicants = new ArrayList<>(relabellings(assignment, nowUs));
     applicants.removeIf(source -> !source.isOverruled());
     for (SourceState source : dropped) {
-      if (assignment.recordsSalts()
-          && !sourceTable.hasStandIn(source, zone)
-          && source.rejoin(nowUs)) {
+      if (!sourceTable.hasStandIn(source, zone) && source.rejoin(nowUs)) {
         applicants.add(source);
       }
     }
@@ -216,8 +214,7 @@ final class RosterBatcher {
     List<Member> twins = new ArrayList<>();
     for (SourceState source : sourceTable.unansweredRelabellings(assignment.sources(), sinceUs)) {
       Incarnation run = requireNonNull(source.incarnation());
-      if (!assignment.recordsSalts()
-          || (assignment.active() && source.heardAtUs() >= activeSinceUs)
+      if ((assignment.active() && source.heardAtUs() >= activeSinceUs)
           || run.fingerprint() == assignment.sources().get(source.position()).fingerprint()
           || !source.mayBeNewerThanEntry(nowUs)) {
         continue;

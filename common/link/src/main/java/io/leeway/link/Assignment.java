@@ -5,7 +5,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -16,7 +15,6 @@ import java.util.List;
  *
  * @param active false for the relay that stands by
  * @param spreadUs over how long after a beat the whole fleet reports
- * @param recordsSalts whether the catalog has version 6, and so keeps the salt of a source's key
  */
 public record Assignment(
     long session,
@@ -24,19 +22,8 @@ public record Assignment(
     Timetable timetable,
     long spreadUs,
     List<Metric> metrics,
-    List<Enrolled> sources,
-    boolean recordsSalts)
+    List<Enrolled> sources)
     implements Frame {
-
-  public Assignment(
-      long session,
-      boolean active,
-      Timetable timetable,
-      long spreadUs,
-      List<Metric> metrics,
-      List<Enrolled> sources) {
-    this(session, active, timetable, spreadUs, metrics, sources, false);
-  }
 
   /**
    * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
@@ -68,9 +55,7 @@ public record Assignment(
 
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
-      if (out.version() >= Versions.V6) {
-        out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
-      }
+      out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
     static Enrolled read(WireReader in) {
@@ -78,15 +63,15 @@ public record Assignment(
           in.text(),
           in.unsigned(),
           Limits.read(in),
-          in.version() >= Versions.V6 ? in.texts() : List.of(),
-          in.version() >= Versions.V6 ? in.texts() : List.of(),
-          in.version() >= Versions.V6 ? in.unsigned() : 0,
-          in.version() >= Versions.V6 ? in.unsigned() : 0);
+          in.texts(),
+          in.texts(),
+          in.unsigned(),
+          in.unsigned());
     }
   }
 
   public Assignment withSources(List<Enrolled> roster) {
-    return new Assignment(session, active, timetable, spreadUs, metrics, roster, recordsSalts);
+    return new Assignment(session, active, timetable, spreadUs, metrics, roster);
   }
 
   @Override
@@ -97,9 +82,6 @@ public record Assignment(
         .unsigned(spreadUs)
         .list(metrics, Metric::write);
     out.list(sources, Enrolled::write);
-    if (out.version() >= Versions.V6) {
-      out.flag(recordsSalts);
-    }
   }
 
   static Assignment read(WireReader in) {
@@ -109,7 +91,6 @@ public record Assignment(
         new Timetable(in.unsigned()),
         Math.max(ReportTimes.SPREAD_US, Math.min(ReportTimes.WIDEST_SPREAD_US, in.unsigned())),
         in.list(Metric::read),
-        in.list(Enrolled::read),
-        in.version() >= Versions.V6 && in.flag());
+        in.list(Enrolled::read));
   }
 }

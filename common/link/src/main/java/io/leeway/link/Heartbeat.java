@@ -2,7 +2,6 @@ package io.leeway.link;
 
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeInterval;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +22,10 @@ public record Heartbeat(@Nullable Echo echo, @Nullable TimeInterval sent) implem
   @Override
   public void write(WireWriter out) {
     out.optional(echo, Echo::write);
-    if (out.version() >= Versions.V6) {
-      out.optional(sent, (time, o) -> o.bracket(time));
-    }
+    out.optional(sent, (time, o) -> o.bracket(time));
   }
 
   static Heartbeat read(WireReader in) {
-    return new Heartbeat(
-        in.optional(Echo::read),
-        in.version() >= Versions.V6 ? in.optional(WireReader::bracket) : null);
+    return new Heartbeat(in.optional(Echo::read), in.optional(WireReader::bracket));
   }
 }

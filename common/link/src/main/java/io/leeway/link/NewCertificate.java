@@ -1,6 +1,5 @@
 package io.leeway.link;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -13,11 +12,6 @@ import io.leeway.protocol.wire.WireWriter;
 @SuppressWarnings("ArrayRecordComponent")
 public record NewCertificate(byte[] certificate, byte[] proof) implements Frame {
   private static final int MAX_BYTES = 1 << 20;
-
-  @Override
-  public int minVersion() {
-    return Versions.V6;
-  }
 
   @Override
   public void write(WireWriter out) {

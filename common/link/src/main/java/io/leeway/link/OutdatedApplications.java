@@ -1,6 +1,5 @@
 package io.leeway.link;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -10,11 +9,6 @@ import java.util.List;
  * their applications. Only a relay of version 6 gives dates, so no other is sent it.
  */
 public record OutdatedApplications(List<String> sources) implements Frame {
-  @Override
-  public int minVersion() {
-    return Versions.V6;
-  }
-
   @Override
   public void write(WireWriter out) {
     out.texts(sources);

@@ -1,7 +1,6 @@
 package io.leeway.link;
 
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -49,21 +48,14 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).flag(status.active).text(status.rosterHash).text(status.unreachable);
-    if (out.version() >= Versions.V6) {
-      out.choice(status.hearing).unsigned(status.heapBytes);
-    }
+    out.choice(status.hearing).unsigned(status.heapBytes);
     out.optional(roundTripUs, (us, o) -> o.unsigned(us));
   }
 
   static RelayHeartbeat read(WireReader in) {
     return new RelayHeartbeat(
         in.signed(),
-        new Status(
-            in.flag(),
-            in.text(),
-            in.text(),
-            in.version() >= Versions.V6 ? in.choice(Hearing.values()) : Hearing.UNKNOWN,
-            in.version() >= Versions.V6 ? in.unsigned() : 0),
+        new Status(in.flag(), in.text(), in.text(), in.choice(Hearing.values()), in.unsigned()),
         in.optional(i -> Math.max(0, Math.min(Timetable.LONGEST_ROUND_TRIP_US, i.unsigned()))));
   }
 }

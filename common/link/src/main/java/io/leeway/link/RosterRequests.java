@@ -1,7 +1,6 @@
 package io.leeway.link;
 
 import io.leeway.model.roster.Member;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -125,12 +124,10 @@ public record RosterRequests(
   @Override
   public void write(WireWriter out) {
     out.list(joining, Member::write).texts(leaving);
-    if (out.version() >= Versions.V6) {
-      joining.forEach(member -> out.signed(heardByUs.getOrDefault(member.id(), Long.MAX_VALUE)));
-      out.unsigned(doubtUs).list(twins, Member::write);
-      if (!leaving.isEmpty()) {
-        out.signed(leavingByUs());
-      }
+    joining.forEach(member -> out.signed(heardByUs.getOrDefault(member.id(), Long.MAX_VALUE)));
+    out.unsigned(doubtUs).list(twins, Member::write);
+    if (!leaving.isEmpty()) {
+      out.signed(leavingByUs());
     }
   }
 
@@ -139,18 +136,14 @@ public record RosterRequests(
     List<String> leaving = in.texts();
     Map<String, Long> heardByUs = new HashMap<>();
     for (Member member : joining) {
-      long byUs = in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE;
+      long byUs = in.signed();
       if (byUs != Long.MAX_VALUE) {
         heardByUs.put(member.id(), byUs);
       }
     }
-    long doubtUs = in.version() >= Versions.V6 ? in.unsigned() : 0;
-    List<Member> twins =
-        in.version() >= Versions.V6
-            ? in.list(MAX_JOINING - joining.size(), Member::read)
-            : List.of();
-    long leavingByUs =
-        in.version() >= Versions.V6 && !leaving.isEmpty() ? in.signed() : Long.MAX_VALUE;
+    long doubtUs = in.unsigned();
+    List<Member> twins = in.list(MAX_JOINING - joining.size(), Member::read);
+    long leavingByUs = !leaving.isEmpty() ? in.signed() : Long.MAX_VALUE;
     if (leavingByUs != Long.MAX_VALUE) {
       leaving.forEach(id -> heardByUs.put(id, leavingByUs));
     }

@@ -2,7 +2,6 @@ package io.leeway.link;
 
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.protocol.seal.Sha256;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.HexFormat;
@@ -25,17 +24,7 @@ public record ShortAssignment(String rosterHash, Assignment rest) implements Fra
   }
 
   public static String hashOf(List<Enrolled> roster) {
-    // A roster that an older version cannot spell must not have the hash of one that it can.
-    boolean isNewer =
-        roster.stream()
-            .anyMatch(
-                source ->
-                    !source.lostGauges().isEmpty()
-                        || !source.series().isEmpty()
-                        || source.salt() != 0
-                        || source.fingerprintOfLabels() != 0);
-    WireWriter out = new WireWriter(isNewer ? Versions.V6 : Versions.BASELINE);
-    byte[] encoded = out.list(roster, Enrolled::write).toBytes();
+    byte[] encoded = new WireWriter().list(roster, Enrolled::write).toBytes();
     return HexFormat.of().formatHex(Sha256.of(encoded), 0, HASH_BYTES);
   }
 

@@ -99,10 +99,10 @@ final class LinkAuthorization {
   }
 
   /** A relay's frame has only so many elements, and is refused unread if it is meant for peers. */
-  MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
+  Frame decode(ByteBuffer bytes) {
     return sender != null && sender.role() == Role.RELAY
-        ? RELAY_FRAMES.receive(bytes, RelayQuota.MAX_FRAME_ELEMENTS)
-        : links.encoder().codec().receive(bytes);
+        ? RELAY_FRAMES.decode(bytes, RelayQuota.MAX_FRAME_ELEMENTS)
+        : links.encoder().codec().decode(bytes);
   }
 
   /**

@@ -12,7 +12,6 @@ import io.leeway.link.transport.LinkEndpoint;
 import io.leeway.link.transport.LinkEndpoint.Role;
 import io.leeway.link.transport.LinkSockets;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.MessageCodec;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
@@ -251,7 +250,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
     }
 
     @Override
-    public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
+    public Frame decode(ByteBuffer bytes) {
       return requireNonNull(authorization).decode(bytes);
     }
 

@@ -12,7 +12,6 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.text.Notation;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.security.Credentials;
 import io.leeway.security.Identity.Pin;
 import io.leeway.security.Role;
@@ -162,7 +161,7 @@ class OpenLinksTest {
   }
 
   private static void write(Socket socket, Frame frame) throws IOException {
-    byte[] bytes = Frame.relayCodec().encode(frame, Versions.V6);
+    byte[] bytes = Frame.relayCodec().encode(frame);
     socket
         .getOutputStream()
         .write(

@@ -104,8 +104,8 @@ class RelayQuotaTest implements Link.Listener {
   void theFramesThatAZoneParksOnAllItsLinksAreLimitedTogether() throws Exception {
     byte[] afterAGap =
         new WireWriter()
-            .octet(Versions.BASELINE)
-            .octet(Versions.BASELINE)
+            .octet(Versions.CURRENT)
+            .octet(Versions.CURRENT)
             .octet(NUMBERED_FRAME_TAG)
             .unsigned(1_000)
             .unsigned(0)

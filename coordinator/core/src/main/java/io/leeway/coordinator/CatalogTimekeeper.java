@@ -9,7 +9,6 @@ import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.wire.Versions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +51,7 @@ final class CatalogTimekeeper {
     Catalog catalog = replica.catalog();
     long nowUs = now.time().latestUs();
     noteFrozen(health.isHealthy() && isFrozen(catalog, nowUs) && !mayTurnBack(catalog));
-    if (proposing || catalog.version() < Versions.V6 || !speaksForCluster()) {
+    if (proposing || !speaksForCluster()) {
       return;
     }
     TimeChange change = findNeeded(catalog, nowUs);
@@ -75,8 +74,7 @@ final class CatalogTimekeeper {
    * nothing back if the cluster has any other, even one that is down.
    */
   private boolean mayTurnBack(Catalog catalog) {
-    return catalog.version() >= Versions.V6
-        && (health.isClockConfirmed() || catalog.placement().coordinators().size() == 1);
+    return health.isClockConfirmed() || catalog.placement().coordinators().size() == 1;
   }
 
   private static boolean isFrozen(Catalog catalog, long nowUs) {
@@ -87,7 +85,7 @@ final class CatalogTimekeeper {
     if (frozen && !wasFrozen) {
       LOG.warn(
           "{} bounds no answer, since the roster is dated far ahead of its clock. If the clock is"
-              + " right, start and upgrade the other coordinators, or forget those that are gone",
+              + " right, start the other coordinators, or forget those that are gone",
           self);
     }
     wasFrozen = frozen;

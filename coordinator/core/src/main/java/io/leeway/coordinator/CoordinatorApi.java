@@ -39,7 +39,6 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.WallClock;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -138,10 +137,8 @@ public final class CoordinatorApi {
 
   /** Changes the catalog unless that might undo a later write, and calls back once. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-    if (catalog().version() >= Versions.V6) {
-      propose(key, command, done);
-      return;
-    }
+    propose(key, command, done);
+    return;
     // A copy that is behind would write an old version, which has no room for the key's check.
     whenCurrent(
         current -> {

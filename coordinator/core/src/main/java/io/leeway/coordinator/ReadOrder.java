@@ -8,15 +8,14 @@ import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.WallClock;
-import io.leeway.protocol.wire.Versions;
 import java.util.function.Consumer;
 
 /**
  * Says how new an answer must be for a plain read, so that no coordinator has given a newer one.
  *
- * <p>The end of an upgrade and a change of the lease count as a read of every query. The catalog
- * dates them when they were proposed, but reads go unrecorded until they are committed. Only the
- * moment at which this coordinator learned of one is sure to be later than that.
+ * <p>A change of the lease counts as a read of every query. The catalog dates it when it was
+ * proposed, but reads go unrecorded until it is committed. Only the moment at which this
+ * coordinator learned of it is sure to be later than that.
  */
 final class ReadOrder {
   private final CatalogReplica replica;
@@ -41,12 +40,6 @@ final class ReadOrder {
     TimeInterval now = clock.read().time();
     Catalog catalog = replica.catalog();
     Timetable timetable = catalog.settings().timetable();
-    if (catalog.version() < Versions.V6) {
-      // The next beat is answered anyway, so it is preferred unless it is far off.
-      long beatUs = timetable.beatAfter(now.latestUs());
-      boolean isNear = beatUs - now.latestUs() <= Timetable.DEFAULT.beatUs();
-      return new TimeInterval(now.earliestUs(), isNear ? beatUs : now.latestUs());
-    }
     if (learnedAtUs > now.latestUs() + AnswerTimes.LEAD_US) {
       // The clock was ahead then.
       learnedAtUs = now.latestUs();
@@ -58,25 +51,7 @@ final class ReadOrder {
   }
 
   void record(RecordRead read, Consumer<Boolean> done) {
-    Catalog catalog = replica.catalog();
-    if (catalog.version() >= read.minVersion()) {
-      recordUnlessCovered(read, done);
-    } else if (catalog.settings().timetable().isBeat(read.instantUs())) {
-      done.accept(true);
-    } else {
-      // It may go unrecorded only if the upgrade ends after its instant.
-      replica.whenCurrent(
-          current -> {
-            if (current && replica.catalog().version() >= read.minVersion()) {
-              recordUnlessCovered(read, done);
-            } else {
-              done.accept(current);
-            }
-          });
-    }
-  }
 
-  private void recordUnlessCovered(RecordRead read, Consumer<Boolean> done) {
     if (read.instantUs() <= lastInstantOf(read.query()).earliestUs()) {
       done.accept(true);
     } else {

@@ -7,11 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
 import io.leeway.agent.instrument.LabelledGauge;
-import io.leeway.catalog.state.Command.Announce;
 import io.leeway.client.Alert;
 import io.leeway.client.Answer;
 import io.leeway.client.LeewayClient;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
 import java.nio.file.Path;
@@ -24,8 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Alerts go from real agents to Debian's Alertmanager, and on to a webhook. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -155,15 +151,8 @@ class AlertmanagerTest {
   }
 
   /** The page is as one from before an upgrade, or from a coordinator that crashed at once. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aPageWithoutAnEpisodeKeepsItsAlertUnknownUntilItsServerIsHeard(boolean isUpgrading)
-      throws Exception {
-    if (isUpgrading) {
-      try (DirectWriter old = new DirectWriter(cluster)) {
-        old.write(new Announce("old", "127.0.0.1:1", "127.0.0.1:2", Versions.V6 - 1), 1);
-      }
-    }
+  @Test
+  void aPageWithoutAnEpisodeKeepsItsAlertUnknownUntilItsServerIsHeard() throws Exception {
     CoordinatorHost host = cluster.coordinator("c1");
     RelayHost relay = cluster.relay("ams", host);
     LeewayClient client = cluster.client(host);

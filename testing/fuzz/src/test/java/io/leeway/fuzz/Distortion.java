@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Gives one field of a message, however deep, an awkward value. It works by reflection, so a new
  * kind of message is covered as soon as it is sent.
  */
-record Distortion(Choices choices, int version) {
+record Distortion(Choices choices) {
   private static final List<Long> LONGS =
       List.of(0L, 1L, -1L, 1L << 31, 1L << 40, 1L << 62, -1L << 62, Long.MAX_VALUE, Long.MIN_VALUE);
   private static final List<Long> STEPS =
@@ -63,7 +63,7 @@ record Distortion(Choices choices, int version) {
 
   private <M extends Message> List<Message> asReceived(MessageCodec<M> wire, M message) {
     try {
-      return List.of(wire.decode(ByteBuffer.wrap(wire.encode(message, version))));
+      return List.of(wire.decode(ByteBuffer.wrap(wire.encode(message))));
     } catch (MalformedMessageException refused) {
       return List.of();
     }

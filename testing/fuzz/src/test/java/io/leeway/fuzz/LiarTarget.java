@@ -2,7 +2,6 @@ package io.leeway.fuzz;
 
 import io.leeway.link.RelayHello;
 import io.leeway.protocol.wire.MessageCodec.Message;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.simulation.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,21 +18,16 @@ record LiarTarget(List<String> queries) implements Target {
   private static final int SEEDS = 32;
   private static final int SEED_BYTES = 600;
 
-  /** A liar may also speak the oldest version, which leaves the newer fields out. */
   @Override
   public void accept(byte[] input) {
-    acceptIn(Versions.SUPPORTED.oldest(), input);
-    acceptIn(Versions.SUPPORTED.newest(), input);
-  }
 
-  private void acceptIn(int version, byte[] input) {
     Choices choices = new Choices(input);
     SmallCluster cluster = new SmallCluster(queries);
     cluster.runBeats(choices.below(SmallCluster.BEATS_TO_SETTLE + 1));
     boolean relaysLie = choices.below(3) > 0;
     for (Host liar : relaysLie ? cluster.restlessRelays() : cluster.restlessAgents()) {
       List<Message> said = new ArrayList<>();
-      cluster.network().corrupt(liar, message -> lie(message, said, choices, version));
+      cluster.network().corrupt(liar, message -> lie(message, said, choices));
     }
     cluster.runBeats(BEATS_OF_LIES);
     if (!cluster.honestZoneIsAnswered()) {
@@ -46,14 +40,13 @@ record LiarTarget(List<String> queries) implements Target {
     return IntStream.range(0, SEEDS).mapToObj(LiarTarget::noise).toList();
   }
 
-  private static List<Message> lie(
-      Message truth, List<Message> said, Choices choices, int version) {
+  private static List<Message> lie(Message truth, List<Message> said, Choices choices) {
     // Its certificate keeps a relay to its own zone, before the coordinator hears of it.
     if (truth instanceof RelayHello) {
       return List.of(truth);
     }
     said.add(truth);
-    Distortion distortion = new Distortion(choices, version);
+    Distortion distortion = new Distortion(choices);
     return switch (choices.below(12)) {
       case 1 -> List.of();
       case 2 -> distortion.of(truth);

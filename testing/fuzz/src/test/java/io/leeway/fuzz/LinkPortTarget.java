@@ -10,7 +10,6 @@ import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
 import io.leeway.network.TcpLinks;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import io.leeway.security.Credentials;
@@ -99,7 +98,7 @@ final class LinkPortTarget implements Target {
   }
 
   private static byte[] encode(Frame frame) {
-    return CoordinatorFrames.WIRE.encode(frame, Versions.SUPPORTED.newest());
+    return CoordinatorFrames.WIRE.encode(frame);
   }
 
   private Ends ends() {

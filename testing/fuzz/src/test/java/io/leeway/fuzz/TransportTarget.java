@@ -107,8 +107,8 @@ final class TransportTarget implements Target {
     }
 
     @Override
-    public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
-      return CODEC.receive(bytes);
+    public Frame decode(ByteBuffer bytes) {
+      return CODEC.decode(bytes);
     }
 
     @Override

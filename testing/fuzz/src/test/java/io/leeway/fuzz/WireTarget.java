@@ -30,12 +30,8 @@ record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M>
   public List<byte[]> seeds() {
     return Stream.of(SmallCluster.QUERIES, SmallCluster.QUERIES_OF_SERIES)
         .flatMap(queries -> lastOfEachKind(new SmallCluster(queries)).stream())
-        .flatMap(this::encodingsOf)
+        .map(wire::encode)
         .toList();
-  }
-
-  private Stream<byte[]> encodingsOf(M message) {
-    return Stream.of(wire.encode(message), wire.encode(message, wire.versions().newest()));
   }
 
   private Collection<M> lastOfEachKind(SmallCluster cluster) {

@@ -2,7 +2,6 @@ package io.leeway.catalog.state;
 
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collection;
@@ -32,19 +31,12 @@ public record AsOwner(List<Tenure> tenures, Command command) implements Command 
 
   /** Returns the command alone if the catalog is too old to check tenures. */
   public static Command during(Collection<Tenure> tenures, Command command, Catalog catalog) {
-    return catalog.version() < Versions.V6 || tenures.isEmpty()
-        ? command
-        : new AsOwner(tenures.stream().distinct().toList(), command);
+    return tenures.isEmpty() ? command : new AsOwner(tenures.stream().distinct().toList(), command);
   }
 
   /** Returns the command that an owner's held, if that took effect, and otherwise the same one. */
   static Command carriedOut(Command applied, Outcome outcome) {
     return applied instanceof AsOwner own && outcome.kind() == Kind.DONE ? own.command : applied;
-  }
-
-  @Override
-  public int minVersion() {
-    return Versions.V6;
   }
 
   @Override

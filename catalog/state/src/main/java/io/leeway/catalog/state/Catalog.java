@@ -46,9 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class Catalog {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
-  /** Durable data of every version since the first stays readable. */
-  static final int FIRST_VERSION = 1;
-
   /** A paused coordinator can wake with a write that its client has long since made elsewhere. */
   static final int OUTCOMES_KEPT = 100_000;
 
@@ -75,7 +72,6 @@ public final class Catalog {
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
-  private int version = FIRST_VERSION;
 
   Catalog(RosterScanner scanner) {
     this(0, Settings.DEFAULT, new RosterHistory(), new Placement(), scanner);
@@ -104,15 +100,7 @@ public final class Catalog {
     return revision;
   }
 
-  /**
-   * The protocol version in which the log and snapshots are written. It rises once every known
-   * coordinator, active or not, has announced that it reads a newer one. It never falls.
-   */
-  public int version() {
-    return version;
-  }
-
-  /** How many writes of clients it has had, since version 6. */
+  /** How many writes of clients it has had. */
   public long writeSequence() {
     return writeOrder.sequence();
   }
@@ -237,19 +225,10 @@ public final class Catalog {
     revision++;
     Outcome outcome = applyOrRefuse(request, stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
-    if (version >= Versions.V6 && !request.key().isEmpty()) {
+    if (!request.key().isEmpty()) {
       writeOrder.record(request, outcome);
     }
     lastCorrected = queries.correctFor(rosters.latest());
-    int readByAll =
-        placement.coordinators().stream()
-            .mapToInt(CoordinatorEntry::newestVersion)
-            .min()
-            .orElse(version);
-    if (version == Versions.BASELINE && readByAll >= Versions.V6) {
-      readInstants.onAnyRead(stampUs);
-    }
-    version = Math.max(version, readByAll);
     if (!request.key().isEmpty()) {
       outcomes.put(request.key().id(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
@@ -271,11 +250,11 @@ public final class Catalog {
    */
   private Outcome applyOrRefuse(Request request, long stampUs) {
     try {
-      if (version >= Versions.V6 && takesUsersQueryForRanking(request)) {
+      if (takesUsersQueryForRanking(request)) {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
       return request.command() instanceof PutQuery put
-          ? put(put, request.ofFirstRelease(), stampUs)
+          ? put(put, stampUs)
           : apply(request.command(), stampUs);
     } catch (RuntimeException e) {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
@@ -295,7 +274,7 @@ public final class Catalog {
   }
 
   private Outcome apply(Command command, long stampUs) {
-    Effect effect = Effect.of(revision, stampUs, settings.timetable(), version);
+    Effect effect = Effect.of(revision, stampUs, settings.timetable());
     if (command instanceof RestoreQueries backup) {
       return reinstate(backup, stampUs);
     } else if (command instanceof AsOwner own) {
@@ -341,7 +320,7 @@ public final class Catalog {
   }
 
   private Outcome deleteMetric(String name, Effect effect) {
-    List<String> users = queries.idsThatUse(name, version);
+    List<String> users = queries.idsThatUse(name);
     return users.isEmpty()
         ? rosters.deleteMetric(name, effect)
         : Outcome.failed(
@@ -357,9 +336,7 @@ public final class Catalog {
     if (!next.timetable().equals(settings.timetable())) {
       LeaseChange change = new LeaseChange(revision, settings.timetable());
       leaseChange = leaseChange == null ? change : change.after(leaseChange);
-      if (version >= Versions.V6) {
-        readInstants.onAnyRead(stampUs);
-      }
+      readInstants.onAnyRead(stampUs);
     }
     settings = next;
     return Outcome.done(revision);
@@ -372,19 +349,19 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  private Outcome put(PutQuery put, boolean ofFirstRelease, long stampUs) {
+  private Outcome put(PutQuery put, long stampUs) {
     Query query = put.query();
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
     }
-    boolean costsNoMore = version >= Versions.V6 && old != null && old.costsNoLessThan(query);
-    String problem = costsNoMore ? null : problemWith(put, ofFirstRelease);
+    boolean costsNoMore = old != null && old.costsNoLessThan(query);
+    String problem = costsNoMore ? null : problemWith(put);
     if (problem != null) {
       return Outcome.failed(Kind.INVALID, problem);
     }
     long sinceUs = stampUs;
-    if (old != null && isSameQuestion(old.query(), query)) {
+    if (old != null && old.query().meansTheSameAs(query)) {
       sinceUs = old.sinceUs();
     } else {
       episodes.forget(put.id());
@@ -395,18 +372,8 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  /** Version 5 takes a query with other savings for a new one. */
-  private boolean isSameQuestion(Query old, Query next) {
-    return version >= Versions.V6 ? old.meansTheSameAs(next) : old.asksTheSameAs(next);
-  }
-
-  private @Nullable String problemWith(PutQuery put, boolean ofFirstRelease) {
+  private @Nullable String problemWith(PutQuery put) {
     Expression expression = put.query().expression();
-    if (ofFirstRelease && FirstReleaseRules.differFor(expression)) {
-      return FirstReleaseRules.accept(expression, rosters.latest())
-          ? queries.problemWithCount(put)
-          : "release 0.1.0 refused it";
-    }
     String problem = problemWith(expression);
     return problem != null
         ? problem
@@ -422,8 +389,7 @@ public final class Catalog {
     revision = Math.max(revision, backup.revision());
     for (StandingQuery saved : backup.queries()) {
       StandingQuery old = queries.byId().get(saved.id());
-      if (old == null
-          || (version >= Versions.V6 && old.isAlertRanking() && !saved.isAlertRanking())) {
+      if (old == null || (old.isAlertRanking() && !saved.isAlertRanking())) {
         queries.put(
             new StandingQuery(
                 saved.id(),
@@ -439,12 +405,7 @@ public final class Catalog {
 
   /** What {@link CatalogLog#compact} keeps in place of the entries so far. */
   public byte[] toSnapshot() {
-    return toSnapshot(Versions.SUPPORTED);
-  }
-
-  byte[] toSnapshot(Versions supported) {
-    int written = supported.sharedWith(version);
-    WireWriter out = new WireWriter(written).octet(written).unsigned(revision);
+    WireWriter out = new WireWriter().octet(Versions.CURRENT).unsigned(revision);
     settings.write(out);
     rosters.write(out, scanner);
     placement.write(out);
@@ -453,25 +414,20 @@ public final class Catalog {
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
     knownRelays.write(out);
-    fleet.writeExpectedLabels(out.unsigned(version));
-    if (written >= Versions.V6) {
-      writeOrder.write(out);
-      readInstants.write(out);
-      episodes.write(out);
-    }
+    fleet.writeExpectedLabels(out);
+    writeOrder.write(out);
+    readInstants.write(out);
+    episodes.write(out);
     return out.toBytes();
   }
 
   static Catalog fromSnapshot(byte[] snapshot, RosterScanner scanner) {
-    return fromSnapshot(snapshot, Versions.SUPPORTED, scanner);
+
+    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, scanner));
   }
 
-  static Catalog fromSnapshot(byte[] snapshot, Versions supported, RosterScanner scanner) {
-    return WireReader.decode(ByteBuffer.wrap(snapshot), in -> read(in, supported, scanner));
-  }
-
-  private static Catalog read(WireReader in, Versions supported, RosterScanner scanner) {
-    in.readVersion(FIRST_VERSION, supported.newest());
+  private static Catalog read(WireReader in, RosterScanner scanner) {
+    in.requireVersion(Versions.CURRENT);
     Catalog catalog =
         new Catalog(
             in.unsigned(),
@@ -484,18 +440,13 @@ public final class Catalog {
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());
     }
-    if (in.version() >= Versions.BASELINE) {
-      catalog.leaseChange = in.optional(LeaseChange::read);
-      catalog.fleet.read(in);
-      catalog.knownRelays.read(in);
-      catalog.version = in.index();
-      catalog.fleet.readExpectedLabels(in);
-    }
-    if (in.version() >= Versions.V6) {
-      catalog.writeOrder.read(in);
-      catalog.readInstants.read(in);
-      catalog.episodes.read(in);
-    }
+    catalog.leaseChange = in.optional(LeaseChange::read);
+    catalog.fleet.read(in);
+    catalog.knownRelays.read(in);
+    catalog.fleet.readExpectedLabels(in);
+    catalog.writeOrder.read(in);
+    catalog.readInstants.read(in);
+    catalog.episodes.read(in);
     return catalog;
   }
 }

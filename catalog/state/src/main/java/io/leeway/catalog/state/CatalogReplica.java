@@ -7,7 +7,6 @@ import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.RoundTrip;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,11 +42,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private static final Outcome OVERLOADED =
       Outcome.failed(Kind.UNCERTAIN, "too many writes are waiting; retry shortly");
 
-  private static final Outcome NEEDS_UPGRADE =
-      Outcome.failed(
-          Kind.CONFLICT,
-          "some coordinator is too old for this write; upgrade it, or forget it if it is gone");
-
   /** Told of each change, after it is made. */
   public interface Observer {
     void onApplied(Command command);
@@ -67,7 +61,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Clock clock;
   private final RandomGenerator random;
   private final Observer observer;
-  private final Versions supported;
   private final Deque<Write> waiting = new ArrayDeque<>();
 
   /** These go ahead of all that are {@link #waiting}. */
@@ -96,12 +89,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long busyUntilUs = Long.MIN_VALUE;
 
   public CatalogReplica(CatalogLog log, Clock clock, RandomGenerator random, Observer observer) {
-    this(log, clock, random, observer, Versions.SUPPORTED);
-  }
-
-  CatalogReplica(
-      CatalogLog log, Clock clock, RandomGenerator random, Observer observer, Versions supported) {
-    this.supported = supported;
     this.log = log;
     this.clock = clock;
     this.random = random;
@@ -144,12 +131,10 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   private void submit(WriteKey key, Command command, Consumer<Outcome> done, Deque<Write> queue) {
     Request request = new Request(key, command);
-    WireWriter encoded = new WireWriter(supported.newest());
+    WireWriter encoded = new WireWriter();
     request.write(encoded);
     int bytes = encoded.toBytes().length;
-    if (command.minVersion() > writtenVersion()) {
-      done.accept(NEEDS_UPGRADE);
-    } else if (bytes > MAX_BATCH_BYTES) {
+    if (bytes > MAX_BATCH_BYTES) {
       done.accept(Outcome.failed(Kind.INVALID, "the write is too large; split it"));
     } else if (queue.size() >= MAX_WAITING) {
       done.accept(OVERLOADED);
@@ -162,7 +147,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private void enqueueIfReadable(Write write, Deque<Write> queue) {
     LogEntry alone = new LogEntry(0, 0, List.of(write.request()));
     try {
-      LogEntry.decode(alone.encode(writtenVersion()), supported);
+      LogEntry.decode(alone.encode());
       queue.add(write);
     } catch (MalformedMessageException e) {
       write.done().accept(Outcome.failed(Kind.INVALID, "it cannot be stored: " + e.getMessage()));
@@ -253,14 +238,10 @@ public final class CatalogReplica implements CatalogLog.Listener {
       return Long.MAX_VALUE;
     }
     List<Request> requests = inFlight.stream().map(Write::request).toList();
-    byte[] entry = new LogEntry(ticket, stampUs, requests).encode(writtenVersion());
+    byte[] entry = new LogEntry(ticket, stampUs, requests).encode();
     appendAgainAtUs = nowUs + CatalogTimes.appendRetryUs(writeTime.leastUs(), entry.length);
     log.append(entry);
     return appendAgainAtUs;
-  }
-
-  private int writtenVersion() {
-    return supported.sharedWith(catalog.version());
   }
 
   private void fillBatch() {
@@ -316,7 +297,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    catalog = Catalog.fromSnapshot(snapshot, supported, scanner);
+    catalog = Catalog.fromSnapshot(snapshot, scanner);
     compaction.onSnapshot();
     observer.onReplaced();
     waits.poll(catalog, clock.monotonicUs());
@@ -325,7 +306,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onEntry(long index, byte[] bytes) {
     long beganAtUs = clock.monotonicUs();
-    LogEntry entry = LogEntry.decode(bytes, supported);
+    LogEntry entry = LogEntry.decode(bytes);
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
       Outcome outcome = catalog.apply(request, entry.stampUs());
@@ -342,7 +323,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     }
     waits.poll(catalog, clock.monotonicUs());
     if (compaction.onEntry(entry.ticket(), bytes.length, catalog)) {
-      log.compact(index, catalog.toSnapshot(supported));
+      log.compact(index, catalog.toSnapshot());
     }
   }
 
@@ -371,13 +352,13 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   /**
    * Whether a revision means the same to a peer as it does here. A peer that has not named its
-   * history yet is believed, unless this catalog has had a loss and every peer is able to name it.
+   * history yet is believed, unless this catalog has had a loss .
    */
   public boolean sharesHistory(HistoryId theirs) {
     if (theirs.isKnown() && history.isKnown()) {
       return theirs.equals(history);
     }
-    return history.losses() == 0 || catalog.version() < Versions.V6;
+    return history.losses() == 0;
   }
 
   @Override

@@ -22,7 +22,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -152,11 +151,6 @@ public interface Command extends MessageCodec.Message {
     }
 
     @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.choice(scope);
     }
@@ -202,25 +196,13 @@ public interface Command extends MessageCodec.Message {
     }
 
     @Override
-    public int minVersion() {
-      return members.stream().anyMatch(Member::hasLongId)
-          ? Versions.V6
-          : Command.super.minVersion();
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.text(zone).list(members, Member::write);
-      if (out.version() >= Versions.V6) {
-        out.signed(receivedUs);
-      }
+      out.signed(receivedUs);
     }
 
     static Enrol read(WireReader in) {
-      return new Enrol(
-          in.text(),
-          in.list(Member::read),
-          in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE);
+      return new Enrol(in.text(), in.list(Member::read), in.signed());
     }
   }
 
@@ -242,13 +224,11 @@ public interface Command extends MessageCodec.Message {
     }
 
     static void writeDate(long dateUs, WireWriter out) {
-      if (out.version() >= Versions.V6) {
-        out.signed(dateUs);
-      }
+      out.signed(dateUs);
     }
 
     static long readDate(WireReader in) {
-      return in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE;
+      return in.signed();
     }
   }
 
@@ -270,28 +250,16 @@ public interface Command extends MessageCodec.Message {
     }
   }
 
-  /**
-   * A coordinator gives its addresses, and so shows that it is alive.
-   *
-   * @param newestVersion the newest protocol version that it can read
-   */
-  record Announce(String coordinator, String address, String httpAddress, int newestVersion)
-      implements Command {
-    public Announce(String coordinator, String address, String httpAddress) {
-      this(coordinator, address, httpAddress, Versions.SUPPORTED.newest());
-    }
+  /** A coordinator gives its addresses, and so shows that it is alive. */
+  record Announce(String coordinator, String address, String httpAddress) implements Command {
 
     static Announce read(WireReader in) {
-      return new Announce(
-          in.text(),
-          in.text(),
-          in.text(),
-          in.version() >= Versions.BASELINE ? in.index() : in.version());
+      return new Announce(in.text(), in.text(), in.text());
     }
 
     @Override
     public void write(WireWriter out) {
-      out.text(coordinator).text(address).text(httpAddress).unsigned(newestVersion);
+      out.text(coordinator).text(address).text(httpAddress);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -10,35 +9,20 @@ import io.leeway.protocol.wire.WireWriter;
  * @param address where relays and other coordinators connect
  * @param active false until it has joined, and after it is evicted
  * @param seenAt the place in the log of its last sign of life
- * @param newestVersion the newest protocol version that it can read
  */
 public record CoordinatorEntry(
-    String id,
-    String address,
-    String httpAddress,
-    boolean active,
-    boolean draining,
-    long seenAt,
-    int newestVersion) {
+    String id, String address, String httpAddress, boolean active, boolean draining, long seenAt) {
 
   CoordinatorEntry with(boolean nowActive, boolean nowDraining, long nowSeenAt) {
-    return new CoordinatorEntry(
-        id, address, httpAddress, nowActive, nowDraining, nowSeenAt, newestVersion);
+    return new CoordinatorEntry(id, address, httpAddress, nowActive, nowDraining, nowSeenAt);
   }
 
   void write(WireWriter out) {
     out.text(id).text(address).text(httpAddress).flag(active).flag(draining).unsigned(seenAt);
-    out.unsigned(newestVersion);
   }
 
   static CoordinatorEntry read(WireReader in) {
     return new CoordinatorEntry(
-        in.text(),
-        in.text(),
-        in.text(),
-        in.flag(),
-        in.flag(),
-        in.unsigned(),
-        in.version() >= Versions.BASELINE ? in.index() : in.version());
+        in.text(), in.text(), in.text(), in.flag(), in.flag(), in.unsigned());
   }
 }

@@ -14,7 +14,6 @@ import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -168,11 +167,11 @@ public final class Fleet {
       outliers.forgetMetric(index);
     }
     List<String> heard = enrolledOrRetired();
-    if (effect.version() >= Versions.V6 && (old == null || metric.max() < old.max())) {
+    if ((old == null || metric.max() < old.max())) {
       outliers.markAll(Mark.UNCHECKED_ABOVE, index, heard);
       outliers.markAll(Mark.UNHEARD_ABOVE, index, heard);
     }
-    if (effect.version() >= Versions.V6 && (old == null || metric.min() > old.min())) {
+    if ((old == null || metric.min() > old.min())) {
       outliers.markAll(Mark.UNCHECKED_BELOW, index, heard);
       outliers.markAll(Mark.UNHEARD_BELOW, index, heard);
     }
@@ -210,8 +209,7 @@ public final class Fleet {
         continue;
       }
       // A restore replaces an entry, and in the same command gives the displaced server a stand-in.
-      boolean mayBeNeedless =
-          effect.version() >= Versions.V6 && !edit.hasPlaced(StandIns.serverOf(applicant.id()));
+      boolean mayBeNeedless = !edit.hasPlaced(StandIns.serverOf(applicant.id()));
       Member member =
           mayBeNeedless ? afterEnrolment(applicant, zone) : afterPlacing(applicant, zone);
       if (member != null && edit.put(zone, member)) {
@@ -222,14 +220,12 @@ public final class Fleet {
           joining.add(member.id());
         }
         retirements.onReturned(member.id());
-      } else if (member != null && effect.version() >= Versions.V6) {
+      } else if (member != null) {
         putInAnnex(member, zone, edit);
       }
     }
-    if (effect.version() >= Versions.V6) {
-      maintenance.admit(joining, zone, rosters);
-      withdrawReplaced(enrol.members(), zone, edit);
-    }
+    maintenance.admit(joining, zone, rosters);
+    withdrawReplaced(enrol.members(), zone, edit);
     return commit(edit, effect);
   }
 
@@ -238,7 +234,7 @@ public final class Fleet {
    * and would undo whatever its source has applied for since.
    */
   private boolean isRepeated(Member applicant, long dateUs, Effect effect) {
-    if (effect.version() < Versions.V6 || dateUs > effect.stampUs()) {
+    if (dateUs > effect.stampUs()) {
       return false;
     }
     String key =
@@ -253,7 +249,7 @@ public final class Fleet {
    */
   private void date(String source, long appliedUs, Effect effect) {
     long answeredFromUs = appliedUs - CatalogTimes.APPLICATION_TIMES_KEPT_US;
-    if (effect.version() >= Versions.V6 && rosters.isUnchangedSince(source, answeredFromUs)) {
+    if (rosters.isUnchangedSince(source, answeredFromUs)) {
       applicationTimes.record(source, appliedUs);
     }
   }
@@ -300,7 +296,7 @@ public final class Fleet {
 
   private void removeStandIn(String source, String zone, RosterEdit edit, Effect effect) {
     StandIns.idsOf(source, zone).stream()
-        .filter(standIn -> effect.version() >= Versions.V6 && !inventory.containsKey(standIn))
+        .filter(standIn -> !inventory.containsKey(standIn))
         .forEach(edit::remove);
   }
 
@@ -317,14 +313,12 @@ public final class Fleet {
     }
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : enrolled) {
-      if (!withdraw(source, edit) && effect.version() >= Versions.V6) {
+      if (!withdraw(source, edit)) {
         return FULL;
       }
     }
-    if (effect.version() >= Versions.V6) {
-      long dateUs = Math.min(decidedUs, effect.stampUs());
-      enrolled.forEach(source -> retirementTimes.record(source, dateUs));
-    }
+    long dateUs = Math.min(decidedUs, effect.stampUs());
+    enrolled.forEach(source -> retirementTimes.record(source, dateUs));
     return commit(edit, effect);
   }
 
@@ -364,12 +358,12 @@ public final class Fleet {
     RosterEdit edit = new RosterEdit(rosters);
     List<Member> fitting = new ArrayList<>();
     for (Member member : expected) {
-      Member entry = effect.version() >= Versions.V6 ? entryFor(member) : member;
+      Member entry = entryFor(member);
       if (rosters.isEnrolled(member.id())
           || entry.equals(rosters.member(member.id()))
           || edit.putUnenrolled(entry)) {
         fitting.add(member);
-      } else if (effect.version() >= Versions.V6) {
+      } else {
         return FULL;
       }
     }

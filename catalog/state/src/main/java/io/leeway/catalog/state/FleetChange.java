@@ -3,7 +3,6 @@ package io.leeway.catalog.state;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -95,13 +94,6 @@ public sealed interface FleetChange extends Command {
   /** Adds sources to the inventory. Their labels count while they are not enrolled. */
   record Expect(List<Member> sources) implements FleetChange {
     @Override
-    public int minVersion() {
-      return sources.stream().anyMatch(Member::hasLongId)
-          ? Versions.V6
-          : FleetChange.super.minVersion();
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.list(sources, Member::write);
     }
@@ -122,11 +114,6 @@ public sealed interface FleetChange extends Command {
     }
 
     @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.text(zone).list(sources, Member::write);
     }
@@ -135,11 +122,6 @@ public sealed interface FleetChange extends Command {
   /** Gives expected sources that are not enrolled what a backup has kept from their agents. */
   record RestoreRetired(List<Member> sources) implements FleetChange {
     @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.list(sources, Member::write);
     }
@@ -147,11 +129,6 @@ public sealed interface FleetChange extends Command {
 
   /** A zone's owner gives stand-ins to the servers for which the zone has no room. */
   record TurnAway(String zone, List<Member> applicants) implements FleetChange {
-    @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
     @Override
     public void write(WireWriter out) {
       out.text(zone).list(applicants, Member::write);
@@ -165,11 +142,6 @@ public sealed interface FleetChange extends Command {
     }
 
     @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.list(marks, OutlierMarks.Saved::write);
     }
@@ -177,11 +149,6 @@ public sealed interface FleetChange extends Command {
 
   /** A zone's owner records who has been heard outside a range, or inside it again. */
   record MarkOutliers(List<OutlierMarks.Change> changes) implements FleetChange {
-    @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
     @Override
     public void write(WireWriter out) {
       out.list(changes, OutlierMarks.Change::write);

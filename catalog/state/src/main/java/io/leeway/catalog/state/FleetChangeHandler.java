@@ -19,7 +19,6 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -130,11 +129,9 @@ final class FleetChangeHandler {
   private Outcome expire(long byUs, Effect effect) {
     List<MaintenanceWindow> due =
         maintenance.windows().values().stream().filter(window -> window.untilUs() <= byUs).toList();
-    if (effect.version() >= Versions.V6) {
-      maintenance.expired().onExpired(due, rosters.sources());
-    }
+    maintenance.expired().onExpired(due, rosters.sources());
     long endUs = due.stream().mapToLong(MaintenanceWindow::untilUs).max().orElse(effect.beatUs());
-    long fromUs = effect.version() >= Versions.V6 ? endUs : Math.min(endUs, effect.beatUs());
+    long fromUs = endUs;
     return fleet.renew(
         maintenance.replace(window -> window.untilUs() <= byUs, List.of()), effect.from(fromUs));
   }
@@ -149,10 +146,8 @@ final class FleetChangeHandler {
   }
 
   private Outcome put(MaintenanceWindow window, Effect effect) {
-    if (effect.version() >= Versions.V6) {
-      maintenance.noteZones(window, rosters);
-      maintenance.expired().onStarted(window.name(), startUs(effect));
-    }
+    maintenance.noteZones(window, rosters);
+    maintenance.expired().onStarted(window.name(), startUs(effect));
     return fleet.renew(maintenance.replace(other -> false, List.of(window)), effect);
   }
 

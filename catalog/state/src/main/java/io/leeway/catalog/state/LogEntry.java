@@ -13,46 +13,36 @@ import java.util.List;
  * @param stampUs the proposer's time
  */
 record LogEntry(long ticket, long stampUs, List<Request> requests) {
-  /**
-   * A command, with the key that makes a client's retries of it count once and in order.
-   *
-   * @param ofFirstRelease whether release 0.1.0 wrote it
-   */
-  record Request(WriteKey key, Command command, boolean ofFirstRelease) {
-    Request(WriteKey key, Command command) {
-      this(key, command, false);
-    }
+  /** A command, with the key that makes a client's retries of it count once and in order. */
+  record Request(WriteKey key, Command command) {
 
     Request(String key, Command command) {
       this(WriteKey.unchecked(key), command);
     }
 
     void write(WireWriter out) {
-      key.writeCheck(out.text(key.id()).octet(out.version()));
+      key.writeCheck(out.text(key.id()).octet(Versions.CURRENT));
       Command.WIRE.write(command, out);
     }
 
-    static Request read(WireReader in, Versions supported) {
+    static Request read(WireReader in) {
       String key = in.text();
-      in.readVersion(Catalog.FIRST_VERSION, supported.newest());
-      return new Request(
-          WriteKey.readCheck(key, in), Command.WIRE.read(in), in.version() < Versions.BASELINE);
+      in.requireVersion(Versions.CURRENT);
+      return new Request(WriteKey.readCheck(key, in), Command.WIRE.read(in));
     }
   }
 
-  byte[] encode(int version) {
-    return new WireWriter(version)
+  byte[] encode() {
+    return new WireWriter()
         .fixed64(ticket)
         .signed(stampUs)
         .list(requests, Request::write)
         .toBytes();
   }
 
-  static LogEntry decode(byte[] bytes, Versions supported) {
+  static LogEntry decode(byte[] bytes) {
     return WireReader.decode(
         ByteBuffer.wrap(bytes),
-        in ->
-            new LogEntry(
-                in.fixed64(), in.signed(), in.list(each -> Request.read(each, supported))));
+        in -> new LogEntry(in.fixed64(), in.signed(), in.list(Request::read)));
   }
 }

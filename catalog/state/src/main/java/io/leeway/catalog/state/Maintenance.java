@@ -2,7 +2,6 @@ package io.leeway.catalog.state;
 
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.time.Duration;
@@ -195,19 +194,15 @@ public final class Maintenance {
 
   void write(WireWriter out) {
     out.list(byName.values(), MaintenanceWindow::write);
-    if (out.version() >= Versions.V6) {
-      out.list(zoneBySource.entrySet(), (one, o) -> o.text(one.getKey()).text(one.getValue()));
-      expired.write(out);
-    }
+    out.list(zoneBySource.entrySet(), (one, o) -> o.text(one.getKey()).text(one.getValue()));
+    expired.write(out);
   }
 
   void read(WireReader in) {
     replace(window -> true, in.list(MaintenanceWindow::read));
-    for (int left = in.version() >= Versions.V6 ? in.length() : 0; left > 0; left--) {
+    for (int left = in.length(); left > 0; left--) {
       zoneBySource.put(in.text(), in.text());
     }
-    if (in.version() >= Versions.V6) {
-      expired.read(in);
-    }
+    expired.read(in);
   }
 }

@@ -1,7 +1,6 @@
 package io.leeway.catalog.state;
 
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -214,13 +213,11 @@ public final class OutlierMarks {
   }
 
   void write(WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.list(bySource.entrySet(), (one, o) -> o.text(one.getKey()).bits(one.getValue()));
-    }
+    out.list(bySource.entrySet(), (one, o) -> o.text(one.getKey()).bits(one.getValue()));
   }
 
   void read(WireReader in) {
-    for (int left = in.version() >= Versions.V6 ? in.length() : 0; left > 0; left--) {
+    for (int left = in.length(); left > 0; left--) {
       bySource.put(in.text(), in.bits());
     }
   }

@@ -15,7 +15,6 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Backoff;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -145,12 +144,8 @@ public final class Placement {
     } else {
       outcome = forget(((Forget) command).coordinator(), revision);
     }
-    if (outcome.kind() == Kind.DONE || effect.version() < Versions.V6) {
+    if (outcome.kind() == Kind.DONE) {
       settle(concerned(command, zones), zones, stampUs);
-    }
-    if (effect.version() < Versions.V6) {
-      // Older snapshots lack the tenures, and this command may be the one that raises the version.
-      placements.forEach(ZonePlacement::forgetTenures);
     }
     return outcome;
   }
@@ -193,13 +188,7 @@ public final class Placement {
     boolean draining = old != null && old.draining();
     return put(
         new CoordinatorEntry(
-            id,
-            announce.address(),
-            announce.httpAddress(),
-            isActive(id),
-            draining,
-            revision,
-            announce.newestVersion()),
+            id, announce.address(), announce.httpAddress(), isActive(id), draining, revision),
         revision);
   }
 
@@ -326,20 +315,12 @@ public final class Placement {
   static Placement read(WireReader in) {
     Placement placement = new Placement();
     in.list(CoordinatorEntry::read).forEach(entry -> placement.coordinators.put(entry.id(), entry));
-    if (in.version() >= Versions.BASELINE) {
-      placement.placements.addAll(in.list(ZonePlacement::read));
-      for (int left = in.length(); left > 0; left--) {
-        placement.evictions.put(in.text(), Backoff.read(in));
-      }
-      for (int left = in.length(); left > 0; left--) {
-        placement.heapBytes.put(in.text(), in.unsigned());
-      }
-    } else {
-      placement.placements.addAll(in.list(ZonePlacement::readOwnerAlone));
-      if (in.version() > 1) {
-        // Coordinators that all zones avoided, and until when.
-        in.list(skipped -> Map.entry(skipped.text(), skipped.signed()));
-      }
+    placement.placements.addAll(in.list(ZonePlacement::read));
+    for (int left = in.length(); left > 0; left--) {
+      placement.evictions.put(in.text(), Backoff.read(in));
+    }
+    for (int left = in.length(); left > 0; left--) {
+      placement.heapBytes.put(in.text(), in.unsigned());
     }
 
     return placement;

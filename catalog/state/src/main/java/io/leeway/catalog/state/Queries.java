@@ -4,12 +4,10 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.PutQuery;
-import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.SchemaChecker;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -84,16 +82,10 @@ final class Queries {
     return query != null && !query.isAlertRanking();
   }
 
-  /** In order, the queries that name the metric. Version 5 overlooks those of series. */
-  List<String> idsThatUse(String metric, int version) {
+  /** In order, the queries that name the metric. */
+  List<String> idsThatUse(String metric) {
     return byId.values().stream()
-        .filter(
-            standing -> {
-              Expression expression = standing.query().expression();
-              return version >= Versions.V6
-                  ? expression.metrics().contains(metric)
-                  : expression.terms().stream().anyMatch(term -> term.metric().equals(metric));
-            })
+        .filter(standing -> standing.query().expression().metrics().contains(metric))
         .map(StandingQuery::id)
         .toList();
   }

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -46,11 +45,6 @@ public record RecordEpisodes(List<Change> changes, List<Firing> firings, List<Li
     public long size() {
       return episode.size() + (scope == null ? 0 : scope.size());
     }
-  }
-
-  @Override
-  public int minVersion() {
-    return Versions.V6;
   }
 
   @Override

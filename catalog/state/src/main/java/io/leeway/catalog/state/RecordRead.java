@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -8,11 +7,6 @@ import io.leeway.protocol.wire.WireWriter;
 public record RecordRead(String query, long instantUs) implements Command {
   static RecordRead read(WireReader in) {
     return new RecordRead(in.text(), in.signed());
-  }
-
-  @Override
-  public int minVersion() {
-    return Versions.V6;
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -11,11 +10,6 @@ import io.leeway.protocol.wire.WireWriter;
  * @param query with the owner whose room they take
  */
 public record RestoreEpisodes(StandingQuery query, RecordEpisodes episodes) implements Command {
-  @Override
-  public int minVersion() {
-    return Versions.V6;
-  }
-
   @Override
   public void write(WireWriter out) {
     query.write(out);

@@ -8,7 +8,6 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -28,19 +27,15 @@ public final class RosterHistory {
   private final Map<String, Integer> zoneByName = new HashMap<>();
   private final Map<String, Integer> zoneBySource = new HashMap<>();
 
-  /**
-   * The revision that a change would be, and the beat from which it would count.
-   *
-   * @param version of the protocol, whose rules apply to the change
-   */
-  record Effect(long revision, long stampUs, long beatUs, int version) {
-    static Effect of(long revision, long stampUs, Timetable timetable, int version) {
+  /** The revision that a change would be, and the beat from which it would count. */
+  record Effect(long revision, long stampUs, long beatUs) {
+    static Effect of(long revision, long stampUs, Timetable timetable) {
       return new Effect(
-          revision, stampUs, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US), version);
+          revision, stampUs, timetable.beatAfter(stampUs + CatalogTimes.ROSTER_NOTICE_US));
     }
 
     Effect from(long startUs) {
-      return new Effect(revision, stampUs, startUs, version);
+      return new Effect(revision, stampUs, startUs);
     }
   }
 
@@ -201,11 +196,7 @@ public final class RosterHistory {
 
   private void advance(Roster roster, Effect effect) {
     long startUs = Math.max(effect.beatUs(), latestStartUs());
-    if (effect.version() >= Versions.V6) {
-      schedule.propose(effect.revision(), startUs, roster);
-    } else {
-      schedule.putSettled(startUs, roster);
-    }
+    schedule.propose(effect.revision(), startUs, roster);
   }
 
   private Outcome done(Effect effect) {

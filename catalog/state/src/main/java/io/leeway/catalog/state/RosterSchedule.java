@@ -3,7 +3,6 @@ package io.leeway.catalog.state;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -143,13 +142,9 @@ final class RosterSchedule {
 
   /** Before version 6 only the latest roster was written, and there were no proposals. */
   void write(WireWriter out, RosterScanner scanner) {
-    Map.Entry<Long, Roster> first =
-        out.version() >= Versions.V6 ? settled.firstEntry() : settled.lastEntry();
+    Map.Entry<Long, Roster> first = settled.firstEntry();
     Roster previous = first.getValue();
     scanner.write(previous, out.signed(first.getKey()));
-    if (out.version() < Versions.V6) {
-      return;
-    }
     out.unsigned(settled.size() - 1);
     for (Map.Entry<Long, Roster> next : settled.tailMap(first.getKey(), false).entrySet()) {
       scanner.writeChanges(previous, next.getValue(), out.signed(next.getKey()));
@@ -167,9 +162,6 @@ final class RosterSchedule {
 
   static RosterSchedule read(WireReader in, RosterScanner scanner) {
     RosterSchedule schedule = new RosterSchedule(in.signed(), scanner.read(in));
-    if (in.version() < Versions.V6) {
-      return schedule;
-    }
     for (int left = in.length(); left > 0; left--) {
       schedule.settled.put(in.signed(), scanner.readChanges(schedule.latest(), in));
     }

@@ -1,7 +1,6 @@
 package io.leeway.catalog.state;
 
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -44,9 +43,6 @@ public record Settings(Timetable timetable, long retireAfterUs, double estimateB
   }
 
   static Settings read(WireReader in) {
-    return new Settings(
-        new Timetable(in.unsigned()),
-        in.unsigned(),
-        in.version() >= Versions.BASELINE ? in.float64() : DEFAULT_ESTIMATE_BUDGET);
+    return new Settings(new Timetable(in.unsigned()), in.unsigned(), in.float64());
   }
 }

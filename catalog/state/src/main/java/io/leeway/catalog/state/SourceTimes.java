@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Iterator;
@@ -49,13 +48,11 @@ public final class SourceTimes {
   }
 
   void write(WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.list(bySource.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
-    }
+    out.list(bySource.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
   }
 
   void read(WireReader in) {
-    for (int left = in.version() >= Versions.V6 ? in.length() : 0; left > 0; left--) {
+    for (int left = in.length(); left > 0; left--) {
       bySource.put(in.text(), in.signed());
     }
   }

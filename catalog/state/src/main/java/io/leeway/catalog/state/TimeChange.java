@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 
@@ -9,11 +8,6 @@ import java.util.List;
  * coordinator whose clock may speak for the cluster proposes one.
  */
 public sealed interface TimeChange extends Command {
-  @Override
-  default int minVersion() {
-    return Versions.V6;
-  }
-
   /** Says that the log held the changes of the roster up to a revision by a certain time. */
   record SettleRoster(long revision, long seenUs) implements TimeChange {
     @Override

@@ -13,10 +13,7 @@ import java.util.Set;
 /** Carries out each {@link TimeChange}. */
 record TimeChangeHandler(RosterHistory rosters, Fleet fleet, Queries queries) {
   Outcome apply(TimeChange command, long stampUs, Timetable timetable, Effect effect) {
-    if (effect.version() < command.minVersion()) {
-      // A snapshot of that version has no room for a proposal, so replicas would come to differ.
-      return Outcome.failed(Outcome.Kind.CONFLICT, "some coordinator is too old for it");
-    } else if (command instanceof SettleRoster settle) {
+    if (command instanceof SettleRoster settle) {
       rosters.settle(settle.revision(), settle.seenUs(), timetable);
     } else if (command instanceof RescheduleRoster roster) {
       reschedule(roster, timetable, effect);

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -47,16 +46,11 @@ public record WriteKey(String id, Check check, long sequence, String writer, boo
 
   /** The id comes before the request's version, and so is written apart. */
   void writeCheck(WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.choice(check).unsigned(sequence).text(writer).flag(isUndated);
-    }
+    out.choice(check).unsigned(sequence).text(writer).flag(isUndated);
   }
 
-  /** A write of an older version follows none of those that the catalog has numbered. */
+  
   static WriteKey readCheck(String id, WireReader in) {
-    if (in.version() >= Versions.V6) {
-      return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text(), in.flag());
-    }
-    return id.isEmpty() ? unchecked(id) : new WriteKey(id, Check.STRICT, 0);
+    return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text(), in.flag());
   }
 }

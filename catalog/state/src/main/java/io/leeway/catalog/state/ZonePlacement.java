@@ -4,7 +4,6 @@ import static io.leeway.protocol.time.CatalogTimes.DISTANCE_TOLERANCE_MS;
 
 import io.leeway.protocol.time.Backoff;
 import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -116,10 +115,6 @@ public final class ZonePlacement {
     return tenure;
   }
 
-  void forgetTenures() {
-    tenure = 0;
-  }
-
   void succeedWith(String coordinator) {
     successor = coordinator;
   }
@@ -152,20 +147,11 @@ public final class ZonePlacement {
     out.list(unreachableAtUs.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
     out.unsigned(measurements.size());
     measurements.forEach((id, one) -> out.text(id).unsigned(one.roundTripMs()).signed(one.atUs()));
-    if (out.version() >= Versions.V6) {
-      out.unsigned(tenure);
-    }
-  }
-
-  /** All that older snapshots hold. */
-  static ZonePlacement readOwnerAlone(WireReader in) {
-    ZonePlacement zone = new ZonePlacement();
-    zone.owner = in.text();
-    return zone;
+    out.unsigned(tenure);
   }
 
   static ZonePlacement read(WireReader in) {
-    ZonePlacement zone = readOwnerAlone(in);
+    ZonePlacement zone = new ZonePlacement(); zone.owner = in.text();
     zone.successor = in.text();
 
     zone.adoptions = Backoff.read(in);
@@ -175,7 +161,7 @@ public final class ZonePlacement {
     for (int left = in.length(); left > 0; left--) {
       zone.measurements.put(in.text(), new Measurement(in.index(), in.signed()));
     }
-    zone.tenure = in.version() >= Versions.V6 ? in.unsigned() : 0;
+    zone.tenure = in.unsigned();
     return zone;
   }
 }

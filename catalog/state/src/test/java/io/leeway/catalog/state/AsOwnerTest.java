@@ -10,7 +10,6 @@ import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.protocol.wire.Versions;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -24,7 +23,7 @@ class AsOwnerTest {
 
   @Test
   void anOwnersCommandIsVoidOnceTheZoneHasMovedEvenIfItComesBack() {
-    begin(Versions.V6);
+    begin();
     Command old = asOwner(RETIRE);
 
     hand("a", "b");
@@ -38,29 +37,10 @@ class AsOwnerTest {
     assertThat(catalog.rosters().isEnrolled("s")).isFalse();
   }
 
-  @Test
-  void replicasAgreeOnTenuresWhetherOrNotTheyBeganFromAnOlderSnapshot() {
-    begin(Versions.BASELINE);
-    hand("a", "b");
-    assertThat(asOwner(RETIRE)).isEqualTo(RETIRE);
-    byte[] snapshot = catalog.toSnapshot();
-    announce(Versions.V6);
-    Command ofReplayed = asOwner(RETIRE);
-
-    catalog = Catalog.fromSnapshot(snapshot, scanner);
-    announce(Versions.V6);
-
-    assertThat(asOwner(RETIRE)).isInstanceOf(AsOwner.class).isEqualTo(ofReplayed);
-  }
-
-  private void begin(int version) {
-    announce(version);
+  private void begin() {
+    List.of("a", "b").forEach(id -> apply(new Command.Announce(id, id, id)));
     apply(new Command.Activate("a"));
     apply(new Enrol("z", List.of(new Member("s", new TreeMap<>()))));
-  }
-
-  private void announce(int version) {
-    List.of("a", "b").forEach(id -> apply(new Command.Announce(id, id, id, version)));
   }
 
   private void hand(String from, String to) {
@@ -75,7 +55,7 @@ class AsOwnerTest {
   }
 
   private Outcome apply(Command command) {
-    byte[] entry = new LogEntry(0, 0, List.of(new Request("", command))).encode(Versions.V6);
-    return catalog.apply(LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0), 0);
+    byte[] entry = new LogEntry(0, 0, List.of(new Request("", command))).encode();
+    return catalog.apply(LogEntry.decode(entry).requests().get(0), 0);
   }
 }

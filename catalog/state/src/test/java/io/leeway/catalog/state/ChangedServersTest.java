@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers whose labels are not what a backup, a window or a query was made for. */
 class ChangedServersTest {
@@ -55,20 +53,6 @@ class ChangedServersTest {
 
     apply(new FleetChange.EndMaintenance("w", ""));
     assertThat(members()).isEqualTo(2);
-  }
-
-  /** A coordinator of version 5 summarises a query's terms as they were put, and no others. */
-  @Test
-  @ExpectedToFail("Bug 1303: an upgraded coordinator needs terms that the others do not summarise")
-  void coordinatorsOfBothVersionsAgreeOnTheTermsOfAQueryWhoseLabelOneServerLacks() {
-    Query query = Query.parse("sum(rate(requests{pool='new'}[1m])) within 1");
-    apply(new Command.PutQuery("q", query));
-
-    Member unlabelled = new Member("s2", new TreeMap<>());
-    apply(new Enrol("z", List.of(unlabelled.withMetrics(MemberMetrics.of(List.of("load"))))));
-
-    assertThat(requireNonNull(catalog.queries().get("q")).query().expression().terms())
-        .isEqualTo(query.expression().terms());
   }
 
   private void apply(Command command) {

@@ -26,7 +26,6 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -470,7 +469,7 @@ class FleetTest {
   private Catalog withEveryZoneOpen() {
     RosterEdit edit = new RosterEdit(catalog.rosters());
     IntStream.range(0, Roster.MAX_ZONES).forEach(number -> edit.open("empty" + number));
-    catalog.rosters().commit(edit, Map.of(), new RosterHistory.Effect(99, 0, nowUs, Versions.V6));
+    catalog.rosters().commit(edit, Map.of(), new RosterHistory.Effect(99, 0, nowUs));
     return catalog;
   }
 

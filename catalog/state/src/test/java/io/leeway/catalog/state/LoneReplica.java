@@ -1,7 +1,6 @@
 package io.leeway.catalog.state;
 
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,11 +13,8 @@ public class LoneReplica implements CatalogLog, CatalogReplica.Observer {
   public int confirmationsAsked;
 
   public LoneReplica(Clock clock) {
-    this(clock, Versions.SUPPORTED);
-  }
 
-  LoneReplica(Clock clock, Versions supported) {
-    replica = new CatalogReplica(this, clock, new SplittableRandom(1), this, supported);
+    replica = new CatalogReplica(this, clock, new SplittableRandom(1), this);
   }
 
   @Override

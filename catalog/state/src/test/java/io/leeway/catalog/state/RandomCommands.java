@@ -12,7 +12,6 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -107,7 +106,7 @@ public final class RandomCommands {
 
   private List<Supplier<Command>> coordinatorsKinds() {
     return List.of(
-        () -> new Command.Announce(name("c"), name("a"), name("h"), Versions.SUPPORTED.newest()),
+        () -> new Command.Announce(name("c"), name("a"), name("h")),
         () -> new Command.Activate(name("c")),
         () -> new Command.Evict(name("c"), name("c"), revision(), random.nextBoolean()),
         () -> new Command.Drain(name("c"), random.nextBoolean()),

@@ -12,7 +12,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -28,7 +27,7 @@ class RosterScheduleTest {
 
   @Test
   void aChangeThatWasSeenInTimeKeepsItsBeatThroughASnapshot() {
-    announce(Versions.V6);
+    announce();
     enrol("a", NOW_US);
     restart();
     assertThat(catalog.rosters().isSettledAt(NEXT_BEAT_US - 1)).isTrue();
@@ -43,7 +42,7 @@ class RosterScheduleTest {
 
   @Test
   void onlyTheChangeThatWasSeenLateIsPostponed() {
-    announce(Versions.V6);
+    announce();
     Outcome timely = enrol("a", NOW_US);
     Outcome late = enrol("b", NOW_US);
     apply(new SettleRoster(timely.revision(), NOW_US), NOW_US);
@@ -57,24 +56,8 @@ class RosterScheduleTest {
   }
 
   @Test
-  void aSnapshotOfVersion5ThatHasNoRosterForThePresentIsMended() {
-    announce(Versions.BASELINE);
-    long farUs = enrol("a", TOMORROW_US).effectiveUs();
-    enrol("b", NOW_US);
-    restart();
-    assertThat(catalog.rosters().at(NEXT_BEAT_US)).isNull();
-
-    announce(Versions.V6);
-    apply(new RescheduleRoster(farUs, List.of()), NOW_US);
-    settle(NOW_US);
-
-    assertThat(sourcesAt(NEXT_BEAT_US)).isEqualTo(2);
-    assertThat(enrol("c", NEXT_BEAT_US).effectiveUs()).isEqualTo(NEXT_BEAT_US + BEAT_US);
-  }
-
-  @Test
   void aReschedulingThatComesLateLeavesThePastAlone() {
-    announce(Versions.V6);
+    announce();
     long farUs = enrol("a", NOW_US + 5 * BEAT_US).effectiveUs();
     settle(NOW_US);
 
@@ -85,8 +68,8 @@ class RosterScheduleTest {
     assertThat(sourcesAt(farUs)).isOne();
   }
 
-  private void announce(int version) {
-    apply(new Announce("c", "c:1", "c:2", version), NOW_US);
+  private void announce() {
+    apply(new Announce("c", "c:1", "c:2"), NOW_US);
   }
 
   private Outcome enrol(String id, long stampUs) {

@@ -9,9 +9,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.StandIns;
-import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.wire.Versions;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -52,21 +50,13 @@ class StandInIdsTest {
         .doesNotHaveDuplicates();
   }
 
-  @Test
-  void aLongIdIsNotWrittenWhileACoordinatorCouldNotReadIt() {
-    List<Member> members = List.of(StandIns.of(SERVER, "z", Cause.FULL));
-
-    assertThat(List.of(new FleetChange.Expect(members), new Enrol("z", members)))
-        .allMatch(command -> command.minVersion() == Versions.V6);
-  }
-
   private int selectedByItsId() {
     Selector selector = Selector.parseStored("{instance=\"" + SERVER.id() + "\"}");
     return scanner.findMembers(selector, catalog.rosters().latest()).members();
   }
 
   private void apply(Command command) {
-    byte[] entry = new LogEntry(0, 0, List.of(new Request("", command))).encode(Versions.V6);
-    catalog.apply(LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0), 0);
+    byte[] entry = new LogEntry(0, 0, List.of(new Request("", command))).encode();
+    catalog.apply(LogEntry.decode(entry).requests().get(0), 0);
   }
 }

@@ -12,7 +12,6 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.protocol.wire.Versions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -196,16 +195,6 @@ class WriteOrderTest {
     assertThat(IntStream.range(0, 100_000).filter(i -> known.mayHold(undated("new" + i, "ci"))))
         .hasSizeLessThan(10);
     assertThat(IntStream.range(0, 100_000)).noneMatch(i -> known.mayHold(undated("old" + i, "")));
-  }
-
-  @Test
-  void aWriteThatWasEncodedBeforeTheUpgradeCannotUndoOneFromAfterIt() {
-    LogEntry held = new LogEntry(0, NOW_US, List.of(request(Check.STRICT, put("50%"))));
-    byte[] entry = held.encode(Versions.V6 - 1);
-    apply(request(Check.STRICT, put("1%")));
-
-    assertThat(apply(LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0)))
-        .isEqualTo(Kind.STALE);
   }
 
   @Test

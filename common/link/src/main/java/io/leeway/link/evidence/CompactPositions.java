@@ -2,7 +2,6 @@ package io.leeway.link.evidence;
 
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -15,22 +14,20 @@ public final class CompactPositions {
   private CompactPositions() {}
 
   public static void write(Positions sources, WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      int size = sources.size();
-      boolean isDense = size > SMALL && size > sources.get(size - 1) / Byte.SIZE;
-      out.flag(isDense);
-      if (isDense) {
-        BitSet set = new BitSet();
-        sources.addTo(set);
-        Runs.write(set, out);
-        return;
-      }
+    int size = sources.size();
+    boolean isDense = size > SMALL && size > sources.get(size - 1) / Byte.SIZE;
+    out.flag(isDense);
+    if (isDense) {
+      BitSet set = new BitSet();
+      sources.addTo(set);
+      Runs.write(set, out);
+      return;
     }
     sources.write(out);
   }
 
   public static Positions read(WireReader in) {
-    if (in.version() < Versions.V6 || !in.flag()) {
+    if (!in.flag()) {
       return Positions.read(in);
     }
     BitSet set = Runs.read(in, Zone.MAX_SLOTS);

@@ -5,7 +5,6 @@ import static io.leeway.protocol.wire.WireReader.require;
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.Bytes;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -115,9 +114,7 @@ public record Digest(
     presence.write(out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first));
     changes.write(out.list(ranges, RangeCheck::write));
     Runs.write(covered, out);
-    if (out.version() >= Versions.V6) {
-      out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
-    }
+    out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
     Newcomer.writeAll(newcomers, out);
   }
 
@@ -131,7 +128,7 @@ public record Digest(
         in.list(Roster.MAX_METRICS, RangeCheck::read),
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
-        in.version() >= Versions.V6 ? in.optional(WireReader::signed) : null,
+        in.optional(WireReader::signed),
         Newcomer.readAll(in));
   }
 }

@@ -2,7 +2,6 @@ package io.leeway.link.evidence;
 
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -12,13 +11,11 @@ import java.util.List;
 public record NewSeries(int metric, BitSet sources) {
   /** Writes nothing in version 5. */
   public static void writeAll(List<NewSeries> all, WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.list(all, (some, to) -> Runs.write(some.sources, to.unsigned(some.metric)));
-    }
+    out.list(all, (some, to) -> Runs.write(some.sources, to.unsigned(some.metric)));
   }
 
   public static List<NewSeries> readAll(WireReader in) {
-    return in.version() >= Versions.V6 ? in.list(Roster.MAX_METRICS, NewSeries::read) : List.of();
+    return in.list(Roster.MAX_METRICS, NewSeries::read);
   }
 
   /** Whether a zone with so many metrics and sources has them all. */

@@ -5,7 +5,6 @@ import static io.leeway.protocol.wire.WireReader.require;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -31,13 +30,11 @@ public record Newcomer(String id, long fingerprint, BitSet above, BitSet below) 
 
   /** Version 5 tells of none. */
   public static void writeAll(List<Newcomer> all, WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.list(all, Newcomer::write);
-    }
+    out.list(all, Newcomer::write);
   }
 
   public static List<Newcomer> readAll(WireReader in) {
-    return in.version() >= Versions.V6 ? in.list(MAX_IN_ZONE, Newcomer::read) : List.of();
+    return in.list(MAX_IN_ZONE, Newcomer::read);
   }
 
   private void write(WireWriter out) {

@@ -1,7 +1,6 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -37,14 +36,11 @@ public record Plan(
 
     private void write(WireWriter out) {
       subject.write(out.unsigned(number));
-      if (out.version() >= Versions.V6) {
-        out.unsigned(token);
-      }
+      out.unsigned(token);
     }
 
     private static Addition read(WireReader in) {
-      return new Addition(
-          in.index(), Subject.read(in), in.version() >= Versions.V6 ? in.index() : 0);
+      return new Addition(in.index(), Subject.read(in), in.index());
     }
   }
 

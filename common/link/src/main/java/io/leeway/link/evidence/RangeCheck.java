@@ -1,7 +1,6 @@
 package io.leeway.link.evidence;
 
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -32,24 +31,20 @@ public record RangeCheck(
   void write(WireWriter out) {
     Runs.write(measured, out);
     outliers.write(out);
-    if (out.version() >= Versions.V6) {
-      writeIfAny(inSeries, out);
-      writeIfAny(inMoves, out);
-      Runs.write(remembered, out);
-    }
+    writeIfAny(inSeries, out);
+    writeIfAny(inMoves, out);
+    Runs.write(remembered, out);
   }
 
   static RangeCheck read(WireReader in) {
     BitSet measured = Runs.read(in, Zone.MAX_SLOTS);
     Outliers outliers = Outliers.read(in);
-    return in.version() >= Versions.V6
-        ? new RangeCheck(
-            measured,
-            outliers,
-            readIfAny(outliers.metric(), in),
-            readIfAny(outliers.metric(), in),
-            Runs.read(in, Zone.MAX_SLOTS))
-        : new RangeCheck(measured, outliers);
+    return new RangeCheck(
+        measured,
+        outliers,
+        readIfAny(outliers.metric(), in),
+        readIfAny(outliers.metric(), in),
+        Runs.read(in, Zone.MAX_SLOTS));
   }
 
   private static void writeIfAny(Outliers outliers, WireWriter out) {

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 public final class FrameEncoder {
   private final MessageCodec<Frame> codec;
   private @Nullable Frame lastFrame;
-  private int lastVersion;
   private byte[] lastBytes = new byte[0];
 
   public FrameEncoder(MessageCodec<Frame> codec) {
@@ -21,11 +20,10 @@ public final class FrameEncoder {
     return codec;
   }
 
-  byte[] encode(Frame frame, int version) {
-    if (frame != lastFrame || version != lastVersion) {
-      lastBytes = codec.encode(frame, version);
+  byte[] encode(Frame frame) {
+    if (frame != lastFrame) {
+      lastBytes = codec.encode(frame);
       lastFrame = frame;
-      lastVersion = version;
     }
     return lastBytes;
   }

@@ -4,7 +4,6 @@ import io.leeway.link.Frame;
 import io.leeway.link.transport.DatagramPath.Route;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
 
@@ -39,7 +38,6 @@ public final class LinkEndpoint {
   private final DatagramPath path = new DatagramPath();
   private final FrameReceiver receiver = new FrameReceiver();
   private final FrameSender sender;
-  private int version;
   private long connectUs;
   private boolean accepted;
   private long packetsSent;
@@ -51,7 +49,6 @@ public final class LinkEndpoint {
     this.encoder = encoder;
     this.clock = clock;
     this.sockets = sockets;
-    this.version = encoder.codec().versions().oldest();
     this.sender = new FrameSender(path, new SenderOutput(), clock.monotonicUs());
   }
 
@@ -68,13 +65,9 @@ public final class LinkEndpoint {
     writeToStream(reply);
   }
 
-  /** Does nothing if the peer's version has no such frame. */
   public void send(Frame frame) {
-    if (frame.minVersion() > version) {
-      return;
-    }
     long nowUs = clock.monotonicUs();
-    if (sender.send(frame, encoder.encode(frame, version), nowUs) && role == Role.DIALLING) {
+    if (sender.send(frame, encoder.encode(frame), nowUs) && role == Role.DIALLING) {
       path.expectAck(nowUs);
       maybeSetTimer();
     }
@@ -106,7 +99,7 @@ public final class LinkEndpoint {
 
   /** Takes one message from the stream. */
   public void onStream(ByteBuffer bytes) {
-    Frame frame = decodeArrival(bytes);
+    Frame frame = sockets.decode(bytes.duplicate());
     sockets.onStreamArrival(frame, bytes.remaining());
     if (frame instanceof LinkAccepted reply) {
       onAccepted(reply);
@@ -123,7 +116,7 @@ public final class LinkEndpoint {
     if (!path.onPacket(packetNumber)) {
       return;
     }
-    Frame frame = decodeArrival(bytes);
+    Frame frame = sockets.decode(bytes.duplicate());
     sockets.onDatagramArrival(frame, bytes.remaining());
     if (frame instanceof Shard shard) {
       onShard(shard);
@@ -176,20 +169,13 @@ public final class LinkEndpoint {
 
   private void deliverInOrder() {
     for (byte[] next = receiver.takeNext(); next != null; next = receiver.takeNext()) {
-      deliver(sockets.decode(ByteBuffer.wrap(next)).message());
+      deliver(sockets.decode(ByteBuffer.wrap(next)));
     }
   }
 
   private void deliver(Frame frame) {
     WireReader.require(!(frame instanceof TransportFrame), "a transport frame is out of place");
     sockets.deliver(frame);
-  }
-
-  private Frame decodeArrival(ByteBuffer bytes) {
-    MessageCodec.Received<Frame> received = sockets.decode(bytes.duplicate());
-    version = encoder.codec().versions().sharedWith(received.sendersNewest());
-
-    return received.message();
   }
 
   private void maybeSetTimer() {
@@ -201,11 +187,11 @@ public final class LinkEndpoint {
   }
 
   private void writeToStream(TransportFrame frame) {
-    sockets.writeToStream(frame, encoder.codec().encode(frame, version));
+    sockets.writeToStream(frame, encoder.codec().encode(frame));
   }
 
   private void sendDatagram(TransportFrame frame) {
-    sockets.sendDatagram(++packetsSent, frame, encoder.codec().encode(frame, version));
+    sockets.sendDatagram(++packetsSent, frame, encoder.codec().encode(frame));
   }
 
   private final class SenderOutput implements FrameSender.Output {

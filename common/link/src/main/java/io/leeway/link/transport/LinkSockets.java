@@ -1,7 +1,6 @@
 package io.leeway.link.transport;
 
 import io.leeway.link.Frame;
-import io.leeway.protocol.wire.MessageCodec;
 import java.nio.ByteBuffer;
 
 /**
@@ -16,7 +15,7 @@ public interface LinkSockets {
   void sendDatagram(long packetNumber, Frame frame, byte[] bytes);
 
   /** Decodes with whatever limits suit the sender. */
-  MessageCodec.Received<Frame> decode(ByteBuffer bytes);
+  Frame decode(ByteBuffer bytes);
 
   /** For counting traffic. The length is that of the encoded frame. */
   void onStreamArrival(Frame frame, int bytes);

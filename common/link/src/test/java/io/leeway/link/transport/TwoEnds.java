@@ -95,8 +95,8 @@ final class TwoEnds {
     }
 
     @Override
-    public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
-      return CODEC.receive(bytes);
+    public Frame decode(ByteBuffer bytes) {
+      return CODEC.decode(bytes);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
@@ -48,7 +47,7 @@ public record Metadata(SortedMap<String, String> labels, SortedMap<String, Strin
   }
 
   public static Metadata read(WireReader in) {
-    return in.version() >= Versions.BASELINE ? new Metadata(in.labels(), in.labels()) : NONE;
+    return new Metadata(in.labels(), in.labels());
   }
 
   private static SortedMap<String, String> checked(String kind, SortedMap<String, String> entries) {

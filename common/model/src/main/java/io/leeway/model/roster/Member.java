@@ -5,7 +5,6 @@ import io.leeway.model.query.Schema;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
@@ -108,19 +107,11 @@ public record Member(
   public void write(WireWriter out) {
     limits.write(out.text(id).labels(labels));
     metrics.write(out);
-    if (out.version() >= Versions.V6) {
-      out.unsigned(salt);
-    }
+    out.unsigned(salt);
   }
 
   public static Member read(WireReader in) {
-    return in.version() >= Versions.BASELINE
-        ? new Member(
-            in.text(),
-            in.labels(),
-            Limits.read(in),
-            MemberMetrics.read(in),
-            in.version() >= Versions.V6 ? in.unsigned() : 0)
-        : new Member(in.text(), in.labels());
+    return new Member(
+        in.text(), in.labels(), Limits.read(in), MemberMetrics.read(in), in.unsigned());
   }
 }

@@ -2,7 +2,6 @@ package io.leeway.model.roster;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -86,14 +85,11 @@ public record MemberMetrics(
 
   void write(WireWriter out) {
     out.flag(open).texts(declared).texts(former);
-    if (out.version() >= Versions.V6) {
-      out.texts(series);
-    }
+    out.texts(series);
   }
 
   static MemberMetrics read(WireReader in) {
-    return new MemberMetrics(
-        in.flag(), in.texts(), in.texts(), in.version() >= Versions.V6 ? in.texts() : List.of());
+    return new MemberMetrics(in.flag(), in.texts(), in.texts(), in.texts());
   }
 
   private static List<String> checked(List<String> names) {

@@ -6,7 +6,6 @@ import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.lang.ref.WeakReference;
@@ -321,10 +320,8 @@ public final class Zone {
 
   private static Map<String, Long> readMaintenance(WireReader in) {
     Map<String, Long> untilUs = new HashMap<>();
-    if (in.version() >= Versions.BASELINE) {
-      for (int left = in.length(); left > 0; left--) {
-        untilUs.put(in.text(), in.signed());
-      }
+    for (int left = in.length(); left > 0; left--) {
+      untilUs.put(in.text(), in.signed());
     }
     return untilUs;
   }

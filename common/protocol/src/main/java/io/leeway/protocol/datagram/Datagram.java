@@ -1,6 +1,7 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.Versions;
 
 /** A message between an agent and a relay. Any of them may be lost, repeated or reordered. */
 public sealed interface Datagram extends MessageCodec.Message
@@ -22,7 +23,7 @@ public sealed interface Datagram extends MessageCodec.Message
   int MAX_GAUGES = 32;
 
   MessageCodec<Datagram> WIRE =
-      new MessageCodec<Datagram>()
+      new MessageCodec<Datagram>(Versions.OLDEST_AGENT)
           .with(1, Hello.class, Hello::read)
           .with(2, Report.class, Report::read)
           .with(4, ReportRequest.class, ReportRequest::read)

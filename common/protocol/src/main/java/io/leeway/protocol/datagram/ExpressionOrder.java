@@ -1,7 +1,6 @@
 package io.leeway.protocol.datagram;
 
 import io.leeway.protocol.keyed.EncodedExpression;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -22,13 +21,11 @@ public record ExpressionOrder(
   public record Addition(EncodedExpression expression, int token) {
     private void write(WireWriter out) {
       expression.write(out);
-      if (out.version() >= Versions.V6) {
-        out.unsigned(token);
-      }
+      out.unsigned(token);
     }
 
     private static Addition read(WireReader in) {
-      return new Addition(EncodedExpression.read(in), in.version() >= Versions.V6 ? in.index() : 0);
+      return new Addition(EncodedExpression.read(in), in.index());
     }
   }
 

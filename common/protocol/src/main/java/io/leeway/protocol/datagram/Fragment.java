@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * have come, and is otherwise asked for again like one that was lost.
  *
  * @param serial differs for each report that this incarnation sends in pieces
- * @param dating that of the report, whose bytes are in the oldest version and so have none
+ * @param dating that of the report, whose bytes leave it out
  * @param held that of the report, for the same reason
  */
 public record Fragment(
@@ -47,7 +47,10 @@ public record Fragment(
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
     // Gauges alone always fit.
-    byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report);
+    byte[] whole =
+        report.expressions() == null
+            ? new byte[0]
+            : WIRE.encode(report.withDating(null).withHeld(null));
     int heldBytes = HeldSeries.bytesInReport(report.held());
     if (whole.length + Dating.MAX_BYTES + heldBytes <= MAX_BYTES) {
       return List.of(report);

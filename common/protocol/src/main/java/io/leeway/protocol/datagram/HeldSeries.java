@@ -1,6 +1,5 @@
 package io.leeway.protocol.datagram;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -26,12 +25,10 @@ public record HeldSeries(long listId, BitSet places) {
   }
 
   static void writeInReport(@Nullable HeldSeries held, WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.optional(held, HeldSeries::write);
-    }
+    out.optional(held, HeldSeries::write);
   }
 
   static @Nullable HeldSeries readInReport(WireReader in) {
-    return in.version() >= Versions.V6 ? in.optional(HeldSeries::read) : null;
+    return in.hasRemaining() ? in.optional(HeldSeries::read) : null;
   }
 }

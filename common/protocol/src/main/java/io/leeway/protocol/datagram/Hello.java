@@ -1,5 +1,6 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
+ * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
  */
 public record Hello(
     String source,
@@ -20,8 +22,21 @@ public record Hello(
     boolean leaving,
     SortedMap<String, String> labels,
     List<String> gauges,
-    Limits limits)
+    Limits limits,
+    int version)
     implements Datagram {
+  /** Creates the hello of an agent of this build. */
+  public Hello(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      boolean leaving,
+      SortedMap<String, String> labels,
+      List<String> gauges,
+      Limits limits) {
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, Versions.CURRENT);
+  }
+
   /** Of a source that declares no limits. */
   public Hello(
       String source,
@@ -46,10 +61,18 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
+    out.unsigned(version);
   }
 
   static Hello read(WireReader in) {
     return new Hello(
-        in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts(), Limits.read(in));
+        in.text(),
+        in.fixed64(),
+        in.signed(),
+        in.flag(),
+        in.labels(),
+        in.texts(),
+        Limits.read(in),
+        in.hasRemaining() ? in.index() : 0);
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.protocol.datagram;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -51,11 +50,6 @@ public record MetricList(String source, long id, int size, int from, List<String
     }
     pieces.add(new MetricList(source, id, all.size(), from, all.subList(from, all.size())));
     return pieces;
-  }
-
-  @Override
-  public int minVersion() {
-    return Versions.V6;
   }
 
   @Override

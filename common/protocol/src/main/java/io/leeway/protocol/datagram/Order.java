@@ -3,7 +3,6 @@ package io.leeway.protocol.datagram;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -48,8 +47,8 @@ public record Order(
     echo.write(out);
     out.unsigned(timetable.leaseUs()).unsigned(offsetUs);
     out.flag(enrolled).unsigned(id).list(rules, MoveRule::write);
-    if (out.version() >= Versions.V6) {
-      out.flag(twinned);
+    if (twinned) {
+      out.flag(true);
     }
   }
 
@@ -63,6 +62,6 @@ public record Order(
         in.flag(),
         in.unsigned(),
         in.list(MoveRule::read),
-        in.version() >= Versions.V6 && in.flag());
+        in.hasRemaining() && in.flag());
   }
 }

@@ -1,17 +1,11 @@
 package io.leeway.protocol.datagram;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /** An agent tells of a change in its {@link HeldSeries} at once. Every report repeats it. */
 public record SeriesNotice(String source, long incarnation, long sentAtUs, HeldSeries held)
     implements Datagram {
-  @Override
-  public int minVersion() {
-    return Versions.V6;
-  }
-
   @Override
   public void write(WireWriter out) {
     held.write(out.text(source).fixed64(incarnation).signed(sentAtUs));

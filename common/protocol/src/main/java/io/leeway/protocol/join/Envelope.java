@@ -29,7 +29,7 @@ record Envelope(byte[] bytes) {
 
   static Envelope seal(int kind, Consumer<WireWriter> fields, SecretKey secret) {
     WireWriter out = new WireWriter();
-    fields.accept(out.octet(kind).octet(out.version()));
+    fields.accept(out.octet(kind).octet(Versions.OLDEST_AGENT));
     byte[] covered = out.toBytes();
     byte[] tag = Hmac.of(secret, ByteBuffer.wrap(covered));
     return new Envelope(
@@ -49,7 +49,7 @@ record Envelope(byte[] bytes) {
         covered(),
         in -> {
           require(in.octet() == kind, "it was not meant for this end");
-          in.readVersion(Versions.SUPPORTED.oldest(), Versions.SUPPORTED.newest());
+          in.requireVersion(Versions.OLDEST_AGENT);
           return fields.apply(in);
         });
   }

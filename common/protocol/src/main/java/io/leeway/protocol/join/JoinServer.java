@@ -141,7 +141,7 @@ public final class JoinServer {
     if (token == null) {
       return request.salt();
     }
-    return token.isSalted() && status.recordsSalts() ? SALTS.nextLong(1, SALT_LIMIT) : 0;
+    return token.isSalted() ? SALTS.nextLong(1, SALT_LIMIT) : 0;
   }
 
   private static Verdict judge(

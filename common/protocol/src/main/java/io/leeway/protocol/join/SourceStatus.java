@@ -7,15 +7,9 @@ package io.leeway.protocol.join;
  * @param active whether this relay is the one that serves the zone's agents
  * @param reporting whether an agent with this id was heard within a lease, enrolled or not
  * @param salt that of the key that it enrolled with
- * @param recordsSalts false until the catalog has version 6
  */
 public record SourceStatus(
-    long nowUs,
-    boolean active,
-    boolean enrolled,
-    boolean reporting,
-    long salt,
-    boolean recordsSalts) {
+    long nowUs, boolean active, boolean enrolled, boolean reporting, long salt) {
 
   /**
    * Returns whether a key may speak for an enrolled id. One with no salt always may, since an

@@ -3,7 +3,6 @@ package io.leeway.protocol.seal;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.datagram.DatagramCodec;
 import io.leeway.protocol.time.Clock;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -46,7 +45,6 @@ final class AuthenticatedChannel implements PacketCodec {
   private final List<Session> sessions = new ArrayList<>(2);
 
   private final ReplayCache replayCache = new ReplayCache();
-  private final DatagramCodec codec = new DatagramCodec(Datagram.WIRE);
 
   /** This end's nonce in the next session. Nothing has been accepted under it. */
   private long offer = NONCES.nextLong();
@@ -74,10 +72,8 @@ final class AuthenticatedChannel implements PacketCodec {
 
   @Override
   public void send(InetSocketAddress to, Datagram datagram) {
-    codec
-        .encode(to, datagram)
-        .map(body -> new SentDatagram(body, clock.monotonicUs(), 0))
-        .ifPresent(sent -> transmit(sessionWith(to), sent));
+    transmit(
+        sessionWith(to), new SentDatagram(Datagram.WIRE.encode(datagram), clock.monotonicUs(), 0));
   }
 
   @Override
@@ -95,7 +91,7 @@ final class AuthenticatedChannel implements PacketCodec {
       return null;
     }
     session.take(packet.number());
-    Datagram datagram = codec.decode(from, packet.body());
+    Datagram datagram = Datagram.WIRE.decode(packet.body());
     require(datagram.source().equals(source), "it names another source");
     return datagram;
   }

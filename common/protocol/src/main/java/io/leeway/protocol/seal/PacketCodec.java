@@ -3,7 +3,6 @@ package io.leeway.protocol.seal;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.datagram.DatagramCodec;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MalformedMessageException;
@@ -49,17 +48,16 @@ public interface PacketCodec extends DatagramPort {
 
   /** No authentication: accepts datagrams from anyone. */
   static PacketCodec plain(Socket socket) {
-    DatagramCodec codec = new DatagramCodec(Datagram.WIRE);
     return new PacketCodec() {
       @Override
       public void send(InetSocketAddress to, Datagram datagram) {
-        codec.encode(to, datagram).ifPresent(packet -> socket.send(to, packet));
+        socket.send(to, Datagram.WIRE.encode(datagram));
       }
 
       @Override
       public Datagram receive(InetSocketAddress from, ByteBuffer packet) {
         require(!Packet.isSealed(packet), "it is sealed, and this end was given no key");
-        return codec.decode(from, packet);
+        return Datagram.WIRE.decode(packet);
       }
     };
   }

@@ -1,6 +1,5 @@
 package io.leeway.protocol.time;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +47,12 @@ public record Dating(TimeInterval sent, Basis basis) {
     return sent.latestUs() < arrival.earliestUs() - delayUs;
   }
 
-  /** Writes nothing for a reader from before version 6. */
   public static void write(@Nullable Dating dating, WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.optional(dating, (given, o) -> o.bracket(given.sent).octet(given.basis.ordinal()));
-    }
+    out.optional(dating, (given, o) -> o.bracket(given.sent).octet(given.basis.ordinal()));
   }
 
   public static @Nullable Dating read(WireReader in) {
-    return in.version() >= Versions.V6 ? in.optional(Dating::readGiven) : null;
+    return in.hasRemaining() ? in.optional(Dating::readGiven) : null;
   }
 
   private static Dating readGiven(WireReader in) {

@@ -12,7 +12,7 @@ import java.util.function.Function;
  * message is:
  *
  * <pre>
- * | its version (1) | the sender's newest version (1) | tag (1) | fields |
+ * | the oldest version that can read it (1) | the sender's version (1) | tag (1) | fields |
  * </pre>
  *
  * Inside another format it is only the tag and the fields.
@@ -24,36 +24,26 @@ public final class MessageCodec<M extends MessageCodec.Message> {
   /** Something that can write its own fields. */
   public interface Message {
     void write(WireWriter out);
-
-    /** The oldest version that can carry this message without changing its meaning. */
-    default int minVersion() {
-      return 0;
-    }
   }
 
-  /** A decoded message, and the newest version that its sender can read. */
-  public record Received<M>(M message, int sendersNewest) {}
-
-  private final Versions versions;
+  private final int oldestVersion;
   private final Map<Class<?>, Integer> tags = new HashMap<>();
   private final Map<Integer, Function<WireReader, ? extends M>> readers = new HashMap<>();
 
+  /** Creates a family whose two ends must have the same version. */
   public MessageCodec() {
-    this(Versions.SUPPORTED);
+    this(Versions.CURRENT);
   }
 
-  public MessageCodec(Versions versions) {
-    this.versions = versions;
+  /** Creates a family whose layout has stood since an earlier version. */
+  public MessageCodec(int oldestVersion) {
+    this.oldestVersion = oldestVersion;
   }
 
   public <K extends M> MessageCodec<M> with(int tag, Class<K> kind, Function<WireReader, K> read) {
     tags.put(kind, tag);
     readers.put(tag, read);
     return this;
-  }
-
-  public Versions versions() {
-    return versions;
   }
 
   /** Writes the tag and the fields. */
@@ -71,13 +61,8 @@ public final class MessageCodec<M extends MessageCodec.Message> {
     return reader.apply(in);
   }
 
-  /** Encodes in the oldest version, which every supported peer can read. */
   public byte[] encode(M message) {
-    return encode(message, versions.oldest());
-  }
-
-  public byte[] encode(M message, int version) {
-    WireWriter out = new WireWriter(version).octet(version).octet(versions.newest());
+    WireWriter out = new WireWriter().octet(oldestVersion).octet(Versions.CURRENT);
     write(message, out);
     return out.toBytes();
   }
@@ -89,23 +74,18 @@ public final class MessageCodec<M extends MessageCodec.Message> {
    * @throws MalformedMessageException if they are not one message of this family, in a version that
    *     this build can read
    */
-  public Received<M> receive(ByteBuffer bytes, int maxElements) {
+  public M decode(ByteBuffer bytes, int maxElements) {
     return WireReader.decode(
         bytes,
         maxElements,
         in -> {
-          in.readVersion(versions.oldest(), versions.newest());
-          int sendersNewest = in.octet();
-          return new Received<>(read(in), sendersNewest);
+          in.requireVersion(oldestVersion);
+          in.octet();
+          return read(in);
         });
   }
 
-  public Received<M> receive(ByteBuffer bytes) {
-    return receive(bytes, Integer.MAX_VALUE);
-  }
-
-  /** As {@link #receive}, for a caller that does not reply. */
   public M decode(ByteBuffer bytes) {
-    return receive(bytes).message();
+    return decode(bytes, Integer.MAX_VALUE);
   }
 }

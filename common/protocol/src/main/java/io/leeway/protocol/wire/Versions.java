@@ -1,20 +1,18 @@
 package io.leeway.protocol.wire;
 
 /**
- * The protocol versions that a build can write and read. One number covers every binary format:
- * datagrams, frames, and the catalog's log and snapshots. docs/protocol.md says how to add one.
+ * The versions of the protocol. One number covers frames, and the catalog's log and snapshots.
+ * docs/protocol.md says how to raise it.
  */
-public record Versions(int oldest, int newest) {
-  /** The first version in which peers agree on a version. Only old catalogs have earlier ones. */
-  public static final int BASELINE = 5;
+public final class Versions {
+  /** The only version that coordinators and relays speak, and that the catalog stores. */
+  public static final int CURRENT = 7;
 
-  /** The version with the fields, messages and rules that were added to mend known bugs. */
-  public static final int V6 = 6;
+  /**
+   * The version that datagrams and join packets are marked with. They have since only gained fields
+   * at their ends, so one reader serves every agent from this version on.
+   */
+  public static final int OLDEST_AGENT = 5;
 
-  public static final Versions SUPPORTED = new Versions(BASELINE, V6);
-
-  /** The version to write for a reader whose newest version is given. */
-  public int sharedWith(int readersNewest) {
-    return Math.max(oldest, Math.min(newest, readersNewest));
-  }
+  private Versions() {}
 }

@@ -23,7 +23,6 @@ public final class WireReader {
   private static final int REPLACEMENT = 0xFFFD;
 
   private final ByteBuffer bytes;
-  private int version = Versions.SUPPORTED.oldest();
 
   private int elementsLeft;
   private final List<Object> sharedItems = new ArrayList<>();
@@ -68,19 +67,17 @@ public final class WireReader {
     }
   }
 
-  /** Reads the version in which the following bytes were written. */
-  public void readVersion(int oldest, int newest) {
-    version = octet();
-    if (version < oldest || version > newest) {
+  /** Reads the version of the following bytes, which must be from {@code oldest} to today's. */
+  public void requireVersion(int oldest) {
+    int version = octet();
+    if (version < oldest || version > Versions.CURRENT) {
       throw new MalformedMessageException(
-          "it is in protocol version %d, and this build of Leeway reads %d to %d"
-              .formatted(version, oldest, newest));
+          "it is in protocol version %d, and this build of Leeway speaks version %d; upgrade %s"
+              .formatted(
+                  version,
+                  Versions.CURRENT,
+                  version < oldest ? "the process that wrote it" : "this process"));
     }
-  }
-
-  /** The protocol version being read. A field that was added after it is absent. */
-  public int version() {
-    return version;
   }
 
   public int octet() {

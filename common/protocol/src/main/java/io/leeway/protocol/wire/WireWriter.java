@@ -25,23 +25,8 @@ public final class WireWriter {
 
   private byte[] bytes = new byte[128];
   private int size;
-  private final int version;
   private @Nullable Map<Object, Integer> sharedNumbers;
   private byte[] lastFrontCoded = {};
-
-  /** Writes the oldest supported version, so that different builds produce the same bytes. */
-  public WireWriter() {
-    this(Versions.SUPPORTED.oldest());
-  }
-
-  public WireWriter(int version) {
-    this.version = version;
-  }
-
-  /** The protocol version being written. Leave out any field that was added after it. */
-  public int version() {
-    return version;
-  }
 
   public WireWriter octet(int value) {
     makeRoom(1);

@@ -89,18 +89,18 @@ class DatagramTest {
   void aReportsBytesDoNotChange() {
     Reading spiked = new Reading(2, 2, 3, 1);
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(spiked, Reading.UNKNOWN));
-    String header = "05 06 02 027331 0000000000000007 01 8001 03 01 00";
+    String header = "05 07 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 0d 4000000000000000 40400000 3f800000 00";
-    String expressions = "00";
+    String noExpressionsDatingOrSeries = "00 00 00";
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(report)))
-        .isEqualTo((header + readings + expressions).replace(" ", ""));
+        .isEqualTo((header + readings + noExpressionsDatingOrSeries).replace(" ", ""));
   }
 
   @Example
   void anotherVersionIsRefused() {
     byte[] bytes = Datagram.WIRE.encode(new ReportRequest("s1", 0, false));
-    bytes[0] = (byte) (Versions.SUPPORTED.newest() + 1);
+    bytes[0] = (byte) (Versions.CURRENT + 1);
 
     assertThatExceptionOfType(MalformedMessageException.class)
         .isThrownBy(() -> decode(bytes))

@@ -40,7 +40,6 @@ class JoinServerTest implements JoinServer.Zone, Clock {
       new JoinServer(() -> zoneKeys, this, this, (to, packet) -> replies.add(packet));
   private boolean linked = true;
   private boolean active = true;
-  private boolean recordsSalts = true;
   private long enrolledSalt;
   private long nowUs;
 
@@ -58,9 +57,6 @@ class JoinServerTest implements JoinServer.Zone, Clock {
     assertThat(ask("new", new Credential(secret, old, 0)).keys())
         .isEqualTo(zoneKeys.forSource("new"));
     assertRefused("new", new Credential(token.secret(), old, 0), Verdict.WRONG_KEY);
-
-    recordsSalts = false;
-    assertThat(ask("new", token).keys()).isEqualTo(zoneKeys.forSource("new"));
   }
 
   @Test
@@ -296,12 +292,7 @@ class JoinServerTest implements JoinServer.Zone, Clock {
   public @Nullable SourceStatus statusOf(String source) {
     return linked
         ? new SourceStatus(
-            nowUs,
-            active,
-            enrolled.contains(source),
-            reporting.contains(source),
-            enrolledSalt,
-            recordsSalts)
+            nowUs, active, enrolled.contains(source), reporting.contains(source), enrolledSalt)
         : null;
   }
 

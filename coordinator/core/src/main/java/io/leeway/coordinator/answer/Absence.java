@@ -2,7 +2,6 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.link.evidence.CompactPositions;
 import io.leeway.model.roster.Positions;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
@@ -15,20 +14,13 @@ import io.leeway.protocol.wire.WireWriter;
 public record Absence(int zone, Positions sources, Reason reason, boolean awaited) {
   void write(WireWriter out) {
     out.unsigned(zone);
-    if (out.version() >= Versions.V6) {
-      out.shared(sources, CompactPositions::write);
-    } else {
-      sources.write(out);
-    }
+    out.shared(sources, CompactPositions::write);
     out.choice(reason).flag(awaited);
   }
 
   static Absence read(WireReader in) {
     int zone = in.index();
-    Positions sources =
-        in.version() >= Versions.V6
-            ? in.shared(Positions.class, CompactPositions::read)
-            : Positions.read(in);
+    Positions sources = in.shared(Positions.class, CompactPositions::read);
     return new Absence(zone, sources, in.choice(Reason.values()), in.flag());
   }
 }

@@ -11,7 +11,6 @@ import io.leeway.protocol.keyed.Dictionary;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.KeyedValueCodec;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -165,7 +164,7 @@ public record TermSummary(
     // Only one end of a max may matter, however wide the value is, so both are kept as they are.
     int leastBits = combination.adds() ? KeyedValueCodec.COARSEST_BITS : KeyedValueCodec.MOST_BITS;
     values.write(leastBits, KeyedValueCodec.MOST_BITS, keys, encoded);
-    boolean hasSharpWidth = sharpWidth > 0 && out.version() >= Versions.V6;
+    boolean hasSharpWidth = sharpWidth > 0;
     out.octet(
             (isSharp ? IS_SHARP : 0)
                 | (Double.isNaN(peak) ? 0 : HAS_PEAK)
@@ -184,7 +183,7 @@ public record TermSummary(
 
   public static TermSummary read(WireReader in) {
     int octet = in.octet();
-    boolean hasSharpWidth = (octet & HAS_SHARP_WIDTH) != 0 && in.version() >= Versions.V6;
+    boolean hasSharpWidth = (octet & HAS_SHARP_WIDTH) != 0;
     int flags = hasSharpWidth ? octet - HAS_SHARP_WIDTH : octet;
     WireReader.require(flags >> FLAG_BITS < Combination.values().length, "an unknown combination");
     int reporting = in.index();

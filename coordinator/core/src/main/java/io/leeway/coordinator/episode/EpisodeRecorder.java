@@ -17,7 +17,6 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.delivery.AnswerRecorder;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,16 +77,11 @@ public final class EpisodeRecorder implements AnswerRecorder {
       if (query == null || answer.timestampUs() < query.sinceUs()) {
         continue;
       }
-      if (catalog.version() < Versions.V6) {
-        // What has fired is remembered, and is proposed with the first answer after the upgrade.
-        known(query).changes(query.query(), answer, Episodes.OfQuery.NONE);
-      } else {
-        latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
-        // A write at every instant would make a slow catalog's confirmations late for every query.
-        untold.add(query, answer, !replica.isSlow(), clock.monotonicUs());
-        propose(query, answer);
-        untold.review(query, answer, catalog.episodes());
-      }
+      latest.put(query.id(), new Latest(answer, clock.monotonicUs()));
+      // A write at every instant would make a slow catalog's confirmations late for every query.
+      untold.add(query, answer, !replica.isSlow(), clock.monotonicUs());
+      propose(query, answer);
+      untold.review(query, answer, catalog.episodes());
     }
     maybeWrite();
   }

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.link.Frame;
 import io.leeway.model.roster.Member;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -25,11 +24,6 @@ public record Applications(String zone, List<Application> all, @Nullable Crowd c
    * @param appliedUs the earliest that its relay can have heard it
    */
   public record Application(Member member, long appliedUs) {}
-
-  @Override
-  public int minVersion() {
-    return Versions.V6;
-  }
 
   @Override
   public void write(WireWriter out) {

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparingLong;
 import io.leeway.coordinator.evidence.Partial.Entry;
 import io.leeway.link.Frame;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -51,7 +50,7 @@ final class PartialRoom {
       return List.of();
     }
     List<ResolvedTerm> overflow = new ArrayList<>();
-    WireWriter out = new WireWriter(Versions.SUPPORTED.newest());
+    WireWriter out = new WireWriter();
     for (Large large : byTerm.values().stream().sorted(comparingLong(Large::mostBytes)).toList()) {
       if (out.size() > MAX_BYTES) {
         overflow.add(large.term());

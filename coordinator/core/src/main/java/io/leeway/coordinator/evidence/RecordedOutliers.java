@@ -13,7 +13,6 @@ import io.leeway.link.evidence.Outliers;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
-import io.leeway.protocol.wire.Versions;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -60,10 +59,7 @@ public final class RecordedOutliers {
 
   /** Proposes some of the changes that are waiting, unless others are under way. */
   public void poll(long nowUs) {
-    if (unsent.isEmpty()
-        || isProposing
-        || replica.catalog().version() < Versions.V6
-        || !commands.tryTake(nowUs)) {
+    if (unsent.isEmpty() || isProposing || !commands.tryTake(nowUs)) {
       return;
     }
     forgetChecksOfOldRanges();

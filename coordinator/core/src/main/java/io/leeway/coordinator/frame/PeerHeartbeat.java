@@ -3,7 +3,6 @@ package io.leeway.coordinator.frame;
 import io.leeway.catalog.state.HistoryId;
 import io.leeway.link.Frame;
 import io.leeway.protocol.time.Echo;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -23,17 +22,11 @@ public record PeerHeartbeat(
   @Override
   public void write(WireWriter out) {
     out.signed(sentAtUs).optional(echo, Echo::write).flag(healthy).texts(silent);
-    if (out.version() >= Versions.V6) {
-      history.write(out);
-    }
+    history.write(out);
   }
 
   static PeerHeartbeat read(WireReader in) {
     return new PeerHeartbeat(
-        in.signed(),
-        in.optional(Echo::read),
-        in.flag(),
-        in.texts(),
-        in.version() >= Versions.V6 ? HistoryId.read(in) : HistoryId.UNKNOWN);
+        in.signed(), in.optional(Echo::read), in.flag(), in.texts(), HistoryId.read(in));
   }
 }

@@ -2,7 +2,6 @@ package io.leeway.coordinator.frame;
 
 import io.leeway.link.Frame;
 import io.leeway.protocol.seal.Expiry;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -28,8 +27,7 @@ public record SurveyReply(
   /** A relay that is connected. */
   public record RelayReport(String id, Duty duty, List<Expiry> keys) {
     void write(WireWriter out) {
-      Duty known = duty == Duty.DEAF && out.version() < Versions.V6 ? Duty.STARTING : duty;
-      out.text(id).choice(known).list(keys, Expiry::write);
+      out.text(id).choice(duty).list(keys, Expiry::write);
     }
 
     static RelayReport read(WireReader in) {

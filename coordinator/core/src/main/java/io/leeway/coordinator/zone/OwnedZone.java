@@ -28,7 +28,6 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
-import io.leeway.protocol.wire.Versions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +77,6 @@ public final class OwnedZone {
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
   private Timetable timetable = Timetable.DEFAULT;
-  private boolean recordsSalts;
 
   /** The id of the relay that was last made active. No other has been active since the time. */
   private String servingRelay = "";
@@ -296,8 +294,7 @@ public final class OwnedZone {
    *
    * @return whether a new session has begun
    */
-  boolean assign(
-      Zone zone, List<Metric> metrics, Timetable newTimetable, int catalogVersion, long nowUs) {
+  boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
     choice.choose(nowUs);
     if (choice.active() != active) {
       active = choice.active();
@@ -314,13 +311,11 @@ public final class OwnedZone {
         relaySession == null
             || relaySession.zone().version() != zone.version()
             || !relaySession.metrics().equals(metrics)
-            || !timetable.equals(newTimetable)
-            || recordsSalts != (catalogVersion >= Versions.V6);
+            || !timetable.equals(newTimetable);
     if (begins) {
       relaySession =
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
-      recordsSalts = catalogVersion >= Versions.V6;
       sessionBeganAtUs = nowUs;
       doubted.clear();
       assigned.clear();
@@ -387,12 +382,6 @@ public final class OwnedZone {
                         member.fingerprintOfLabels()))
             .toList();
     return new Assignment(
-        requireNonNull(relaySession).id(),
-        isActive,
-        timetable,
-        spreadUs,
-        metrics,
-        sources,
-        recordsSalts);
+        requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);
   }
 }

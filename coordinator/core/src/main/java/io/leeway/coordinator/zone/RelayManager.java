@@ -36,7 +36,6 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Versions;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -318,10 +317,7 @@ public final class RelayManager {
     Catalog catalog = replica.catalog();
     Zone roster = catalog.rosters().latest().zones().get(ownedZone.number());
     RosterRequests applications = requests.admitting(member -> keepsItsLabels(member, roster));
-    RosterRequests toRecord =
-        catalog.version() >= Versions.V6
-            ? ownedZone.doubtRelabellings(applications, roster, now)
-            : applications;
+    RosterRequests toRecord = ownedZone.doubtRelabellings(applications, roster, now);
     Applications news =
         pendingApplications.addCrowd(
             pendingApplications.add(rosterUpdater.newsIn(zone, toRecord, now), now.monotonicUs()),
@@ -448,8 +444,7 @@ public final class RelayManager {
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       boolean began =
-          ownedZone.assign(
-              zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
+          ownedZone.assign(zone, roster.metrics(), catalog.settings().timetable(), nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
         relaySessions.remove(ownedZone.number());

@@ -22,7 +22,6 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -131,7 +130,7 @@ public final class RosterUpdater {
             limits.fittingAnnexOf(zone, turnedAway),
             membersPerCommand(turnedAway),
             members -> new TurnAway(zone, members))) {
-      if (replica.catalog().version() >= Versions.V6 && allowance.tryTake(full, nowUs)) {
+      if (allowance.tryTake(full, nowUs)) {
         propose(asOwnerOf(zone, full), full.applicants());
       }
     }
@@ -171,7 +170,7 @@ public final class RosterUpdater {
   List<Member> unrecordableIn(String zone, RosterRequests applications, TimeFix now) {
     Zone known = rosters().zoneNamed(zone);
     boolean isFull = known != null && (known.size() >= Zone.MAX_SOURCES || limits.isFull(known));
-    if (!isFull || replica.catalog().version() < Versions.V6) {
+    if (!isFull) {
       return List.of();
     }
     return lackingFromCatalog(zone, applications, now)
@@ -182,8 +181,7 @@ public final class RosterUpdater {
   }
 
   private boolean fitsAnnex(Member member, String zone) {
-    return replica.catalog().version() >= Versions.V6
-        && replica.catalog().fleet().isNewsToAnnex(member, zone)
+    return replica.catalog().fleet().isNewsToAnnex(member, zone)
         && !limits.fittingAnnexOf(zone, List.of(member)).isEmpty();
   }
 
@@ -232,7 +230,6 @@ public final class RosterUpdater {
       String zone, RosterRequests applications, TimeFix now) {
     long oldestUs = now.time().earliestUs() - Timetable.LONGEST_ROUND_TRIP_US;
     return applications.twins().stream()
-        .filter(twin -> replica.catalog().version() >= Versions.V6)
         .filter(twin -> isIn(twin.id(), zone))
         .filter(twin -> !isOnRosterAsDescribed(twin))
         .map(this::withSeriesThatCount)
@@ -348,12 +345,10 @@ public final class RosterUpdater {
         .anyMatch(one -> retirements.isAfter(one, heardByUs, now.time().latestUs()));
   }
 
-  /** An older catalog would drop the series, and be asked for them again and again. */
   private Member withSeriesThatCount(Member applicant) {
-    boolean areKept = replica.catalog().version() >= Versions.V6;
     return applicant.withSeries(
         applicant.metrics().series().stream()
-            .filter(name -> areKept && rosters().latest().metricIndex(name) >= 0)
+            .filter(name -> rosters().latest().metricIndex(name) >= 0)
             .toList());
   }
 
@@ -417,10 +412,8 @@ public final class RosterUpdater {
   private @Nullable Member standInFor(Member applicant, String zone, Cause cause) {
     Catalog catalog = replica.catalog();
     Member standIn = StandIns.of(applicant, zone, cause);
-    // An older coordinator would not remove the stand-in when its server enrols.
-    return catalog.version() < Versions.V6 || catalog.fleet().afterEnrolment(standIn, zone) == null
-        ? null
-        : standIn;
+
+    return catalog.fleet().afterEnrolment(standIn, zone) == null ? null : standIn;
   }
 
   /** Where the roster has a source, if that is beyond what a zone may speak for; otherwise null. */

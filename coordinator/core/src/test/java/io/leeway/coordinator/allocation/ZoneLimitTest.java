@@ -25,7 +25,6 @@ import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.KeyPool;
-import io.leeway.protocol.wire.Versions;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -118,7 +117,7 @@ class ZoneLimitTest {
     }
     Plan plan = requireNonNull(zone.takeChanges());
 
-    byte[] bytes = Frame.relayCodec().encode(plan, Versions.V6);
+    byte[] bytes = Frame.relayCodec().encode(plan);
 
     assertThat(bytes.length).isLessThan(1 << 20);
     assertThat(((Plan) Frame.relayCodec().decode(ByteBuffer.wrap(bytes))).added())

@@ -19,7 +19,6 @@ import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
-import io.leeway.protocol.wire.Versions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -56,7 +55,7 @@ class PartialSizeTest {
     evidence.add(relay.session.apply(relay.digest(0, true, present, List.of())));
 
     Partial partial = summarise();
-    byte[] bytes = CoordinatorFrames.WIRE.encode(partial, Versions.V6);
+    byte[] bytes = CoordinatorFrames.WIRE.encode(partial);
 
     assertThat(bytes.length).isLessThan(20_000);
     Partial received = (Partial) CoordinatorFrames.WIRE.decode(ByteBuffer.wrap(bytes));
@@ -78,7 +77,7 @@ class PartialSizeTest {
     }
     evidence.add(relay.say(0, true, update(follow("sum(load)"), 7)));
 
-    byte[] bytes = CoordinatorFrames.WIRE.encode(summarise(), Versions.V6);
+    byte[] bytes = CoordinatorFrames.WIRE.encode(summarise());
 
     assertThat(bytes.length).isLessThan(16 << 20);
     assertThat(evidence.summaryOf(terms.get(0)).reporting()).isEqualTo(SERVERS);
@@ -115,8 +114,7 @@ class PartialSizeTest {
     Partial last = summarise(ofAll, terms.subList(40, terms.size()));
 
     for (Partial partial : List.of(last, requireNonNull(ofAll.whole()))) {
-      assertThat(CoordinatorFrames.WIRE.encode(partial, Versions.V6).length)
-          .isLessThan(Frame.MAX_BYTES);
+      assertThat(CoordinatorFrames.WIRE.encode(partial).length).isLessThan(Frame.MAX_BYTES);
     }
     assertThat(ofAll.summaryOf(small).reporting()).isEqualTo(ZONES);
     assertThat(terms).map(ofAll::summaryOf).allMatch(summary -> summary.accountedFor() == ZONES);

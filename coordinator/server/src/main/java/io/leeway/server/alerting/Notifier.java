@@ -6,7 +6,6 @@ import io.leeway.catalog.state.Episode;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.server.series.LabelOrder;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -94,7 +93,6 @@ public final class Notifier implements MeterBinder, AutoCloseable {
             StandingQuery query = catalog.queries().get(change.query());
             Episode episode = change.episode();
             if (query != null
-                && catalog.version() >= Versions.V6
                 && (!episode.isOpen() || catalog.episodes().fit(query, episode) != null)) {
               api.submit(
                   UUID.randomUUID().toString(), new RecordEpisodes(List.of(change)), outcome -> {});

@@ -21,7 +21,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -56,15 +55,8 @@ final class ScriptedCluster {
   private int ends;
 
   ScriptedCluster(String query, int members) {
-    this(query, members, Versions.SUPPORTED.newest());
-  }
 
-  /** The catalog keeps this version until the upgrade is finished. */
-  ScriptedCluster(String query, int members, int version) {
     this.members = members;
-    if (version < Versions.SUPPORTED.newest()) {
-      write(new Command.Announce("old", "old:1", "old:2", version));
-    }
     write(new Command.Announce("c1", "c1:1", "c1:2"));
     write(new Command.DeclareMetric(new Metric("load", "", 0, 1_000, 1)));
     put(query);
@@ -85,10 +77,6 @@ final class ScriptedCluster {
   private void write(Command command) {
     node(0).replica.propose(command);
     settle();
-  }
-
-  void finishUpgrade() {
-    write(new Command.Announce("old", "old:1", "old:2"));
   }
 
   void restart(int index) {

@@ -87,7 +87,7 @@ class RedundancyRulesTest {
 
   @Test
   void aCoordinatorIsNotSafeIfItRunsAZonesOnlyRelayOrTheOthersAreDraining() {
-    CoordinatorEntry draining = new CoordinatorEntry("c2", "", "", true, true, 0, 5);
+    CoordinatorEntry draining = new CoordinatorEntry("c2", "", "", true, true, 0);
     List<Survey.Coordinator> oneDraining =
         List.of(replying("c1"), new Survey.Coordinator(draining, true, replying("c2").reply()));
 
@@ -148,7 +148,7 @@ class RedundancyRulesTest {
   }
 
   private static CoordinatorEntry entry(String id) {
-    return new CoordinatorEntry(id, "", "", true, false, 0, 5);
+    return new CoordinatorEntry(id, "", "", true, false, 0);
   }
 
   private static Survey.Zone zone(List<String> known, RelayReport... connected) {

@@ -8,7 +8,6 @@ import io.leeway.link.transport.FrameEncoder;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.protocol.wire.Versions;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -187,7 +186,7 @@ public final class Network {
   }
 
   private void send(Host from, InetSocketAddress fromAddress, Binding to, Datagram datagram) {
-    byte[] bytes = Datagram.WIRE.encode(datagram, Versions.SUPPORTED.newest());
+    byte[] bytes = Datagram.WIRE.encode(datagram);
     if (bytes.length > Datagram.MAX_BYTES) {
       throw new IllegalStateException(from + " sent a datagram of " + bytes.length + " bytes");
     }

@@ -146,8 +146,8 @@ final class Socket implements Link, LinkSockets {
   }
 
   @Override
-  public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
-    return CoordinatorFrames.WIRE.receive(bytes);
+  public Frame decode(ByteBuffer bytes) {
+    return CoordinatorFrames.WIRE.decode(bytes);
   }
 
   @Override

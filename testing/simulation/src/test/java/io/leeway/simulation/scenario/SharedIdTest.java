@@ -10,12 +10,9 @@ import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.RosterRequests;
-import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
-import io.leeway.simulation.world.Network;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +21,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However many agents have one id, and wherever they are, none of them is silently left out. */
 class SharedIdTest {
@@ -186,27 +182,6 @@ class SharedIdTest {
     assertThat(answersTo("second", scene.run(BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.missingSources().equals(List.of("a1@b~duplicate")));
-  }
-
-  /** Of version 5, only its silence about stand-ins is imitated. */
-  @Test
-  @ExpectedToFail("Bug 1244: a relay of version 5 asks for no stand-in's retirement")
-  void aStandInGoesOnceItsServerHasStoppedThoughItsRelaysHaveVersion5() {
-    Network.Lie silence =
-        sent ->
-            List.of(
-                sent instanceof RosterRequests requests
-                    ? requests.withoutLeaving(StandIns::isStandIn)
-                    : sent);
-    scene.world.relaysOf("b").forEach(relay -> scene.world.network().corrupt(relay, silence));
-    SourceHost claimant = scene.startRun("a1", "b", 1);
-    scene.run(3 * BEAT_US);
-    assertIsDuplicate("a1@b~duplicate", scene.run(BEAT_US));
-
-    claimant.kill();
-    scene.run(8 * BEAT_US);
-
-    assertIsBounded("all", scene.run(2 * BEAT_US));
   }
 
   private static void assertIsDuplicate(String id, List<Told> told) {

@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.frame.SurveyReply.Duty;
-import io.leeway.protocol.datagram.Datagram;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.wire.MessageCodec.Message;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.RelayHost;
 import io.leeway.simulation.world.SourceHost;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -140,10 +138,10 @@ class StandbyTest {
   }
 
   private static List<Message> inVersionFive(Message message) {
-    byte[] bytes = Datagram.WIRE.encode((Datagram) message, Versions.BASELINE);
-    return message instanceof StandbyReply
-        ? List.of()
-        : List.of(Datagram.WIRE.decode(ByteBuffer.wrap(bytes)));
+    if (message instanceof Report report) {
+      return List.of(report.withDating(null).withHeld(null));
+    }
+    return message instanceof StandbyReply ? List.of() : List.of(message);
   }
 
   private Runnable cutServersFrom(RelayHost relay) {

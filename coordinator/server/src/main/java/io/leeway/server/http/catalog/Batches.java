@@ -2,7 +2,6 @@ package io.leeway.server.http.catalog;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.Command;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.function.Function;
@@ -31,7 +30,7 @@ final class Batches {
   private static <T> Stream<Command> halvedToFit(
       List<T> items, Function<List<T>, Command> command) {
     Command whole = command.apply(items);
-    WireWriter out = new WireWriter(Versions.SUPPORTED.newest());
+    WireWriter out = new WireWriter();
     whole.write(out);
     if (items.size() < 2 || out.toBytes().length <= MAX_BYTES) {
       return Stream.of(whole);

@@ -287,11 +287,6 @@ public final class CatalogEndpoints {
         .map(body -> SettingsJson.of(body).toSettings())
         .compose(
             settings ->
-                request.sequenceGiven().isPresent()
-                    ? gateway.requireWriteOrder().map(settings)
-                    : Future.succeededFuture(settings))
-        .compose(
-            settings ->
                 gateway
                     .write(request, new Command.Configure(settings))
                     .map(Reply.json(SettingsJson.of(settings))));

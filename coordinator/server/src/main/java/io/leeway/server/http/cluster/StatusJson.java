@@ -12,6 +12,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.server.redundancy.ProcessStatus;
 import io.leeway.server.redundancy.Redundancy;
 import java.util.List;
@@ -181,7 +182,7 @@ record StatusJson(
         entry.active(),
         entry.draining(),
         status.reachable(),
-        entry.newestVersion(),
+        Versions.CURRENT,
         owned.size(),
         owned.stream().mapToInt(ZoneJson::sources).sum());
   }

@@ -3,14 +3,12 @@ package io.leeway.server.http.gateway;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
-import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.WriteKey.Check;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
@@ -221,34 +219,7 @@ public final class CoordinatorGateway {
    * @return the write's number
    */
   public Future<Long> begin(ApiRequest request, BeginWrite.Scope scope) {
-    return requireWriteOrder()
-        .compose(ordered -> write(request, new BeginWrite(scope)))
-        .map(Outcome::revision);
-  }
-
-  /** Fails unless the catalog keeps writes in order, as it does from version 6. */
-  public Future<?> requireWriteOrder() {
-    return read(Catalog::version)
-        .compose(
-            version ->
-                version >= Versions.V6
-                    ? Future.succeededFuture()
-                    : ask(CoordinatorGateway::refusalDuringUpgrade).compose(Future::failedFuture));
-  }
-
-  /** A 503 would send the client on to an old coordinator, which would make the write unchecked. */
-  private static ApiException refusalDuringUpgrade(CoordinatorApi api) {
-    List<String> old =
-        api.catalog().placement().coordinators().stream()
-            .filter(entry -> entry.newestVersion() < Versions.V6 && !entry.id().equals(api.id()))
-            .map(CoordinatorEntry::id)
-            .toList();
-    return old.isEmpty()
-        ? ApiException.unavailable("it is waiting to join the other coordinators")
-        : new ApiException(
-            Code.UNORDERED,
-            "this try changed nothing, since it could undo another write until the upgrade is finished, but any try at an old coordinator may count; upgrade or forget the coordinators "
-                + String.join(", ", old));
+    return write(request, new BeginWrite(scope)).map(Outcome::revision);
   }
 
   /**

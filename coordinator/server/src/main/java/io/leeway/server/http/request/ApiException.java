@@ -26,11 +26,7 @@ public final class ApiException extends RuntimeException {
      */
     @JsonProperty("uncertain")
     OVERTAKEN(409),
-    /**
-     * An unfinished upgrade stops this try, but an old coordinator may have taken an earlier one.
-     */
-    @JsonProperty("uncertain")
-    UNORDERED(409),
+
     /** This try changed nothing, since it might have undone a later write. */
     STALE_WRITE(503);
 
