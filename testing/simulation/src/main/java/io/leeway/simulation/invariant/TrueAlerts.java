@@ -84,7 +84,7 @@ final class TrueAlerts implements Invariant {
     long timestampUs = claim.answer().timestampUs();
     Query whole = claim.revision().standing().query();
     require(
-        truth.catalogHistory().rostersAt(timestampUs).stream()
+        truth.claimedMembers().at(timestampUs).stream()
             .anyMatch(roster -> TrueValue.hasMembers(whole, roster)),
         "it has no members, yet is decided",
         claim);

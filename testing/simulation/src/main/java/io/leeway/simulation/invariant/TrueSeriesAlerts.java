@@ -53,7 +53,7 @@ final class TrueSeriesAlerts {
   /** For each way that things may have stood, the groups of which the condition held. */
   private List<Set<Map<String, String>>> offendersAt(
       long instantUs, Query query, SeriesQuestion question) {
-    return truth.catalogHistory().rostersAt(instantUs).stream()
+    return truth.claimedMembers().at(instantUs).stream()
         .flatMap(roster -> question.accounts(roster, truth.pages(), instantUs).stream())
         .map(
             pages ->

@@ -1,10 +1,12 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.truth.Disturbances;
 import java.util.List;
 import java.util.function.Function;
 
 /** Something that goes wrong for a while. */
-record Fault(String name, ActiveFault blow) {
+record Fault(String name, Disturbances.Kind disturbs, ActiveFault blow) {
+ Fault(String name, ActiveFault blow) { this(name, Disturbances.Kind.HOSTS, blow); }
   /** Starts the fault. */
   interface ActiveFault {
     /** Returns what puts it right, which is run after so long. */

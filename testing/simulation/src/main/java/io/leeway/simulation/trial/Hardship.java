@@ -12,7 +12,9 @@ public enum Hardship {
   CHANGING_RANGES,
   /** The lease and the budget for estimates change every few seconds. */
   CHANGING_SETTINGS,
-  /** All the servers of a zone are retired at once. */
+  /** Servers come, go and change all the time, while the catalog stalls and hosts fail over. */
+ CHURN,
+/** All the servers of a zone are retired at once. */
   EMPTIED_ZONES,
   /** A server that is reinstalled comes back in another zone. */
   MOVED_SERVERS,

@@ -58,12 +58,6 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private final NavigableMap<Long, Timetable> timetables = new TreeMap<>();
   private final NarrowedRanges narrowedRanges = new NarrowedRanges();
   private final List<Consumer<Command>> followers = new ArrayList<>();
-  private final Map<List<Roster>, List<Member>> applicants = new HashMap<>();
-  private final Map<List<Object>, Roster> withApplicants = new HashMap<>();
-
-  /** As they were when each version of the roster was committed. */
-  private final Map<Roster, SourceTimes> applicationTimes = new HashMap<>();
-
   private long clusterChangedUs = Long.MIN_VALUE;
 
   CatalogHistory(World world) {
@@ -88,89 +82,10 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   /**
-   * Who was a member at an instant: those on the roster that counted, and those whose enrolment was
-   * pending, in a zone of their own. A relabelled source is in both. An answer must have each that
-   * was committed by the instant. It may have one that was committed before it expired, but only if
-   * the application had reached the zone's owner by the instant.
-   */
-  public List<Roster> rostersAt(long instantUs) {
-    long expiryUs = slowestTimetableSince(instantUs).expiryOf(instantUs);
-    Set<Roster> rosters = new LinkedHashSet<>();
-    for (Roster counting : countingAt(instantUs)) {
-      Set<Member> inTime = new HashSet<>();
-      for (int index = 0; index < enrolments.size(); index++) {
-        Enrolment later = enrolments.get(index);
-        boolean wasReplaced =
-            index + 1 < enrolments.size() && enrolments.get(index + 1).committedUs() <= instantUs;
-        boolean isKnown = later.committedUs() <= expiryUs || later.roster() == counting;
-        if (!wasReplaced && isKnown && later.roster().version() >= counting.version()) {
-          List<Member> applicants = applicantsOf(counting, later.roster());
-          if (later.committedUs() <= instantUs) {
-            inTime.addAll(applicants);
-          }
-          rosters.add(
-              withApplicants(
-                  counting,
-                  applicants.stream()
-                      .filter(one -> inTime.contains(one) || !appliedAfter(one, instantUs, later))
-                      .toList()));
-        }
-      }
-    }
-    return List.copyOf(rosters);
-  }
-
-  /** Whether a zone of this number holds the applicants of an instant, and a source among them. */
-  public boolean isApplicantAt(String source, int zoneNumber, long instantUs) {
-    return countingAt(instantUs).stream()
-        .flatMap(
-            counting ->
-                rostersAt(instantUs).stream()
-                    .filter(roster -> roster.version() == counting.version())
-                    .flatMap(roster -> roster.zones().stream().skip(counting.zones().size())))
-        .anyMatch(zone -> zone.number() == zoneNumber && zone.positionOf(source) >= 0);
-  }
-
-  private boolean appliedAfter(Member applicant, long instantUs, Enrolment enrolment) {
-    SourceTimes times = requireNonNull(applicationTimes.get(enrolment.roster()));
-    return times.isAfter(applicant.id(), instantUs, enrolment.committedUs());
-  }
-
-  private List<Member> applicantsOf(Roster counting, Roster later) {
-    return applicants.computeIfAbsent(List.of(counting, later), both -> compare(counting, later));
-  }
-
-  private static List<Member> compare(Roster counting, Roster later) {
-    Set<Member> known = new HashSet<>();
-    Set<String> resting = new HashSet<>();
-    for (Zone zone : counting.zones()) {
-      known.addAll(zone.members());
-      resting.addAll(zone.maintenance().keySet());
-    }
-    return later.zones().stream()
-        .flatMap(
-            zone ->
-                zone.members().stream()
-                    .filter(one -> !zone.isOfUnenrolled() || StandIns.isStandIn(one.id()))
-                    .filter(one -> !zone.maintenance().containsKey(one.id())))
-        .filter(one -> !known.contains(one) && !resting.contains(one.id()))
-        .toList();
-  }
-
-  private Roster withApplicants(Roster counting, List<Member> members) {
-    int number = counting.zones().size();
-    return members.isEmpty()
-        ? counting
-        : withApplicants.computeIfAbsent(
-            List.of(counting, members),
-            both -> counting.withZone(counting.version(), number, Zone.NOT_ENROLLED, members));
-  }
-
-  /**
    * The roster that counted at an instant, by all that had been committed then. If a change was
    * committed after its own beat, each version is listed until the change has been settled.
    */
-  private List<Roster> countingAt(long instantUs) {
+  public List<Roster> rostersAt(long instantUs) {
     List<Roster> rosters = new ArrayList<>();
     for (Enrolment enrolment : enrolments) {
       if (enrolment.startUs() <= instantUs) {
@@ -222,7 +137,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
 
   /** Every roster that counted at some instant from one to another. */
   public List<Roster> rostersBetween(long fromUs, long untilUs) {
-    List<Roster> rosters = countingAt(fromUs);
+    List<Roster> rosters = rostersAt(fromUs);
     enrolments.stream()
         .filter(enrolment -> fromUs < enrolment.startUs() && enrolment.startUs() <= untilUs)
         .forEach(enrolment -> rosters.add(enrolment.roster()));
@@ -274,7 +189,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     Roster latest = catalog().rosters().latest();
     if (latest.version() != enrolments.get(enrolments.size() - 1).roster().version()) {
       long startUs = catalog().rosters().latestStartUs();
-      applicationTimes.put(latest, catalog().fleet().applicationTimes().copy());
+      
       enrolments.add(new Enrolment(latest, timeline.nowUs(), startUs, startUs));
     }
     narrowedRanges.onApplied(command, latest, timeline.nowUs());

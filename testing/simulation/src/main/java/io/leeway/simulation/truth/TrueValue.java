@@ -77,7 +77,8 @@ public final class TrueValue {
     return descriptions.filter(member -> ids.add(member.id()));
   }
 
-  private static Stream<Member> withMetric(Term term, Roster roster) {
+  /** Returns every description under which a source is a member of a term. */
+ public static Stream<Member> withMetric(Term term, Roster roster) {
     String metric = term.metricOfMembers();
     return described(term, roster).filter(member -> metric == null || hasMetric(member, metric));
   }

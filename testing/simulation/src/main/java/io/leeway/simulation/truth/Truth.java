@@ -28,19 +28,20 @@ public record Truth(
     Values values,
     Pages pages,
     Map<String, GaugeFormula> formulas,
-    CatalogHistory catalogHistory,
+    CatalogHistory catalogHistory, ClaimedMembers claimedMembers, FleetModel fleet,
     ReceptionLog hearing) {
   /** Starts recording. Call it before anything happens in the world. */
   public static Truth of(World world) {
     ReceptionLog hearing = new ReceptionLog(world.timeline());
     world.network().tap(hearing);
+FleetModel fleet = new FleetModel(world.timeline()); world.network().tap(fleet);
+CatalogHistory history = new CatalogHistory(world); history.follow(fleet::onCommitted);
     return new Truth(
         world.timeline(),
         new Values(),
         new Pages(),
         new HashMap<>(),
-        new CatalogHistory(world),
-        hearing);
+        history, new ClaimedMembers(history), fleet, hearing);
   }
 
   public long nowUs() {
@@ -52,7 +53,7 @@ public record Truth(
    * values or the roster was changed after the event; an answer must then be true to one of them.
    */
   public List<MemberValues> moments(Query query, long instantUs) {
-    return moments(query, instantUs, catalogHistory.rostersAt(instantUs));
+    return moments(query, instantUs, claimedMembers.at(instantUs));
   }
 
   /** The same, by each of these rosters. */

@@ -12,7 +12,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   private final String name;
   private final HostClock clock;
   private SimulatedProcess program;
-  private boolean powered = true;
+  private boolean powered = true; private int lives;
 
   Host(World world, String name) {
     this.world = world;
@@ -36,7 +36,10 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     return program.isAlive();
   }
 
-  /** Alive, and not paused. */
+  /** Returns how many times its process has been started. */
+ public int lives() { return lives; }
+
+/** Alive, and not paused. */
   public boolean isRunning() {
     return program.isRunning();
   }
@@ -56,8 +59,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
       if (!powered) {
         clock.restartMonotonicAt(drawUptimeUs());
       }
-      powered = true;
-      program = new SimulatedProcess(this, world.timeline());
+      powered = true; lives++; program = new SimulatedProcess(this, world.timeline());
       program.start(boot(program, random.get()));
     }
   }

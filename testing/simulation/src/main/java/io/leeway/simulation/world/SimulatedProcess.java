@@ -28,6 +28,7 @@ final class SimulatedProcess {
   private boolean alive = true;
   private int pauses;
   private long pausedAtUs;
+ private long endedUs = NEVER;
   private boolean batchOpen;
   private long wantedAtUs = NEVER;
   private long timerAtUs = NEVER;
@@ -59,7 +60,9 @@ final class SimulatedProcess {
     return pausedAtUs;
   }
 
-  void start(StateMachine started) {
+  long endedUs() { return endedUs; }
+
+ void start(StateMachine started) {
     machine = started;
     wake();
   }
@@ -106,7 +109,7 @@ final class SimulatedProcess {
   }
 
   void kill(boolean closeSockets) {
-    alive = false;
+    alive = false; endedUs = Math.min(endedUs, timeline.nowUs());
     if (closeSockets) {
       List.copyOf(sockets).forEach(Socket::abort);
     }

@@ -1,5 +1,6 @@
 package io.leeway.simulation.world;
 
+import java.util.function.Function;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
 import java.util.List;
@@ -10,15 +11,23 @@ public final class Writes {
   private static final long PATIENCE_US = 700_000;
 
   private final World world;
-  private int made;
+  private final Function<Command, Runnable> observer;
+ private int made;
 
   public Writes(World world) {
+    this(world, command -> () -> {});
+  }
+
+  /** Tells an observer of each write. What the observer returns is run when the write has ended. */
+  public Writes(World world, Function<Command, Runnable> observer) {
     this.world = world;
+    this.observer = observer;
   }
 
   /** Calls back once, with the first outcome that is certain. */
   public void submit(Command command, Consumer<Outcome> done) {
-    new Write("write-" + made, command, done).tryAt(made++);
+    Runnable ended = observer.apply(command);
+ new Write("write-" + made, command, done.andThen(outcome -> ended.run())).tryAt(made++);
   }
 
   private final class Write {

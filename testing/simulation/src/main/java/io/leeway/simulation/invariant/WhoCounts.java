@@ -1,0 +1,86 @@
+package io.leeway.simulation.invariant;
+
+import io.leeway.model.query.Expression;
+import io.leeway.model.roster.Roster;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.simulation.truth.FleetModel;
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.Optional;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Query;
+import io.leeway.simulation.truth.TrueValue;
+import java.util.List;
+import io.leeway.coordinator.answer.Reason;
+import java.util.stream.Stream;
+import io.leeway.model.query.Term;
+import java.util.stream.Collectors;
+import io.leeway.model.roster.Member;
+import io.leeway.simulation.truth.Biography;
+import io.leeway.simulation.truth.ClaimedMembers;
+import io.leeway.model.roster.Zone;
+/** An answer has every member that the {@link FleetModel} requires, and none that it rules out. */
+final class WhoCounts {
+  private final FleetModel fleet;
+
+  WhoCounts(FleetModel fleet) {
+    this.fleet = fleet;
+  }
+
+  /**
+   * Checks an answer that promises anything.
+   *
+   * @param rosters who the answer says that its members are. The other invariants hold it to that
+   */
+  void check(Answer answer, Query query, List<Roster> rosters) {
+    if (answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED) {
+      return;
+    }
+    List<String> complaints = new ArrayList<>();
+    for (Roster roster : rosters) {
+      Optional<String> complaint = complaints(answer, query.expression(), roster).findFirst();
+      if (complaint.isEmpty()) {
+        return;
+      }
+      complaints.add(complaint.get());
+    }
+    throw new Violation(this, query + ": " + complaints + "\n  answer: " + answer);
+  }
+
+  private Stream<String> complaints(Answer answer, Expression expression, Roster roster) {
+    long instantUs = answer.timestampUs();
+    Set<String> missing = ClaimedMembers.missingIn(answer).stream().map(Member::id).collect(Collectors.toSet());
+    boolean listsAll = answer.result().coverage().missing().areAllListed();
+    List<String> identity = Stream.concat(Stream.of("id"), expression.by().stream()).toList();
+    Stream.Builder<String> complaints = Stream.builder();
+    for (Term term : expression.terms()) {
+      List<Member> members = TrueValue.withMetric(term, roster).toList();
+      List<Member> counted = members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
+      fleet.requiredAt(instantUs, zonesOf(counted, roster)).stream()
+          .filter(runs -> runs.stream().allMatch(run -> run.belongsTo(term) && members.stream().noneMatch(member -> agree(run, member, identity))))
+          .forEach(runs -> complaints.add("it leaves out " + runs.get(0)));
+      members.stream()
+          .filter(member -> !fleet.allows(member.label("id"), member.labels(), instantUs))
+          .forEach(member -> complaints.add("it should not have " + describe(member)));
+      counted.stream()
+          .filter(member -> fleet.aliveAt(member.id(), instantUs).noneMatch(run -> run.isSelectedBy(term) && agree(run, member, identity)))
+          .forEach(member -> complaints.add("no living run is the counted " + describe(member)));
+    }
+    return complaints.build();
+  }
+
+  private static boolean agree(Biography run, Member member, List<String> labels) {
+    return labels.stream().allMatch(label -> run.label(label).equals(member.label(label)));
+  }
+
+  private static Set<String> zonesOf(List<Member> members, Roster roster) {
+    return roster.zones().stream()
+        .filter(zone -> members.stream().anyMatch(member -> zone.positionOf(member.id()) >= 0))
+        .map(Zone::name)
+        .collect(Collectors.toSet());
+  }
+
+  private String describe(Member member) {
+    return member.id() + member.labels() + ", whose runs are " + fleet.runsOf(member.label("id"));
+  }
+}

@@ -1,0 +1,75 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.simulation.world.AgentRun;
+import java.util.LinkedHashMap;
+import io.leeway.simulation.world.RelayHost;
+import java.util.Map;
+import java.util.TreeSet;
+import io.leeway.model.query.Term;
+/** What one run of an agent has said and been told, as seen on the wire. */
+public final class Biography {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** One life of a relay, which knows nothing of what its earlier lives heard. */
+  record RelayLife(RelayHost host, int life) {
+    static RelayLife of(RelayHost host) {
+      return new RelayLife(host, host.lives());
+    }
+  }
+
+  final AgentRun run;
+
+  /** When each relay first had a hello of this run. */
+  final Map<RelayLife, Long> greetedUs = new LinkedHashMap<>();
+
+  /** Each time at which the agent turned ready. */
+  final TreeSet<Long> readyUs = new TreeSet<>();
+
+  long goodbyeSaidUs = NEVER;
+  long goodbyeHeardUs = NEVER;
+
+  private boolean isReady;
+
+  Biography(AgentRun run) {
+    this.run = run;
+  }
+
+  public String id() {
+    return run.config().id();
+  }
+
+  public String label(String name) {
+    return name.equals("id") || name.equals("instance") ? id() : labels().getOrDefault(name, "");
+  }
+
+  /** Returns whether the run's labels pass a term's selector. */
+  public boolean isSelectedBy(Term term) {
+    return term.selector().matchers().stream().allMatch(matcher -> matcher.accepts(label(matcher.label())));
+  }
+
+  /** Returns whether the run is selected by a term, and has the gauge that the term needs. */
+  public boolean belongsTo(Term term) {
+    String gauge = term.metricOfMembers();
+    return isSelectedBy(term) && (gauge == null || run.config().gauges().contains(gauge));
+  }
+
+  Map<String, String> labels() {
+    return run.config().labels();
+  }
+
+  void noteReadiness(long nowUs) {
+    if (run.saysItIsReady() && !isReady) {
+      readyUs.add(nowUs);
+    }
+    isReady = run.saysItIsReady();
+  }
+
+  @Override
+  public String toString() {
+    return "%s%s (started at %d, heard at %s, ready at %s%s%s)"
+        .formatted(
+            id(), labels(), run.startedUs(), greetedUs.values(), readyUs,
+            goodbyeSaidUs == NEVER ? "" : ", said goodbye at " + goodbyeSaidUs,
+            run.endedUs() == NEVER ? "" : ", ended at " + run.endedUs());
+  }
+}

@@ -1,0 +1,241 @@
+package io.leeway.simulation.truth;
+
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.simulation.world.Host;
+import java.util.ArrayList;
+import java.util.Set;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.simulation.world.RelayHost;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.AgentRun;
+import io.leeway.protocol.time.Timetable;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import io.leeway.simulation.world.Wiretap;
+import io.leeway.link.evidence.Digest;
+import java.util.HashSet;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import static io.leeway.simulation.truth.Biography.NEVER;
+
+import io.leeway.simulation.truth.Biography.RelayLife;
+
+/**
+ * Says who belongs in an answer, from what agents and operators did. It never reads the roster.
+ *
+ * <pre>
+ * must be counted or missing   a run that said that it was ready, or that a reachable relay heard,
+ *                              until it says goodbye, is retired, or may have been succeeded
+ * may be counted               a run that was alive at the instant
+ * may be missing               any run that has spoken, and any server in the inventory
+ * must not be there            anyone else, and a run whose end the cluster has had time to record
+ * </pre>
+ */
+public final class FleetModel implements Wiretap {
+  /** A healthy cluster needs so many beats to record a change, and to count by it. */
+  private static final int BEATS_TO_RECORD = 4;
+
+  /** A request to retire a server, which may take effect at any time until it has ended. */
+  private static final class Retirement {
+    final long askedUs;
+    long endedUs = NEVER;
+
+    Retirement(long askedUs) {
+      this.askedUs = askedUs;
+    }
+  }
+
+  private final Timeline timeline;
+  private final Disturbances disturbances = new Disturbances();
+  private final Map<String, List<Biography>> byId = new TreeMap<>();
+  private final Map<Long, Biography> byIncarnation = new HashMap<>();
+  private final Map<String, List<Retirement>> retirements = new HashMap<>();
+  private final Set<String> everExpected = new HashSet<>();
+
+  /** By instant, the relays whose digests of it have reached a coordinator. */
+  private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
+
+  private long longestBeatUs = Timetable.DEFAULT.beatUs();
+
+  FleetModel(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  public Disturbances disturbances() {
+    return disturbances;
+  }
+
+  /** Takes what an operator asks for, and returns what to run once the request has ended. */
+  public Runnable onRequest(Command command) {
+    if (command instanceof Command.Retire retire) {
+      return onRetirement(retire.sources());
+    } else if (command instanceof FleetChange.Expect expect) {
+      expect.sources().forEach(member -> everExpected.add(member.id()));
+    } else if (command instanceof Command.Configure configure) {
+      longestBeatUs = Math.max(longestBeatUs, configure.settings().timetable().beatUs());
+    }
+    return () -> {};
+  }
+
+  /** An automatic retirement is taken as an operator's. {@code RetirementLimits} checks those. */
+  void onCommitted(Command command) {
+    if (command instanceof FleetChange.RetireSilent retire) {
+      onRetirement(retire.sources()).run();
+    }
+  }
+
+  @Override
+  public void onSent(Host from, Host to, MessageCodec.Message message) {
+    AgentRun run = from instanceof SourceHost source ? source.run() : null;
+    if (run != null && message instanceof Hello hello && !byIncarnation.containsKey(hello.incarnation())) {
+      Biography biography = new Biography(run);
+      byIncarnation.put(hello.incarnation(), biography);
+      byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
+    }
+    Biography leaver = leaverIn(message);
+    if (leaver != null) {
+      leaver.goodbyeSaidUs = Math.min(leaver.goodbyeSaidUs, timeline.nowUs());
+    }
+  }
+
+  @Override
+  public void onReceived(Host from, Host to, MessageCodec.Message message) {
+    long nowUs = timeline.nowUs();
+    if (to instanceof RelayHost relay && from instanceof SourceHost) {
+      Biography greeter = message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
+      if (greeter != null) {
+        greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
+      }
+      Biography leaver = leaverIn(message);
+      if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
+        leaver.goodbyeHeardUs = Math.min(leaver.goodbyeHeardUs, nowUs);
+      }
+    } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
+      digested.computeIfAbsent(digest.instantUs(), first -> new HashSet<>()).add(RelayLife.of(relay));
+    } else if (message instanceof Order order) {
+      // A wiretap sees a message just before the agent does.
+      timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
+    }
+  }
+
+  /**
+   * Returns who must be counted or missing at an instant. Each list has one run, and then those that
+   * may have succeeded it. An answer must go by at least one run of each list.
+   *
+   * @param evidentZones the zones whose digests the answer is known to have used
+   */
+  public List<List<Biography>> requiredAt(long instantUs, Set<String> evidentZones) {
+    return byId.values().stream()
+        .flatMap(List::stream)
+        .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, evidentZones))
+        .map(this::withSuccessors)
+        .filter(runs -> runs.stream().allMatch(run -> run.goodbyeSaidUs == NEVER))
+        .toList();
+  }
+
+  /** Returns the runs of a server that could have reported for an instant. */
+  public Stream<Biography> aliveAt(String id, long instantUs) {
+    return runsOf(id).stream().filter(one -> one.run.endedUs() >= instantUs);
+  }
+
+  /** Returns whether an answer for an instant may have a member with this id and these labels. */
+  public boolean allows(String id, Map<String, String> labels, long instantUs) {
+    return everExpected.contains(id)
+        || runsOf(id).stream().anyMatch(run -> run.labels().equals(labels) && !isOver(run, instantUs));
+  }
+
+  public List<Biography> runsOf(String id) {
+    return byId.getOrDefault(id, List.of());
+  }
+
+  private boolean wasReady(Biography run, long instantUs) {
+    Long readyUs = run.readyUs.lower(instantUs);
+    return readyUs != null
+        && !mayBeRetiredSince(run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs);
+  }
+
+  /** A relay is reachable while no fault is at work, and whenever the answer used its digest. */
+  private boolean wasHeard(Biography run, long instantUs, Set<String> evidentZones) {
+    return !mayBeRetiredSince(run, run.run.startedUs())
+        && run.greetedUs.entrySet().stream()
+            .filter(greeting -> greeting.getValue() < instantUs)
+            .anyMatch(greeting ->
+                (wasServing(greeting.getKey(), greeting.getValue())
+                        && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
+                    || (run.run.endedUs() == NEVER
+                        && evidentZones.contains(greeting.getKey().host().zone())
+                        && spokeAlone(greeting.getKey(), instantUs)));
+  }
+
+  private boolean wasServing(RelayLife relay, long atUs) {
+    return digested.subMap(atUs - longestBeatUs, atUs).values().stream().anyMatch(relays -> relays.contains(relay));
+  }
+
+  private boolean spokeAlone(RelayLife relay, long instantUs) {
+    return digested.getOrDefault(instantUs, Set.of()).stream()
+        .filter(other -> other.host().zone().equals(relay.host().zone()))
+        .toList()
+        .equals(List.of(relay));
+  }
+
+  /** Another run can take the place of one that is dead or out of reach, or is just like itself. */
+  private List<Biography> withSuccessors(Biography one) {
+    boolean mayBeSilent =
+        one.run.endedUs() != NEVER || !disturbances.wereHostsHealthy(one.run.startedUs(), timeline.nowUs());
+    Stream<Biography> successors =
+        runsOf(one.id()).stream()
+            .filter(other -> other != one && !precedes(other, one))
+            .filter(other -> mayBeSilent || other.labels().equals(one.labels()));
+    return Stream.concat(Stream.of(one), successors).toList();
+  }
+
+  private static boolean precedes(Biography earlier, Biography later) {
+    return !earlier.readyUs.isEmpty() && earlier.run.endedUs() <= later.run.startedUs();
+  }
+
+  /** News of an end may be lost with a host, but must outlast any outage of the catalog. */
+  private boolean isOver(Biography one, long instantUs) {
+    long knownUs = one.run.endedUs() < instantUs ? endKnownUs(one) : NEVER;
+    if (knownUs == NEVER) {
+      return false;
+    }
+    long recordedUs = disturbances.endOfCalmUs(Math.max(knownUs, one.run.endedUs()), BEATS_TO_RECORD * longestBeatUs);
+    return recordedUs < instantUs && disturbances.wereHostsHealthy(Math.min(knownUs, one.run.endedUs()), recordedUs);
+  }
+
+  /** Returns when a relay heard its goodbye, or it was retired or succeeded after its death. */
+  private long endKnownUs(Biography one) {
+    Stream<Long> retiredUs =
+        retirements.getOrDefault(one.id(), List.of()).stream()
+            .filter(retirement -> !one.readyUs.isEmpty() && retirement.askedUs > one.run.endedUs() + 2 * longestBeatUs)
+            .map(retirement -> retirement.endedUs);
+    Stream<Long> succeededUs =
+        runsOf(one.id()).stream().filter(other -> precedes(one, other)).flatMap(other -> other.readyUs.stream());
+    return Stream.concat(retiredUs, succeededUs).reduce(one.goodbyeHeardUs, Math::min);
+  }
+
+  private boolean mayBeRetiredSince(Biography run, long sinceUs) {
+    return retirements.getOrDefault(run.id(), List.of()).stream().anyMatch(retirement -> retirement.endedUs >= sinceUs);
+  }
+
+  private Runnable onRetirement(List<String> ids) {
+    Retirement retirement = new Retirement(timeline.nowUs());
+    ids.forEach(id -> retirements.computeIfAbsent(id, first -> new ArrayList<>()).add(retirement));
+    return () -> retirement.endedUs = timeline.nowUs();
+  }
+
+  private @Nullable Biography leaverIn(MessageCodec.Message message) {
+    if (message instanceof Hello hello && hello.leaving()) {
+      return byIncarnation.get(hello.incarnation());
+    }
+    return message instanceof Report report && report.leaving() ? byIncarnation.get(report.incarnation()) : null;
+  }
+}
