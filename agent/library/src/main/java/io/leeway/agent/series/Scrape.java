@@ -33,6 +33,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
    * @param doubtfulRises the indexes of the totals that may have risen by less than they seem to
    *     have since the scrape before
    * @param falls the series of the totals that have fallen since then, and were not reset
+   * @param stampsUs by index, when the input says that each value was taken, on a clock of its own
    * @param problem why they are not given, though the input may have some
    */
   public record Family(
@@ -42,12 +43,14 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       Map<Integer, Range> residuals,
       Set<Integer> doubtfulRises,
       List<Labels> falls,
+      Map<Integer, Long> stampsUs,
       @Nullable Unknown problem) {
     private static final Family NONE = of(List.of(), new double[0]);
     private static final Family SKIPPED = unknown(Unknown.NOT_EVALUATED);
+    private static final Family WITHHELD = unknown(Unknown.INPUT_FAILED);
 
     public static Family of(List<Labels> series, double[] values) {
-      return new Family(series, values, values, Map.of(), Set.of(), List.of(), null);
+      return new Family(series, values, values, Map.of(), Set.of(), List.of(), Map.of(), null);
     }
 
     /** Makes one series without labels, for an input that no window will be taken of. */
@@ -59,12 +62,18 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
           Map.of(),
           Set.of(),
           List.of(),
+          Map.of(),
           null);
     }
 
     public static Family unknown(Unknown problem) {
       return new Family(
-          List.of(), new double[0], new double[0], Map.of(), Set.of(), List.of(), problem);
+          List.of(), new double[0], new double[0], Map.of(), Set.of(), List.of(), Map.of(), problem);
+    }
+
+    /** Whether the metric is unknown in this scrape alone, so that windows may bridge the gap. */
+    boolean isWithheld() {
+      return this == WITHHELD;
     }
 
     /** Writes one series' value into an array. A range with an open end is unknown. */
@@ -174,11 +183,20 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       }
     }
 
+    /** Gives the metric's last series the time at which its input says that it was sampled. */
+    public Builder stampLast(String metric, long sampledAtUs) {
+      Gathered family = gathered.get(metric);
+      if (family != null) {
+        family.stampsUs.put(family.series.size() - 1, sampledAtUs);
+      }
+      return this;
+    }
+
     public long maxBytes() {
       return maxBytes;
     }
 
-    /** Says that the input has this metric, but cannot give all its series. */
+    /** Says that the input has this metric, but cannot give all its series. Its windows start again. */
     public Builder unknown(String metric, Unknown reason) {
       Gathered dropped = gathered.remove(metric);
       if (dropped == null) {
@@ -187,6 +205,16 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
         seriesCount -= dropped.series.size();
         seriesBytes -= dropped.bytes;
         unknown.put(metric, Family.unknown(reason));
+      }
+      return this;
+    }
+
+    /** Makes the metric unknown in this scrape alone. Its windows bridge the gap as a failed read. */
+    public Builder withhold(String metric) {
+      boolean isUnknownAlready = unknown.containsKey(metric);
+      unknown(metric, Unknown.INPUT_FAILED);
+      if (!isUnknownAlready) {
+        unknown.replace(metric, Family.WITHHELD);
       }
       return this;
     }
@@ -228,6 +256,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
                       it.residuals,
                       it.doubtfulRises,
                       it.falls,
+ it.stampsUs,
                       null)));
       return new Scrape(metrics, others, mayBeOld);
     }
@@ -262,6 +291,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     final Map<Integer, Range> residuals = new HashMap<>();
     final Set<Integer> doubtfulRises = new HashSet<>();
     final List<Labels> falls = new ArrayList<>();
+    final Map<Integer, Long> stampsUs = new HashMap<>();
     double[] values = new double[4];
     long bytes;
 

@@ -64,7 +64,10 @@ final class SelectedSeries {
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
   Change take(Family family, ScrapeContext scrape) {
-    if (family.problem() != null) {
+    if (family.isWithheld()) {
+ problem = family.problem();
+ return Change.VALUES;
+ } else if (family.problem() != null) {
       return giveUp(family.problem());
     }
     long atUs = scrape.atUs();
