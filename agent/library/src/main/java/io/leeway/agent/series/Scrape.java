@@ -68,7 +68,14 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     public static Family unknown(Unknown problem) {
       return new Family(
-          List.of(), new double[0], new double[0], Map.of(), Set.of(), List.of(), Map.of(), problem);
+          List.of(),
+          new double[0],
+          new double[0],
+          Map.of(),
+          Set.of(),
+          List.of(),
+          Map.of(),
+          problem);
     }
 
     /** Whether the metric is unknown in this scrape alone, so that windows may bridge the gap. */
@@ -196,7 +203,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       return maxBytes;
     }
 
-    /** Says that the input has this metric, but cannot give all its series. Its windows start again. */
+    /**
+     * Says that the input has this metric, but cannot give all its series. Its windows start again.
+     */
     public Builder unknown(String metric, Unknown reason) {
       Gathered dropped = gathered.remove(metric);
       if (dropped == null) {
@@ -209,7 +218,9 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       return this;
     }
 
-    /** Makes the metric unknown in this scrape alone. Its windows bridge the gap as a failed read. */
+    /**
+     * Makes the metric unknown in this scrape alone. Its windows bridge the gap as a failed read.
+     */
     public Builder withhold(String metric) {
       boolean isUnknownAlready = unknown.containsKey(metric);
       unknown(metric, Unknown.INPUT_FAILED);
@@ -256,7 +267,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
                       it.residuals,
                       it.doubtfulRises,
                       it.falls,
- it.stampsUs,
+                      it.stampsUs,
                       null)));
       return new Scrape(metrics, others, mayBeOld);
     }

@@ -65,9 +65,9 @@ final class SelectedSeries {
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
   Change take(Family family, ScrapeContext scrape) {
     if (family.isWithheld()) {
- problem = family.problem();
- return Change.VALUES;
- } else if (family.problem() != null) {
+      problem = family.problem();
+      return Change.VALUES;
+    } else if (family.problem() != null) {
       return giveUp(family.problem());
     }
     long atUs = scrape.atUs();
