@@ -73,7 +73,8 @@ final class OwnRanges implements Invariant {
     return StandIns.isStandIn(part.id(member))
         || (part.zone().isOfUnenrolled()
             && part.assumed().rangeOf(member).equals(Range.ALL)
-            && (truth.catalogHistory().rostersAt(instantUs).stream().anyMatch(roster -> roster.zone(part.zone().number()) == null)
+            && (truth.catalogHistory().rostersAt(instantUs).stream()
+                    .anyMatch(roster -> roster.zone(part.zone().number()) == null)
                 || isAboutToCount(part.id(member), instantUs)));
   }
 

@@ -1,24 +1,25 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.model.query.Expression;
-import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.simulation.truth.FleetModel;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.Optional;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.model.query.Query;
-import io.leeway.simulation.truth.TrueValue;
-import java.util.List;
 import io.leeway.coordinator.answer.Reason;
-import java.util.stream.Stream;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
-import java.util.stream.Collectors;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.simulation.truth.Biography;
 import io.leeway.simulation.truth.ClaimedMembers;
-import io.leeway.model.roster.Zone;
+import io.leeway.simulation.truth.FleetModel;
+import io.leeway.simulation.truth.TrueValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** An answer has every member that the {@link FleetModel} requires, and none that it rules out. */
 final class WhoCounts {
   private final FleetModel fleet;
@@ -49,21 +50,34 @@ final class WhoCounts {
 
   private Stream<String> complaints(Answer answer, Expression expression, Roster roster) {
     long instantUs = answer.timestampUs();
-    Set<String> missing = ClaimedMembers.missingIn(answer).stream().map(Member::id).collect(Collectors.toSet());
+    Set<String> missing =
+        ClaimedMembers.missingIn(answer).stream().map(Member::id).collect(Collectors.toSet());
     boolean listsAll = answer.result().coverage().missing().areAllListed();
     List<String> identity = Stream.concat(Stream.of("id"), expression.by().stream()).toList();
     Stream.Builder<String> complaints = Stream.builder();
     for (Term term : expression.terms()) {
       List<Member> members = TrueValue.withMetric(term, roster).toList();
-      List<Member> counted = members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
+      List<Member> counted =
+          members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
       fleet.requiredAt(instantUs, zonesOf(counted, roster)).stream()
-          .filter(runs -> runs.stream().allMatch(run -> run.belongsTo(term) && members.stream().noneMatch(member -> agree(run, member, identity))))
+          .filter(
+              runs ->
+                  runs.stream()
+                      .allMatch(
+                          run ->
+                              run.belongsTo(term)
+                                  && members.stream()
+                                      .noneMatch(member -> agree(run, member, identity))))
           .forEach(runs -> complaints.add("it leaves out " + runs.get(0)));
       members.stream()
           .filter(member -> !fleet.allows(member.label("id"), member.labels(), instantUs))
           .forEach(member -> complaints.add("it should not have " + describe(member)));
       counted.stream()
-          .filter(member -> fleet.aliveAt(member.id(), instantUs).noneMatch(run -> run.isSelectedBy(term) && agree(run, member, identity)))
+          .filter(
+              member ->
+                  fleet
+                      .aliveAt(member.id(), instantUs)
+                      .noneMatch(run -> run.isSelectedBy(term) && agree(run, member, identity)))
           .forEach(member -> complaints.add("no living run is the counted " + describe(member)));
     }
     return complaints.build();

@@ -1,9 +1,13 @@
 package io.leeway.simulation.trial;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.ArrayList;
-/** Keeps the fleet in motion: servers join, say goodbye, crash, restart, change labels and get twins. */
+
+/**
+ * Keeps the fleet in motion: servers join, say goodbye, crash, restart, change labels and get
+ * twins.
+ */
 final class Autoscaler {
   /** Each twin doubles the accounts of the truth. */
   private static final int MOST_TWINS_AT_ONCE = 2;
@@ -29,8 +33,10 @@ final class Autoscaler {
   /** Every seed has joins and goodbyes, and each has some of the rest. */
   void start() {
     List<Consumer<Server>> actions = new ArrayList<>(List.of(this::resize, this::resize));
-    actions.addAll(random.some(List.of(operator::scrap, this::restart, fleet::reinstall, this::twin), 0.6));
-    context.nowAndThen(random, random.spreadUs(200_000, 2_000_000), () -> act(random.pick(actions)));
+    actions.addAll(
+        random.some(List.of(operator::scrap, this::restart, fleet::reinstall, this::twin), 0.6));
+    context.nowAndThen(
+        random, random.spreadUs(200_000, 2_000_000), () -> act(random.pick(actions)));
   }
 
   private void act(Consumer<Server> action) {
@@ -44,7 +50,9 @@ final class Autoscaler {
   }
 
   private List<Server> running() {
-    return fleet.servers().stream().filter(server -> server.isStaying() && server.host().isRunning()).toList();
+    return fleet.servers().stream()
+        .filter(server -> server.isStaying() && server.host().isRunning())
+        .toList();
   }
 
   private void resize(Server spare) {
@@ -72,7 +80,11 @@ final class Autoscaler {
     if (twins < MOST_TWINS_AT_ONCE) {
       twins++;
       Server twin = fleet.twinOf(server);
-      soon(() -> { twins--; twin.go(); });
+      soon(
+          () -> {
+            twins--;
+            twin.go();
+          });
     }
   }
 

@@ -6,7 +6,10 @@ import java.util.function.Function;
 
 /** Something that goes wrong for a while. */
 record Fault(String name, Disturbances.Kind disturbs, ActiveFault blow) {
- Fault(String name, ActiveFault blow) { this(name, Disturbances.Kind.HOSTS, blow); }
+  Fault(String name, ActiveFault blow) {
+    this(name, Disturbances.Kind.HOSTS, blow);
+  }
+
   /** Starts the fault. */
   interface ActiveFault {
     /** Returns what puts it right, which is run after so long. */

@@ -13,8 +13,8 @@ public enum Hardship {
   /** The lease and the budget for estimates change every few seconds. */
   CHANGING_SETTINGS,
   /** Servers come, go and change all the time, while the catalog stalls and hosts fail over. */
- CHURN,
-/** All the servers of a zone are retired at once. */
+  CHURN,
+  /** All the servers of a zone are retired at once. */
   EMPTIED_ZONES,
   /** A server that is reinstalled comes back in another zone. */
   MOVED_SERVERS,

@@ -1,6 +1,7 @@
 package io.leeway.simulation.trial;
 
 import static io.leeway.simulation.truth.Disturbances.Kind.CATALOG;
+
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -44,7 +45,9 @@ final class NetworkFaults {
             us -> cut(victims.coordinators(), CoordinatorHost.class)),
         new Fault("cut one coordinator from another", us -> cutPair()),
         new Fault(
-            "cut coordinators from the catalog", CATALOG, us -> cutFromCatalog(victims.coordinators())),
+            "cut coordinators from the catalog",
+            CATALOG,
+            us -> cutFromCatalog(victims.coordinators())),
         new Fault("isolate coordinators", us -> isolate(victims.coordinators())),
         new Fault("reset links", us -> resetLinks()),
         new Fault("degrade the network of sources", us -> degrade(victims.sources())),
@@ -57,7 +60,8 @@ final class NetworkFaults {
         new Fault(
             "congest the way to coordinators",
             us -> congest(victims.coordinators(), Host.class, us)),
-        new Fault("stall the catalog", CATALOG, us -> log.impair((host, way) -> true, Conditions.CUT)),
+        new Fault(
+            "stall the catalog", CATALOG, us -> log.impair((host, way) -> true, Conditions.CUT)),
         new Fault("degrade the catalog", CATALOG, us -> degradeCatalog(victims.coordinators())),
         new Fault("compact the catalog", CATALOG, us -> compactOften(us)));
   }

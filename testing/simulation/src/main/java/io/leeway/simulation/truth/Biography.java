@@ -1,11 +1,12 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.model.query.Term;
 import io.leeway.simulation.world.AgentRun;
-import java.util.LinkedHashMap;
 import io.leeway.simulation.world.RelayHost;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeSet;
-import io.leeway.model.query.Term;
+
 /** What one run of an agent has said and been told, as seen on the wire. */
 public final class Biography {
   static final long NEVER = Long.MAX_VALUE;
@@ -44,7 +45,8 @@ public final class Biography {
 
   /** Returns whether the run's labels pass a term's selector. */
   public boolean isSelectedBy(Term term) {
-    return term.selector().matchers().stream().allMatch(matcher -> matcher.accepts(label(matcher.label())));
+    return term.selector().matchers().stream()
+        .allMatch(matcher -> matcher.accepts(label(matcher.label())));
   }
 
   /** Returns whether the run is selected by a term, and has the gauge that the term needs. */
@@ -68,7 +70,11 @@ public final class Biography {
   public String toString() {
     return "%s%s (started at %d, heard at %s, ready at %s%s%s)"
         .formatted(
-            id(), labels(), run.startedUs(), greetedUs.values(), readyUs,
+            id(),
+            labels(),
+            run.startedUs(),
+            greetedUs.values(),
+            readyUs,
             goodbyeSaidUs == NEVER ? "" : ", said goodbye at " + goodbyeSaidUs,
             run.endedUs() == NEVER ? "" : ", ended at " + run.endedUs());
   }

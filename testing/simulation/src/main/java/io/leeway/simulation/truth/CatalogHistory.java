@@ -8,15 +8,11 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RosterHistory;
-import io.leeway.catalog.state.SourceTimes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
-import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.StandIns;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.World;
@@ -25,13 +21,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -189,7 +182,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     Roster latest = catalog().rosters().latest();
     if (latest.version() != enrolments.get(enrolments.size() - 1).roster().version()) {
       long startUs = catalog().rosters().latestStartUs();
-      
+
       enrolments.add(new Enrolment(latest, timeline.nowUs(), startUs, startUs));
     }
     narrowedRanges.onApplied(command, latest, timeline.nowUs());

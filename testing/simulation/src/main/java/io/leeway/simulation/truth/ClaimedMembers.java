@@ -1,20 +1,21 @@
 package io.leeway.simulation.truth;
 
-import java.util.Set;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.leeway.model.roster.Zone;
-import io.leeway.coordinator.answer.Answer;
-import java.util.HashMap;
-import java.util.stream.Stream;
-import io.leeway.model.roster.Member;
 import java.util.Map;
-import io.leeway.coordinator.answer.Reason;
-import java.util.ArrayList;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
- * Works out who answers say that their members are: those of the roster that counted, and any others
- * that they list as missing. That is only the product's word, which is held to the {@link
+ * Works out who answers say that their members are: those of the roster that counted, and any
+ * others that they list as missing. That is only the product's word, which is held to the {@link
  * FleetModel}.
  */
 public final class ClaimedMembers {
@@ -39,10 +40,13 @@ public final class ClaimedMembers {
     List<Member> missing = missingIn(answer);
     List<Roster> rosters = new ArrayList<>();
     for (Roster counting : history.rostersFor(answer, knownVersion)) {
-      Roster roster = extend(counting, missing.stream().filter(one -> !lists(counting, one)).toList());
+      Roster roster =
+          extend(counting, missing.stream().filter(one -> !lists(counting, one)).toList());
       rosters.add(roster);
       if (roster != counting && answer.reason() != Reason.CATALOG_UNCONFIRMED) {
-        extendedAt.computeIfAbsent(answer.timestampUs(), first -> new LinkedHashSet<>()).add(roster);
+        extendedAt
+            .computeIfAbsent(answer.timestampUs(), first -> new LinkedHashSet<>())
+            .add(roster);
       }
     }
     return rosters;
@@ -57,7 +61,8 @@ public final class ClaimedMembers {
 
   /** Returns the members that an answer or any of its groups lists as missing. */
   public static List<Member> missingIn(Answer answer) {
-    return Stream.concat(Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))
+    return Stream.concat(
+            Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))
         .map(result -> result.coverage().missing())
         .distinct()
         .flatMap(missing -> missing.parts().stream())
@@ -69,10 +74,11 @@ public final class ClaimedMembers {
   /** Returns whether a roster has a member, described in just this way. */
   public static boolean lists(Roster roster, Member member) {
     return roster.zones().stream()
-        .anyMatch(zone -> {
-          int position = zone.positionOf(member.id());
-          return position >= 0 && zone.member(position).equals(member);
-        });
+        .anyMatch(
+            zone -> {
+              int position = zone.positionOf(member.id());
+              return position >= 0 && zone.member(position).equals(member);
+            });
   }
 
   private Roster extend(Roster counting, List<Member> others) {
@@ -80,6 +86,8 @@ public final class ClaimedMembers {
         ? counting
         : extensions.computeIfAbsent(
             List.of(counting, others),
-            both -> counting.withZone(counting.version(), counting.zones().size(), Zone.NOT_ENROLLED, others));
+            both ->
+                counting.withZone(
+                    counting.version(), counting.zones().size(), Zone.NOT_ENROLLED, others));
   }
 }

@@ -1,7 +1,8 @@
 package io.leeway.simulation.truth;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
+
 /** Records when faults were at work, since some promises hold only of a healthy network. */
 public final class Disturbances {
   /** What a fault disturbs. */
@@ -26,7 +27,9 @@ public final class Disturbances {
 
   boolean wereHostsHealthy(long fromUs, long untilUs) {
     return spans.stream()
-        .noneMatch(span -> span.kind() == Kind.HOSTS && span.fromUs() <= untilUs && fromUs <= span.untilUs());
+        .noneMatch(
+            span ->
+                span.kind() == Kind.HOSTS && span.fromUs() <= untilUs && fromUs <= span.untilUs());
   }
 
   /** Returns the end of the first stretch of this length, from a time on, that has no fault. */

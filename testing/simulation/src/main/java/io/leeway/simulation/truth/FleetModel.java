@@ -1,32 +1,32 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.protocol.datagram.Order;
-import io.leeway.protocol.datagram.Hello;
-import io.leeway.simulation.world.Host;
-import java.util.ArrayList;
-import java.util.Set;
-import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.FleetChange;
-import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.simulation.world.Timeline;
-import io.leeway.protocol.datagram.Report;
-import io.leeway.simulation.world.RelayHost;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import io.leeway.simulation.world.SourceHost;
-import io.leeway.simulation.world.AgentRun;
-import io.leeway.protocol.time.Timetable;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import io.leeway.simulation.world.Wiretap;
-import io.leeway.link.evidence.Digest;
-import java.util.HashSet;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.link.evidence.Digest;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Order;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.simulation.truth.Biography.RelayLife;
+import io.leeway.simulation.world.AgentRun;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.RelayHost;
+import io.leeway.simulation.world.SourceHost;
+import io.leeway.simulation.world.Timeline;
+import io.leeway.simulation.world.Wiretap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says who belongs in an answer, from what agents and operators did. It never reads the roster.
@@ -95,7 +95,9 @@ public final class FleetModel implements Wiretap {
   @Override
   public void onSent(Host from, Host to, MessageCodec.Message message) {
     AgentRun run = from instanceof SourceHost source ? source.run() : null;
-    if (run != null && message instanceof Hello hello && !byIncarnation.containsKey(hello.incarnation())) {
+    if (run != null
+        && message instanceof Hello hello
+        && !byIncarnation.containsKey(hello.incarnation())) {
       Biography biography = new Biography(run);
       byIncarnation.put(hello.incarnation(), biography);
       byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
@@ -110,7 +112,8 @@ public final class FleetModel implements Wiretap {
   public void onReceived(Host from, Host to, MessageCodec.Message message) {
     long nowUs = timeline.nowUs();
     if (to instanceof RelayHost relay && from instanceof SourceHost) {
-      Biography greeter = message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
+      Biography greeter =
+          message instanceof Hello hello ? byIncarnation.get(hello.incarnation()) : null;
       if (greeter != null) {
         greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
       }
@@ -119,7 +122,9 @@ public final class FleetModel implements Wiretap {
         leaver.goodbyeHeardUs = Math.min(leaver.goodbyeHeardUs, nowUs);
       }
     } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
-      digested.computeIfAbsent(digest.instantUs(), first -> new HashSet<>()).add(RelayLife.of(relay));
+      digested
+          .computeIfAbsent(digest.instantUs(), first -> new HashSet<>())
+          .add(RelayLife.of(relay));
     } else if (message instanceof Order order) {
       // A wiretap sees a message just before the agent does.
       timeline.after(0, () -> runsOf(order.source()).forEach(run -> run.noteReadiness(nowUs)));
@@ -127,8 +132,8 @@ public final class FleetModel implements Wiretap {
   }
 
   /**
-   * Returns who must be counted or missing at an instant. Each list has one run, and then those that
-   * may have succeeded it. An answer must go by at least one run of each list.
+   * Returns who must be counted or missing at an instant. Each list has one run, and then those
+   * that may have succeeded it. An answer must go by at least one run of each list.
    *
    * @param evidentZones the zones whose digests the answer is known to have used
    */
@@ -149,7 +154,8 @@ public final class FleetModel implements Wiretap {
   /** Returns whether an answer for an instant may have a member with this id and these labels. */
   public boolean allows(String id, Map<String, String> labels, long instantUs) {
     return everExpected.contains(id)
-        || runsOf(id).stream().anyMatch(run -> run.labels().equals(labels) && !isOver(run, instantUs));
+        || runsOf(id).stream()
+            .anyMatch(run -> run.labels().equals(labels) && !isOver(run, instantUs));
   }
 
   public List<Biography> runsOf(String id) {
@@ -159,7 +165,8 @@ public final class FleetModel implements Wiretap {
   private boolean wasReady(Biography run, long instantUs) {
     Long readyUs = run.readyUs.lower(instantUs);
     return readyUs != null
-        && !mayBeRetiredSince(run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs);
+        && !mayBeRetiredSince(
+            run, readyUs.equals(run.readyUs.first()) ? run.run.startedUs() : readyUs);
   }
 
   /** A relay is reachable while no fault is at work, and whenever the answer used its digest. */
@@ -167,16 +174,18 @@ public final class FleetModel implements Wiretap {
     return !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
             .filter(greeting -> greeting.getValue() < instantUs)
-            .anyMatch(greeting ->
-                (wasServing(greeting.getKey(), greeting.getValue())
-                        && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
-                    || (run.run.endedUs() == NEVER
-                        && evidentZones.contains(greeting.getKey().host().zone())
-                        && spokeAlone(greeting.getKey(), instantUs)));
+            .anyMatch(
+                greeting ->
+                    (wasServing(greeting.getKey(), greeting.getValue())
+                            && disturbances.wereHostsHealthy(greeting.getValue(), timeline.nowUs()))
+                        || (run.run.endedUs() == NEVER
+                            && evidentZones.contains(greeting.getKey().host().zone())
+                            && spokeAlone(greeting.getKey(), instantUs)));
   }
 
   private boolean wasServing(RelayLife relay, long atUs) {
-    return digested.subMap(atUs - longestBeatUs, atUs).values().stream().anyMatch(relays -> relays.contains(relay));
+    return digested.subMap(atUs - longestBeatUs, atUs).values().stream()
+        .anyMatch(relays -> relays.contains(relay));
   }
 
   private boolean spokeAlone(RelayLife relay, long instantUs) {
@@ -189,7 +198,8 @@ public final class FleetModel implements Wiretap {
   /** Another run can take the place of one that is dead or out of reach, or is just like itself. */
   private List<Biography> withSuccessors(Biography one) {
     boolean mayBeSilent =
-        one.run.endedUs() != NEVER || !disturbances.wereHostsHealthy(one.run.startedUs(), timeline.nowUs());
+        one.run.endedUs() != NEVER
+            || !disturbances.wereHostsHealthy(one.run.startedUs(), timeline.nowUs());
     Stream<Biography> successors =
         runsOf(one.id()).stream()
             .filter(other -> other != one && !precedes(other, one))
@@ -207,23 +217,32 @@ public final class FleetModel implements Wiretap {
     if (knownUs == NEVER) {
       return false;
     }
-    long recordedUs = disturbances.endOfCalmUs(Math.max(knownUs, one.run.endedUs()), BEATS_TO_RECORD * longestBeatUs);
-    return recordedUs < instantUs && disturbances.wereHostsHealthy(Math.min(knownUs, one.run.endedUs()), recordedUs);
+    long recordedUs =
+        disturbances.endOfCalmUs(
+            Math.max(knownUs, one.run.endedUs()), BEATS_TO_RECORD * longestBeatUs);
+    return recordedUs < instantUs
+        && disturbances.wereHostsHealthy(Math.min(knownUs, one.run.endedUs()), recordedUs);
   }
 
   /** Returns when a relay heard its goodbye, or it was retired or succeeded after its death. */
   private long endKnownUs(Biography one) {
     Stream<Long> retiredUs =
         retirements.getOrDefault(one.id(), List.of()).stream()
-            .filter(retirement -> !one.readyUs.isEmpty() && retirement.askedUs > one.run.endedUs() + 2 * longestBeatUs)
+            .filter(
+                retirement ->
+                    !one.readyUs.isEmpty()
+                        && retirement.askedUs > one.run.endedUs() + 2 * longestBeatUs)
             .map(retirement -> retirement.endedUs);
     Stream<Long> succeededUs =
-        runsOf(one.id()).stream().filter(other -> precedes(one, other)).flatMap(other -> other.readyUs.stream());
+        runsOf(one.id()).stream()
+            .filter(other -> precedes(one, other))
+            .flatMap(other -> other.readyUs.stream());
     return Stream.concat(retiredUs, succeededUs).reduce(one.goodbyeHeardUs, Math::min);
   }
 
   private boolean mayBeRetiredSince(Biography run, long sinceUs) {
-    return retirements.getOrDefault(run.id(), List.of()).stream().anyMatch(retirement -> retirement.endedUs >= sinceUs);
+    return retirements.getOrDefault(run.id(), List.of()).stream()
+        .anyMatch(retirement -> retirement.endedUs >= sinceUs);
   }
 
   private Runnable onRetirement(List<String> ids) {
@@ -236,6 +255,8 @@ public final class FleetModel implements Wiretap {
     if (message instanceof Hello hello && hello.leaving()) {
       return byIncarnation.get(hello.incarnation());
     }
-    return message instanceof Report report && report.leaving() ? byIncarnation.get(report.incarnation()) : null;
+    return message instanceof Report report && report.leaving()
+        ? byIncarnation.get(report.incarnation())
+        : null;
   }
 }

@@ -78,7 +78,7 @@ public final class TrueValue {
   }
 
   /** Returns every description under which a source is a member of a term. */
- public static Stream<Member> withMetric(Term term, Roster roster) {
+  public static Stream<Member> withMetric(Term term, Roster roster) {
     String metric = term.metricOfMembers();
     return described(term, roster).filter(member -> metric == null || hasMetric(member, metric));
   }

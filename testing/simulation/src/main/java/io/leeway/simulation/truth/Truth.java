@@ -28,20 +28,27 @@ public record Truth(
     Values values,
     Pages pages,
     Map<String, GaugeFormula> formulas,
-    CatalogHistory catalogHistory, ClaimedMembers claimedMembers, FleetModel fleet,
+    CatalogHistory catalogHistory,
+    ClaimedMembers claimedMembers,
+    FleetModel fleet,
     ReceptionLog hearing) {
   /** Starts recording. Call it before anything happens in the world. */
   public static Truth of(World world) {
     ReceptionLog hearing = new ReceptionLog(world.timeline());
     world.network().tap(hearing);
-FleetModel fleet = new FleetModel(world.timeline()); world.network().tap(fleet);
-CatalogHistory history = new CatalogHistory(world); history.follow(fleet::onCommitted);
+    FleetModel fleet = new FleetModel(world.timeline());
+    world.network().tap(fleet);
+    CatalogHistory history = new CatalogHistory(world);
+    history.follow(fleet::onCommitted);
     return new Truth(
         world.timeline(),
         new Values(),
         new Pages(),
         new HashMap<>(),
-        history, new ClaimedMembers(history), fleet, hearing);
+        history,
+        new ClaimedMembers(history),
+        fleet,
+        hearing);
   }
 
   public long nowUs() {

@@ -2,6 +2,7 @@ package io.leeway.simulation.world;
 
 import io.leeway.agent.Source;
 import io.leeway.agent.SourceConfig;
+
 /** One life of an agent, from its start until it is killed. */
 public final class AgentRun {
   private final SourceConfig config;

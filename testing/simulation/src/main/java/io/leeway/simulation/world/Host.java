@@ -12,7 +12,8 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   private final String name;
   private final HostClock clock;
   private SimulatedProcess program;
-  private boolean powered = true; private int lives;
+  private boolean powered = true;
+  private int lives;
 
   Host(World world, String name) {
     this.world = world;
@@ -37,9 +38,11 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   }
 
   /** Returns how many times its process has been started. */
- public int lives() { return lives; }
+  public int lives() {
+    return lives;
+  }
 
-/** Alive, and not paused. */
+  /** Alive, and not paused. */
   public boolean isRunning() {
     return program.isRunning();
   }
@@ -59,7 +62,9 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
       if (!powered) {
         clock.restartMonotonicAt(drawUptimeUs());
       }
-      powered = true; lives++; program = new SimulatedProcess(this, world.timeline());
+      powered = true;
+      lives++;
+      program = new SimulatedProcess(this, world.timeline());
       program.start(boot(program, random.get()));
     }
   }

@@ -28,7 +28,7 @@ final class SimulatedProcess {
   private boolean alive = true;
   private int pauses;
   private long pausedAtUs;
- private long endedUs = NEVER;
+  private long endedUs = NEVER;
   private boolean batchOpen;
   private long wantedAtUs = NEVER;
   private long timerAtUs = NEVER;
@@ -60,9 +60,11 @@ final class SimulatedProcess {
     return pausedAtUs;
   }
 
-  long endedUs() { return endedUs; }
+  long endedUs() {
+    return endedUs;
+  }
 
- void start(StateMachine started) {
+  void start(StateMachine started) {
     machine = started;
     wake();
   }
@@ -109,7 +111,8 @@ final class SimulatedProcess {
   }
 
   void kill(boolean closeSockets) {
-    alive = false; endedUs = Math.min(endedUs, timeline.nowUs());
+    alive = false;
+    endedUs = Math.min(endedUs, timeline.nowUs());
     if (closeSockets) {
       List.copyOf(sockets).forEach(Socket::abort);
     }

@@ -30,7 +30,7 @@ public final class SourceHost extends Host {
   private @Nullable Source source;
 
   private @Nullable AgentRun run;
- private boolean hasInput;
+  private boolean hasInput;
   private @Nullable Feed feed;
 
   SourceHost(World world, String name, SourceConfig config) {
@@ -59,9 +59,11 @@ public final class SourceHost extends Host {
   }
 
   /** Returns the latest life of its agent, or null if none has been started. */
- public @Nullable AgentRun run() { return run; }
+  public @Nullable AgentRun run() {
+    return run;
+  }
 
- public void set(int gauge, double value) {
+  public void set(int gauge, double value) {
     values[gauge] = value;
     if (source != null) {
       gauges[gauge].set(value);
@@ -101,7 +103,8 @@ public final class SourceHost extends Host {
 
   @Override
   StateMachine boot(SimulatedProcess life, RandomGenerator random) {
-    source = new Source(config, clock(), random, world.network().port(this, address), life::wake); run = new AgentRun(config, source, life, timeline.nowUs());
+    source = new Source(config, clock(), random, world.network().port(this, address), life::wake);
+    run = new AgentRun(config, source, life, timeline.nowUs());
     for (int i = 0; i < gauges.length; i++) {
       gauges[i] = source.gauge(config.gauges().get(i));
       gauges[i].set(values[i]);

@@ -1,10 +1,10 @@
 package io.leeway.simulation.world;
 
-import java.util.function.Function;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Changes the catalog as a client does: at one coordinator after another, with the same key. */
 public final class Writes {
@@ -12,7 +12,7 @@ public final class Writes {
 
   private final World world;
   private final Function<Command, Runnable> observer;
- private int made;
+  private int made;
 
   public Writes(World world) {
     this(world, command -> () -> {});
@@ -27,7 +27,7 @@ public final class Writes {
   /** Calls back once, with the first outcome that is certain. */
   public void submit(Command command, Consumer<Outcome> done) {
     Runnable ended = observer.apply(command);
- new Write("write-" + made, command, done.andThen(outcome -> ended.run())).tryAt(made++);
+    new Write("write-" + made, command, done.andThen(outcome -> ended.run())).tryAt(made++);
   }
 
   private final class Write {
