@@ -132,28 +132,12 @@ public final class CoordinatorApi {
    * @param key the same for each retry of one write, so that it takes effect only once
    */
   public void submit(String key, Command command, Consumer<Outcome> done) {
-    propose(WriteKey.unchecked(key), command, done);
+    submit(WriteKey.unchecked(key), command, done);
   }
 
   /** Changes the catalog unless that might undo a later write, and calls back once. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-    propose(key, command, done);
-    return;
-    // A copy that is behind would write an old version, which has no room for the key's check.
-    whenCurrent(
-        current -> {
-          if (current) {
-            propose(key, command, done);
-          } else {
-            done.accept(
-                Outcome.failed(
-                    Outcome.Kind.UNCERTAIN,
-                    "cannot reach the catalog; retry, and check that most catalog members are running"));
-          }
-        });
-  }
-
-  private void propose(WriteKey key, Command command, Consumer<Outcome> done) {
+    
     if (!health.trustsClock()) {
 
       done.accept(
@@ -263,8 +247,7 @@ public final class CoordinatorApi {
 
   /**
    * The last beat, or the later instant of a {@link #recordRead recorded read}, by the earliest and
-   * by the latest that the time may be. A catalog before version 6 records no reads, so then any
-   * instant up to the present may have been read.
+   * by the latest that the time may be. 
    */
   public TimeInterval lastInstantOf(String queryId) {
     return readOrder.lastInstantOf(queryId);

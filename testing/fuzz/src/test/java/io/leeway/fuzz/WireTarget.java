@@ -22,7 +22,7 @@ record WireTarget<M extends MessageCodec.Message>(MessageCodec<M> wire, Class<M>
     } catch (MalformedMessageException refused) {
       return;
     }
-    encodingsOf(message).forEach(bytes -> wire.decode(ByteBuffer.wrap(bytes)));
+    wire.decode(ByteBuffer.wrap(wire.encode(message)));
   }
 
   /** The last message of each kind in the lives of two small clusters, of gauges and of series. */

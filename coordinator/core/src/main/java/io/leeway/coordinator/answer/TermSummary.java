@@ -45,7 +45,7 @@ public record TermSummary(
   private static final int HAS_PEAK = 2;
   private static final int FLAG_BITS = 2;
 
-  /** It is above the bits of the combination, and is set only from version 6. */
+  /** It is above the bits of the combination. */
   private static final int HAS_SHARP_WIDTH = 0x80;
 
   /** A sharp width is not worth sending if it is a smaller share of the whole width than this. */
@@ -160,7 +160,7 @@ public record TermSummary(
   public void write(WireWriter out) {
     Dictionary<Key> keys = new Dictionary<>();
     keys.numberOf(Key.NONE);
-    WireWriter encoded = new WireWriter(out.version());
+    WireWriter encoded = new WireWriter();
     // Only one end of a max may matter, however wide the value is, so both are kept as they are.
     int leastBits = combination.adds() ? KeyedValueCodec.COARSEST_BITS : KeyedValueCodec.MOST_BITS;
     values.write(leastBits, KeyedValueCodec.MOST_BITS, keys, encoded);
