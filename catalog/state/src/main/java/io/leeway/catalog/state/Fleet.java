@@ -213,8 +213,8 @@ public final class Fleet {
       Member member =
           mayBeNeedless ? afterEnrolment(applicant, zone) : afterPlacing(applicant, zone);
       if (member != null && edit.put(zone, member)) {
-        removeStandIn(member.id(), zone, edit, effect);
-        date(member.id(), Math.min(enrol.receivedUs(), effect.stampUs()), effect);
+        removeStandIn(member.id(), zone, edit);
+        date(member.id(), Math.min(enrol.receivedUs(), effect.stampUs()));
         if (!rosters.isEnrolled(member.id())) {
           outliers.onEnrolment(member.id(), rosters.member(member.id()) != null);
           joining.add(member.id());
@@ -247,7 +247,7 @@ public final class Fleet {
   /**
    * An earlier application keeps its time while an answer may still have to miss the source for it.
    */
-  private void date(String source, long appliedUs, Effect effect) {
+  private void date(String source, long appliedUs) {
     long answeredFromUs = appliedUs - CatalogTimes.APPLICATION_TIMES_KEPT_US;
     if (rosters.isUnchangedSince(source, answeredFromUs)) {
       applicationTimes.record(source, appliedUs);
@@ -294,7 +294,7 @@ public final class Fleet {
     }
   }
 
-  private void removeStandIn(String source, String zone, RosterEdit edit, Effect effect) {
+  private void removeStandIn(String source, String zone, RosterEdit edit) {
     StandIns.idsOf(source, zone).stream()
         .filter(standIn -> !inventory.containsKey(standIn))
         .forEach(edit::remove);
