@@ -20,7 +20,6 @@ class RosterScheduleTest {
   private static final long BEAT_US = Timetable.DEFAULT.beatUs();
   private static final long NOW_US = 1_000 * BEAT_US;
   private static final long NEXT_BEAT_US = NOW_US + BEAT_US;
-  private static final long TOMORROW_US = NOW_US + 48_000 * BEAT_US;
 
   private final RosterScanner scanner = new RosterScanner(Progress.IGNORED);
   private Catalog catalog = new Catalog(scanner);
