@@ -137,7 +137,7 @@ public final class CoordinatorApi {
 
   /** Changes the catalog unless that might undo a later write, and calls back once. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-    
+
     if (!health.trustsClock()) {
 
       done.accept(
@@ -247,7 +247,7 @@ public final class CoordinatorApi {
 
   /**
    * The last beat, or the later instant of a {@link #recordRead recorded read}, by the earliest and
-   * by the latest that the time may be. 
+   * by the latest that the time may be.
    */
   public TimeInterval lastInstantOf(String queryId) {
     return readOrder.lastInstantOf(queryId);
