@@ -1,0 +1,256 @@
+/** The latest roster of an old catalog, with its inventory and its automatic retirements. */
+public final class OldFleet {
+  private static final String NOT_ENROLLED = "(not enrolled)";
+  private static final int MAX_IN_ZONE = 20_000;
+  private static final int RETIRED_PERCENT_OF_ZONE = 5;
+  private static final int RETIRED_PERCENT_OF_FLEET = 1;
+
+  private final OldMetrics metrics;
+  private final Map<String, Map<String, OldSource>> zones = new LinkedHashMap<>();
+  private final Map<String, String> zoneBySource = new HashMap<>();
+  private final SortedMap<String, OldSource> inventory = new TreeMap<>();
+  private final Map<String, String> zoneByUnconfirmedRetirement = new TreeMap<>();
+
+  // The log may hold an enrolment or a retirement twice, which these dates reveal.
+  private final Map<String, Long> retiredUs = new HashMap<>();
+  private final Map<OldSource, Long> enrolledUs = new HashMap<>();
+
+  OldFleet(OldMetrics metrics) {
+    this.metrics = metrics;
+  }
+
+  /** Returns the enrolled sources, by the names of their zones. */
+  public Map<String, Collection<OldSource>> enrolled() {
+    Map<String, Collection<OldSource>> enrolled = new LinkedHashMap<>();
+    zones.forEach((name, members) -> enrolled.put(name, members.values()));
+    enrolled.keySet().removeIf(name -> name.startsWith(NOT_ENROLLED));
+    return enrolled;
+  }
+
+  public Collection<OldSource> inventory() {
+    return inventory.values();
+  }
+
+  /** Returns the expected sources that were retired, with what their agents had told. */
+  public List<OldSource> retired() {
+    return inventory.keySet().stream().filter(this::isRetired).map(this::entryOf).toList();
+  }
+
+  /** Returns the zone of each source that was retired for its silence, by id. */
+  public Map<String, String> unconfirmedRetirements() {
+    return zoneByUnconfirmedRetirement;
+  }
+
+  /** Reads a whole roster, or the zones in which one differs from the one before. */
+  void readRoster(WireReader in, int version) {
+    in.unsigned();
+    metrics.readDeclarations(in);
+    for (int left = in.length(); left > 0; left--) {
+      in.unsigned();
+      String zone = in.text();
+      in.unsigned();
+      List.copyOf(open(zone).keySet()).forEach(this::remove);
+      in.list(each -> OldSource.read(each, version)).forEach(source -> put(zone, source));
+      if (version >= 5) {
+        // The windows tell who is in maintenance.
+        Fields.readMap(in, WireReader::signed);
+      }
+    }
+  }
+
+  void readRecords(WireReader in, int version) {
+    zoneByUnconfirmedRetirement.putAll(in.labels());
+    in.texts().forEach(id -> inventory.put(id, OldSource.listed(id, has(id) ? entryOf(id).labels() : new TreeMap<>())));
+    if (version >= 6) {
+      metrics.readMarks(in);
+      // The times of applications, of retirements and of enrolments follow.
+      Fields.readMap(in, WireReader::signed);
+      retiredUs.putAll(Fields.readMap(in, WireReader::signed));
+      Fields.readMap(in, WireReader::signed);
+    }
+  }
+
+  /** An early snapshot of version 5 ends before these, and then the roster's labels stand. */
+  void readInventoryLabels(WireReader in) {
+    if (in.hasRemaining()) {
+      inventory.replaceAll((id, entry) -> OldSource.listed(id, OldSource.readLabels(in)));
+    }
+  }
+
+  int size() {
+    return zoneBySource.size();
+  }
+
+  int sizeOf(String zone) {
+    return zones.getOrDefault(zone, Map.of()).size();
+  }
+
+  boolean has(String id) {
+    return zoneBySource.containsKey(id);
+  }
+
+  String zoneOf(String id) {
+    return zoneBySource.getOrDefault(id, NOT_ENROLLED);
+  }
+
+  boolean isEnrolled(String id) {
+    return !zoneOf(id).startsWith(NOT_ENROLLED);
+  }
+
+  Stream<OldSource> select(List<Matcher> matchers, int version) {
+    return zones.values().stream().flatMap(zone -> zone.values().stream())
+        .filter(source -> matchers.stream().allMatch(matcher -> matcher.accepts(source.label(matcher.label(), version))));
+  }
+
+  /** Returns the ids of the sources that an agent has spoken for. */
+  List<String> heard() {
+    return zoneBySource.keySet().stream().filter(id -> isEnrolled(id) || isRetired(id)).toList();
+  }
+
+  /** Returns the ids of the applicants that were not enrolled before, and now are. */
+  List<String> enrol(String zone, List<OldSource> applicants, long dateUs, Occasion now) {
+    List<String> joined = new ArrayList<>();
+    open(zone);
+    for (OldSource applicant : applicants) {
+      String id = applicant.id();
+      boolean fits = isEnrolled(id) ? zoneOf(id).equals(zone) : sizeOf(zone) < MAX_IN_ZONE;
+      if (isRepeated(applicant, dateUs, now) || !fits || zone.startsWith(NOT_ENROLLED)) {
+        continue;
+      }
+      if (!isEnrolled(id)) {
+        metrics.onEnrolment(id, has(id));
+        joined.add(id);
+      }
+      place(applicant, zone);
+      zoneByUnconfirmedRetirement.remove(id);
+    }
+    return joined;
+  }
+
+  private boolean isRepeated(OldSource applicant, long dateUs, Occasion now) {
+    return dateUs <= now.stampUs() && Objects.equals(enrolledUs.put(applicant, dateUs), dateUs);
+  }
+
+  /** A server and the stand-in for its refused labels replace each other, and pass on their gauges. */
+  private void place(OldSource applicant, String zone) {
+    String server = OldSource.serverOf(applicant.id());
+    String standIn = OldSource.relabelledId(server, zone);
+    String earlier = has(standIn) ? standIn : server;
+    put(zone, isEnrolled(earlier) ? applicant.succeeding(entryOf(earlier), metrics::isDeclared) : applicant);
+    if (applicant.id().equals(server)) {
+      remove(standIn);
+    } else if (zoneOf(server).equals(zone)) {
+      withdraw(server);
+    }
+  }
+
+  /** A restore kept the entry of a source that had enrolled again, unless its key was another. */
+  OldSource restored(OldSource saved) {
+    OldSource live = isEnrolled(saved.id()) ? entryOf(saved.id()) : saved;
+    if (live.salt() != 0 && live.salt() != saved.salt()) {
+      return saved;
+    }
+    return live.hasAnyMetric() || live.gauges().containsAll(saved.gauges())
+        ? live
+        : new OldSource(live.id(), live.labels(), live.limits(), false, saved.gauges(), saved.formerGauges(), live.salt());
+  }
+
+  boolean retire(List<String> sources, long dateUs, Occasion now) {
+    List<String> leaving = stillEnrolled(sources, dateUs, now).toList();
+    for (String id : leaving) {
+      withdraw(id);
+      retiredUs.put(id, Math.min(dateUs, now.stampUs()));
+    }
+    return !leaving.isEmpty();
+  }
+
+  boolean retireSilent(List<String> sources, long dateUs, Occasion now) {
+    Map<String, List<String>> byZone = stillEnrolled(sources, dateUs, now).filter(id -> !inventory.containsKey(id)).collect(Collectors.groupingBy(this::zoneOf));
+    Collection<String> earlier = zoneByUnconfirmedRetirement.values();
+    List<String> permitted = new ArrayList<>();
+    byZone.forEach((zone, ids) -> {
+      if (mayRetire(ids.size(), Collections.frequency(earlier, zone), sizeOf(zone), RETIRED_PERCENT_OF_ZONE)) {
+        permitted.addAll(ids);
+      }
+    });
+    if (!mayRetire(permitted.size(), earlier.size(), size(), RETIRED_PERCENT_OF_FLEET)) {
+      return false;
+    }
+    permitted.forEach(id -> zoneByUnconfirmedRetirement.put(id, zoneOf(id)));
+    return retire(permitted, dateUs, now);
+  }
+
+  private static boolean mayRetire(int more, int earlier, int size, int percent) {
+    return more < size && earlier + more <= share(percent, size + earlier);
+  }
+
+  static long share(int percent, long sources) {
+    return Math.max(1, sources * percent / 100);
+  }
+
+  private Stream<String> stillEnrolled(List<String> sources, long sinceUs, Occasion now) {
+    return sources.stream().distinct().filter(this::isEnrolled).filter(id -> {
+      long lastUs = retiredUs.getOrDefault(id, Long.MAX_VALUE);
+      return lastUs < sinceUs || lastUs > now.stampUs();
+    });
+  }
+
+  void expect(OldSource expected) {
+    String id = expected.id();
+    if (isRetired(id)) {
+      SortedMap<String, String> own = new TreeMap<>(entryOf(id).labels());
+      own.keySet().removeAll(requireNonNull(inventory.get(id)).labels().keySet());
+      put(NOT_ENROLLED, entryOf(id).withLabels(expected.labels(), own));
+    } else if (!isEnrolled(id)) {
+      put(NOT_ENROLLED, expected);
+    }
+    inventory.put(id, expected);
+    zoneByUnconfirmedRetirement.remove(id);
+  }
+
+  void stopExpecting(String id) {
+    if (inventory.remove(id) != null && !isEnrolled(id)) {
+      remove(id);
+    }
+  }
+
+  void restoreRetired(OldSource saved) {
+    if (inventory.containsKey(saved.id()) && !isEnrolled(saved.id())) {
+      put(NOT_ENROLLED, saved);
+    }
+  }
+
+  private boolean isRetired(String id) {
+    return has(id) && !isEnrolled(id) && !inventory.getOrDefault(id, entryOf(id)).equals(entryOf(id));
+  }
+
+  private void withdraw(String id) {
+    OldSource expected = inventory.get(id);
+    if (expected == null) {
+      remove(id);
+    } else {
+      put(NOT_ENROLLED, entryOf(id).withLabels(expected.labels(), entryOf(id).labels()));
+    }
+  }
+
+  private OldSource entryOf(String id) {
+    return requireNonNull(open(zoneOf(id)).get(id));
+  }
+
+  private Map<String, OldSource> open(String zone) {
+    return zones.computeIfAbsent(zone, first -> new TreeMap<>());
+  }
+
+  private void put(String zone, OldSource source) {
+    remove(source.id());
+    open(zone).put(source.id(), source);
+    zoneBySource.put(source.id(), zone);
+  }
+
+  private void remove(String id) {
+    String zone = zoneBySource.remove(id);
+    if (zone != null) {
+      open(zone).remove(id);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+/**
+ * A standing query of an old catalog.
+ *
+ * @param text the canonical text, which for a query of series ends with the labels that agents tested
+ */
+public record OldQuery(String id, String text, long revision, long sinceUs, String owner, SortedMap<String, String> labels, SortedMap<String, String> annotations) {
+  private static final Pattern SERIES_CLAUSE = Pattern.compile(" series \\(([^()]*)\\)$");
+
+  static OldQuery read(WireReader in, int version) {
+    return new OldQuery(in.text(), in.text(), in.unsigned(), in.signed(), in.text(), readMetadata(in, version), readMetadata(in, version));
+  }
+
+  /** Reads the command that put a query, which has no revision or date yet. */
+  static OldQuery readPut(WireReader in, int version) {
+    return new OldQuery(in.text(), in.text(), 0, 0, in.text(), readMetadata(in, version), readMetadata(in, version));
+  }
+
+  private static SortedMap<String, String> readMetadata(WireReader in, int version) {
+    return version >= 5 ? in.labels() : new TreeMap<>();
+  }
+
+  /** Returns the query of today that means what an old stored text did. */
+  public static Query parse(String text) {
+    return Query.parseStored(text);
+  }
+
+  boolean isOfGauges() {
+    return !SERIES_CLAUSE.matcher(text).find();
+  }
+
+  /** Returns the tests by which each of the query's terms chose its servers. */
+  List<List<Matcher>> selectors() {
+    List<String> seriesLabels = SERIES_CLAUSE.matcher(text).results().flatMap(clause -> Stream.of(clause.group(1).split(" "))).toList();
+    return parse(text).expression().terms().stream()
+        .map(term -> term.selector().matchers().stream().filter(matcher -> !seriesLabels.contains(matcher.label())).map(Matcher::asWritten).toList())
+        .distinct().toList();
+  }
+
+  boolean isRanking() {
+    return owner.equals("(alerting)");
+  }
+}

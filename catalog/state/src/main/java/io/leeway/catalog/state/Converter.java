@@ -1,0 +1,130 @@
+/**
+ * Turns what earlier versions stored into today's state. It restores an {@link OldCatalog} much as
+ * a backup is restored, so that today's commands keep their own invariants. Every coordinator
+ * converts for itself, and so the result depends on nothing but the log.
+ */
+public final class Converter {
+  private final OldCatalog old;
+  private final Catalog catalog;
+  private final long stampUs;
+
+  private Converter(OldCatalog old, long stampUs, RosterScanner scanner) {
+    this.old = old;
+    this.catalog = Catalog.continuing(old.revision(), old.writeSequence(), scanner);
+    this.stampUs = stampUs;
+  }
+
+  /** Returns the catalog that follows an old one from a time on, and leaves the old one as it is. */
+  static Catalog convert(OldCatalog old, long stampUs, RosterScanner scanner) {
+    Converter converter = new Converter(old, stampUs, scanner);
+    converter.restoreCluster();
+    converter.restoreFleet();
+    converter.restoreQueries();
+    return converter.catalog;
+  }
+
+  private void restoreCluster() {
+    OldCatalog.Settings settings = old.settings();
+    // No answer is given until those under the longest of the old leases have expired.
+    apply(new Command.Configure(new Settings(new Timetable(old.longestLeaseUs()), 0)));
+    apply(new Command.Configure(new Settings(new Timetable(settings.leaseUs()), settings.retireAfterUs(), settings.estimateBudget())));
+    catalog.readInstants().onAnyRead(stampUs);
+    for (OldCluster.Coordinator known : old.cluster().coordinators()) {
+      catalog.placement().restore(new CoordinatorEntry(known.id(), known.address(), known.httpAddress(), false, old.cluster().isDraining(known.id()), 0));
+    }
+    apply(new Command.RecordRelays(old.cluster().relaysByZone()));
+  }
+
+  private void restoreFleet() {
+    // A metric that is declared after the sources leaves the range of each of them unchecked.
+    if (old.hasMarks()) {
+      restoreMetrics();
+      restoreSources();
+    } else {
+      restoreSources();
+      restoreMetrics();
+    }
+    for (OldWindows.Window window : old.windows().all()) {
+      apply(new FleetChange.RestoreMaintenance(new MaintenanceWindow(window.name(), idsOf(window.sources()), window.untilUs(), window.owner())));
+    }
+    old.fleet().unconfirmedRetirements().forEach((id, zone) -> catalog.fleet().retirements().add(id, requireNonNull(catalog.rosters().zoneNamed(zone))));
+    // The empty roster that this catalog began with was never true.
+    catalog.rosters().keepOnlyLatest();
+  }
+
+  private void restoreMetrics() {
+    old.metrics().declared().forEach(metric -> apply(new Command.DeclareMetric(metric)));
+  }
+
+  private void restoreSources() {
+    OldFleet fleet = old.fleet();
+    fleet.enrolled().forEach((zone, sources) -> {
+      apply(new FleetChange.RestoreSources(zone, membersOf(sources)));
+      restoreMarks(sources);
+    });
+    apply(new FleetChange.Expect(membersOf(fleet.inventory())));
+    apply(new FleetChange.RestoreRetired(membersOf(fleet.retired())));
+    restoreMarks(fleet.retired());
+  }
+
+  private void restoreMarks(Collection<OldSource> sources) {
+    List<OutlierMarks.Saved> saved = new ArrayList<>();
+    for (OldSource source : sources) {
+      SortedMap<String, List<OutlierMarks.Mark>> marks = new TreeMap<>();
+      old.metrics().marksOf(source.id()).forEach((metric, names) -> marks.put(metric, names.stream().map(OutlierMarks.Mark::valueOf).toList()));
+      saved.add(new OutlierMarks.Saved(idsOf(List.of(source.id())), marks));
+    }
+    apply(new FleetChange.RestoreOutliers(saved));
+  }
+
+  private void restoreQueries() {
+    List<StandingQuery> queries = new ArrayList<>();
+    for (OldQuery query : old.queries().all()) {
+      // Coordinators register their rankings again if they need them.
+      if (!query.isRanking()) {
+        queries.add(new StandingQuery(query.id(), queryOf(query.text()), query.revision(), 0, query.owner(), new Metadata(query.labels(), query.annotations())));
+      }
+    }
+    queries.forEach(this::restoreEpisodes);
+    apply(new Command.RestoreQueries(old.revision(), queries));
+  }
+
+  private void restoreEpisodes(StandingQuery query) {
+    List<RecordEpisodes.Change> changes = new ArrayList<>();
+    for (OldEpisodes.Episode open : old.episodes().openOf(query.id())) {
+      changes.add(RecordEpisodes.Change.of(query, Episode.after(null, open.group(), open.firedUs(), Map.of())));
+    }
+    old.episodes().unnamedFiredUs(query.id()).ifPresent(firedUs ->
+      changes.add(RecordEpisodes.Change.ofOverflow(query, Episode.after(null, new TreeMap<>(), firedUs, Map.of()), OverflowScope.of(List.of(), BitSet.valueOf(new long[] {1})))));
+    if (!changes.isEmpty()) {
+      apply(new RestoreEpisodes(query, new RecordEpisodes(changes)));
+    }
+  }
+
+  /** Returns the query of today that means what a stored text of an earlier version did. */
+  public static Query queryOf(String text) {
+    return OldQuery.parse(text);
+  }
+
+  /** Returns today's entries for old ones. A server that was refused applies again if it is running. */
+  public static List<Member> membersOf(Collection<OldSource> sources) {
+    return sources.stream().filter(source -> !OldSource.isOfRefusedServer(source.id())).map(Converter::memberOf).toList();
+  }
+
+  /** Returns today's ids for those of an old roster. */
+  public static List<String> idsOf(List<String> ids) {
+    return ids.stream().filter(id -> !OldSource.isOfRefusedServer(id)).map(OldSource::serverOf).toList();
+  }
+
+  private static Member memberOf(OldSource source) {
+    MemberMetrics metrics = new MemberMetrics(source.hasAnyMetric(), source.gauges(), source.formerGauges());
+    return new Member(OldSource.serverOf(source.id()), source.labels(), Limits.of(source.limits()), metrics, source.salt());
+  }
+
+  private void apply(Command command) {
+    Outcome outcome = catalog.apply(new LogEntry.Request("", command), stampUs);
+    if (outcome.kind() != Outcome.Kind.DONE) {
+      throw new IllegalStateException("the old catalog cannot be converted: " + outcome.problem());
+    }
+  }
+}
