@@ -47,6 +47,9 @@ import picocli.CommandLine.ScopeType;
 public final class Leeway {
   private static final int HELP_COLUMNS = 100;
 
+  /** The JVM puts this in place of each byte of an argument that it cannot decode. */
+  private static final String UNDECODABLE = "\ufffd";
+
   private static final List<Extension> EXTENSIONS =
       ServiceLoader.load(Extension.class).stream().map(ServiceLoader.Provider::get).toList();
 
@@ -101,6 +104,11 @@ public final class Leeway {
   private Leeway() {}
 
   public static void main(String[] args) {
+    if (Stream.of(args).anyMatch(argument -> argument.contains(UNDECODABLE))) {
+      System.err.println(
+          "leeway: an argument is not UTF-8, or this system lacks the locale C.UTF-8");
+      System.exit(Exit.BAD_INPUT.code());
+    }
     System.exit(commandLineFor(args).execute(args));
   }
 

@@ -11,21 +11,16 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads what Prometheus's file and HTTP service discovery read, and joins it into one document. */
 final class DiscoveryFiles {
@@ -36,63 +31,81 @@ final class DiscoveryFiles {
       new ObjectMapper(JsonFactory.builder().disable(Feature.CANONICALIZE_FIELD_NAMES).build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
-  private final HttpClient http =
-      HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
-  private final Duration fetchTimeout;
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[]");
+
+  private final DiscoveryService service;
 
   DiscoveryFiles() {
     this(FETCH_TIMEOUT);
   }
 
   DiscoveryFiles(Duration fetchTimeout) {
-    this.fetchTimeout = fetchTimeout;
+    service = new DiscoveryService(fetchTimeout);
   }
 
-  /** Fails unless every one of the files and URLs holds a list, since a part is no inventory. */
+  /**
+   * Fails unless every one of the files and URLs can be read, since a part is no inventory. A
+   * pattern is matched anew at each call.
+   */
   String read(List<String> places) throws InterruptedException {
     ArrayNode groups = JSON.createArrayNode();
     for (String place : places) {
-      try {
-        if (!(parse(place) instanceof ArrayNode some)) {
-          throw new IOException("it is not a list of target groups");
-        }
-        groups.addAll(some);
-      } catch (IOException e) {
-        throw new CommandFailure(
-            Exit.FAILED,
-            "cannot read %s, so the last inventory stays: %s".formatted(place, describe(e)));
+      if (DiscoveryService.isUrl(place)) {
+        groups.addAll(fetch(place));
+      } else {
+        filesOf(place).forEach(file -> groups.addAll(readFile(file)));
       }
     }
     return groups.toString();
   }
 
-  private JsonNode parse(String place) throws IOException, InterruptedException {
-    if (place.startsWith("http://") || place.startsWith("https://")) {
-      return JSON.readTree(fetch(URI.create(place)));
+  private ArrayNode fetch(String url) throws InterruptedException {
+    try {
+      return groupsOf(JSON.readTree(service.fetch(url)));
+    } catch (IOException e) {
+      throw cannotRead(DiscoveryService.withoutPassword(url), e);
     }
-    byte[] content = Files.readAllBytes(Path.of(place));
-    boolean isYaml = place.endsWith(".yml") || place.endsWith(".yaml");
-    return isYaml ? YamlTargets.read(content) : JSON.readTree(content);
   }
 
-  /** A request's own timeout would stop counting at the headers, and miss a stalled body. */
-  private byte[] fetch(URI address) throws IOException, InterruptedException {
-    Future<HttpResponse<byte[]>> exchange =
-        http.sendAsync(
-            HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofByteArray());
-    try {
-      HttpResponse<byte[]> response = exchange.get(fetchTimeout.toMillis(), TimeUnit.MILLISECONDS);
-      if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-        throw new IOException("HTTP " + response.statusCode());
-      }
-      return response.body();
-    } catch (TimeoutException e) {
-      throw new IOException("no whole reply came in " + fetchTimeout.toSeconds() + " s", e);
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-    } finally {
-      exchange.cancel(true);
+  /** As in Prometheus, only the last part of a path may be a pattern. */
+  private static List<Path> filesOf(String place) {
+    Path path = Path.of(place).toAbsolutePath();
+    String name = String.valueOf(path.getFileName());
+    if (Files.exists(path) || !WILDCARD.matcher(name).find()) {
+      return List.of(Path.of(place));
     }
+    try (Stream<Path> all = Files.list(path.resolveSibling(""))) {
+      PathMatcher pattern = path.getFileSystem().getPathMatcher("glob:" + name);
+      return all.filter(file -> pattern.matches(file.getFileName())).sorted().toList();
+    } catch (IOException e) {
+      throw cannotRead(place, e);
+    }
+  }
+
+  private static ArrayNode readFile(Path file) {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    boolean isYaml = name.endsWith(".yml") || name.endsWith(".yaml");
+    try {
+      byte[] content = Files.readAllBytes(file);
+      return groupsOf(isYaml ? YamlTargets.read(content) : JSON.readTree(content));
+    } catch (IOException e) {
+      throw cannotRead(file.toString(), e);
+    }
+  }
+
+  private static ArrayNode groupsOf(JsonNode document) throws IOException {
+    if (document instanceof ArrayNode groups) {
+      return groups;
+    } else if (document.isNull()) {
+      return JSON.createArrayNode();
+    }
+    throw new IOException("it is not a list of target groups");
+  }
+
+  private static CommandFailure cannotRead(String place, IOException failure) {
+    return new CommandFailure(
+        Exit.FAILED,
+        "cannot read %s, so the last inventory stays: %s".formatted(place, describe(failure)));
   }
 
   private static String describe(IOException failure) {

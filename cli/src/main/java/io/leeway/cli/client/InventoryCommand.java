@@ -27,14 +27,15 @@ public final class InventoryCommand {
       footer = {
         "%nAn inventory never removes or relabels a source that has enrolled.",
         "%nExamples:",
-        "  leeway inventory load /etc/prometheus/targets/*.yml",
+        "  leeway inventory load '/etc/prometheus/targets/*.yml' --every 1m",
         "  leeway inventory load https://cmdb.example.com/targets --every 1m"
       })
   static final class Load implements Callable<Integer> {
     @Parameters(
         paramLabel = "FILE|URL",
         arity = "1..*",
-        description = "JSON or YAML files, or URLs. Together they are the inventory.")
+        description =
+            "JSON or YAML files, patterns of them, or URLs. Together they are the inventory. Quote a pattern, so that each load matches it anew.")
     List<String> places;
 
     @Option(

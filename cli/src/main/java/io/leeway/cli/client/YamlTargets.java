@@ -1,5 +1,7 @@
 package io.leeway.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -7,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -42,8 +45,12 @@ final class YamlTargets {
     options.setCodePointLimit(Integer.MAX_VALUE);
     options.setMaxAliasesForCollections(Integer.MAX_VALUE);
     try {
-      Node root = new Yaml(options).compose(new UnicodeReader(new ByteArrayInputStream(yaml)));
-      return root == null ? NODES.nullNode() : convert(root, 0);
+      // Prometheus reads only a file's first document.
+      Iterator<Node> documents =
+          new Yaml(options)
+              .composeAll(new UnicodeReader(new ByteArrayInputStream(yaml)))
+              .iterator();
+      return documents.hasNext() ? convert(documents.next(), 0) : NODES.nullNode();
     } catch (MarkedYAMLException e) {
       throw damagedAt(e.getProblemMark());
     } catch (YAMLException e) {
@@ -56,8 +63,7 @@ final class YamlTargets {
       if (scalar.getTag().equals(Tag.NULL)) {
         return depth == VALUE_DEPTH ? NODES.textNode("") : NODES.nullNode();
       } else if (scalar.getTag().equals(Tag.BINARY)) {
-        // Prometheus decodes it, so its text is not its value.
-        throw damagedAt(node.getStartMark());
+        return NODES.textNode(new String(NODES.textNode(scalar.getValue()).binaryValue(), UTF_8));
       }
       return NODES.textNode(scalar.getValue());
     } else if (depth == VALUE_DEPTH) {

@@ -50,7 +50,8 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 @SuppressWarnings("NullAway.Init")
 @ResourceLock(SecureCluster.LOCK)
 class AccessTest {
-  private static final Set<String> PUBLIC = Set.of("GET /healthz", "GET /readyz", "GET /");
+  private static final Set<String> PUBLIC =
+      Set.of("GET /healthz", "GET /readyz", "HEAD /healthz", "HEAD /readyz", "GET /");
   private static final Set<String> WRITES = Set.of("PUT /v1/queries/:id", "DELETE /v1/queries/:id");
 
   private static final Set<String> DEPLOYS =

@@ -29,7 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Description {
   static final JsonNode DOCUMENT = load();
   private static final String PARAMETER = "\\{(\\w+)}";
-  private static final List<String> METHODS = List.of("get", "put", "post", "delete");
+  private static final List<String> METHODS = List.of("get", "head", "put", "post", "delete");
   private static final Map<JsonNode, Validator> VALIDATORS = new ConcurrentHashMap<>();
 
   private Description() {}

@@ -19,6 +19,7 @@ import java.util.function.ObjDoubleConsumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PromQL selector, and its value over the history. Functions and operators are left out on
@@ -61,6 +62,19 @@ public final class Selection {
 
   /** A series, and at least one of its values in order of time. */
   public record Result(Match match, List<Value> values) {}
+
+  /** Says that the one query which was asked for has no interval to act on. */
+  public static final class NoUsableInterval extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private NoUsableInterval(String query) {
+      super(
+          "the query %s has no such interval to act on; its answer says why".formatted(query),
+          null,
+          false,
+          false);
+    }
+  }
 
   private final List<Matcher> matchers;
 
@@ -109,6 +123,53 @@ public final class Selection {
       forEachRanked(shown, (match, value) -> matches.add(match));
     }
     return List.copyOf(matches);
+  }
+
+  /**
+   * Returns the values at one instant. An autoscaler takes an empty or infinite result for 0, so
+   * this throws {@link NoUsableInterval} instead if an end of one query's interval is asked for.
+   */
+  public List<Result> evaluateAt(History history, long instantUs) {
+    List<Result> results = evaluate(history, Steps.only(instantUs));
+    String query = requiredValueOf(Series.QUERY_LABEL);
+    String name = requiredValueOf(Series.NAME_LABEL);
+    if (query == null || name == null || !(name.endsWith("_lo") || name.endsWith("_hi"))) {
+      return results;
+    }
+    // Whoever asks for the members that reported has chosen to do without the others.
+    boolean isOfReported =
+        name.equals(Series.REPORTED_LO.metricName())
+            || name.equals(Series.REPORTED_HI.metricName());
+    if (results.isEmpty()
+        || results.stream().anyMatch(result -> !Double.isFinite(result.values().get(0).value()))
+        || (!isOfReported && selectsUnusable(history, instantUs))) {
+      throw new NoUsableInterval(query);
+    }
+    return results;
+  }
+
+  private @Nullable String requiredValueOf(String label) {
+    return matchers.stream()
+        .filter(each -> each.label().equals(label) && each.onlyValue() != null)
+        .map(Matcher::onlyValue)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean selectsUnusable(History history, long instantUs) {
+    List<Point> shown = new ArrayList<>();
+    forEachTracked(
+        history,
+        (series, match) ->
+            history.walkBack(
+                match.track(),
+                (point, endUs) -> {
+                  if (point.timestampUs() <= instantUs && instantUs < endUs) {
+                    shown.add(point.asOf(instantUs));
+                  }
+                  return point.timestampUs() > instantUs;
+                }));
+    return shown.stream().anyMatch(point -> point.actOn() == null);
   }
 
   public List<Result> evaluate(History history, Steps steps) {

@@ -37,7 +37,7 @@ public enum Series implements MetricFamily {
   USABLE_HI("The upper end of the interval to act on. Absent while there is none.");
 
   static final String NAME_LABEL = "__name__";
-  private static final String QUERY_LABEL = "query";
+  static final String QUERY_LABEL = "query";
 
   /** A point, and the labels of its track. */
   record Sample(Map<String, String> track, Point point) {}

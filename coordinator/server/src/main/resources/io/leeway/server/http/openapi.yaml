@@ -503,7 +503,6 @@ paths:
               type: array
               items:
                 type: object
-                required: [targets]
                 properties:
                   targets: {type: array, items: {type: string}}
                   labels: {type: object, additionalProperties: {type: string}}
@@ -677,6 +676,11 @@ paths:
         "200": {description: This description., content: {application/yaml: {schema: {type: string}}}}
 
   /healthz:
+    head:
+      operationId: checkLiveness
+      security: []
+      summary: The same status, with no body.
+      responses: {default: {description: The status of a GET.}}
     get:
       operationId: getLiveness
       security: []
@@ -686,6 +690,11 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /readyz:
+    head:
+      operationId: checkReadiness
+      security: []
+      summary: The same status, with no body.
+      responses: {default: {description: The status of a GET.}}
     get:
       operationId: getReadiness
       security: []
@@ -713,7 +722,9 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /api/v1/query:
-    description: Prometheus's instant query, with query and time. Only selectors are understood.
+    description: >-
+      Prometheus's instant query, with query and time. Only selectors are understood. An end of one
+      query's interval is a 422 while that query has none to act on.
     get: {operationId: promQuery, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promQueryByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/query_range:

@@ -340,6 +340,40 @@ class HistoryTest {
     assertThatThrownBy(() -> costly.matches(history)).isInstanceOf(WorkMeter.Overrun.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lo", "hi", "usable_lo", "usable_hi"})
+  void anEndOfOneQuerysIntervalIsAnErrorWhileThereIsNoneToActOn(String end) {
+    history.onAnswers(List.of(answer("q", 1, Status.BOUNDED)));
+    history.onAnswers(List.of(answer("q", 5, Status.WIDENED)));
+    String selector = "leeway_query_" + end + "{query='q'}";
+
+    assertThat(at(selector, 2)).hasSize(1);
+    for (long beforeExpiredOrWidened : List.of(0, 4, 5)) {
+      assertThatThrownBy(() -> at(selector, beforeExpiredOrWidened))
+          .isInstanceOf(Selection.NoUsableInterval.class);
+    }
+    assertThatThrownBy(() -> at(selector.replace("'q'", "'typo'"), 2))
+        .isInstanceOf(Selection.NoUsableInterval.class);
+    assertThat(at("leeway_query_status{query='q'}", 5)).hasSize(1);
+    assertThat(at("leeway_query_hi{query=~'q'}", 5)).hasSize(1);
+  }
+
+  @Test
+  void aGroupThatHasNoUsableIntervalIsNotSilentlyLeftOut() {
+    Answer whole = answer("q", 1, Status.WIDENED);
+    List<Answer.Group> groups =
+        List.of(group("a", answer("q", 1, Status.BOUNDED)), group("b", whole));
+    history.onAnswers(List.of(new Answer("q", 1, SECOND, 4 * SECOND, whole.result(), groups)));
+
+    assertThat(at("leeway_query_usable_hi{query='q',disk='a'}", 2)).hasSize(1);
+    assertThatThrownBy(() -> at("leeway_query_usable_hi{query='q',disk=~'a|b'}", 2))
+        .isInstanceOf(Selection.NoUsableInterval.class);
+  }
+
+  private List<Selection.Result> at(String selector, long second) {
+    return Selection.parse(selector, WorkMeter.unlimited()).evaluateAt(history, second * SECOND);
+  }
+
   private List<Point> points(String query) {
     return history.between(Series.trackOf(query), 0, Long.MAX_VALUE, Integer.MAX_VALUE);
   }

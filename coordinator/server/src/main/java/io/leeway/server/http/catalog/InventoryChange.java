@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a new inventory differs from the catalog's, and whether it looks broken. */
@@ -43,14 +45,20 @@ final class InventoryChange {
   private final Map<String, Member> enrolled = new HashMap<>();
   private final Map<String, Member> unenrolled = new HashMap<>();
   private final List<String> removed;
+  private final List<String> leftOut;
 
-  InventoryChange(Current current, SortedMap<String, Member> listed) {
+  InventoryChange(Current current, TargetGroups groups) {
     this.current = current;
-    this.listed = listed;
     for (Zone zone : current.roster().zones()) {
       Map<String, Member> byId = zone.isOfUnenrolled() ? unenrolled : enrolled;
       zone.members().forEach(member -> byId.put(member.id(), member));
     }
+    this.listed =
+        groups.sources(
+            enrolled.values().stream()
+                .flatMap(member -> member.labels().keySet().stream())
+                .collect(Collectors.toSet()));
+    this.leftOut = groups.warnings();
     this.removed =
         current.inventory().keySet().stream()
             .filter(id -> !listed.containsKey(id))
@@ -140,7 +148,7 @@ final class InventoryChange {
         }
       }
     }
-    return byLabel.values().stream().limit(MAX_WARNINGS).toList();
+    return Stream.concat(leftOut.stream(), byLabel.values().stream()).limit(MAX_WARNINGS).toList();
   }
 
   private static int mostAtOnce(int sources) {

@@ -5,7 +5,6 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.catalog.state.Command.BeginWrite;
-import io.leeway.model.roster.Member;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -14,8 +13,6 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** The sources that are expected. A load that broke off can be repeated. */
 public final class InventoryEndpoints {
@@ -33,7 +30,7 @@ public final class InventoryEndpoints {
   public void addRoutes() {
     routes.add(GET, "/v1/inventory", this::list);
     routes.add(PUT, "/v1/inventory", this::load);
-    routes.add(DELETE, "/v1/inventory", request -> replace(request, new TreeMap<>(), true));
+    routes.add(DELETE, "/v1/inventory", request -> replace(request, new TargetGroups(), true));
   }
 
   private Future<Reply> list(ApiRequest request) {
@@ -50,13 +47,12 @@ public final class InventoryEndpoints {
     String idLabel = request.parameter("id_label");
     return request.stream(MAX_BODY_BYTES)
         .compose(
-            json -> routes.offLoop(request, () -> requireSome(TargetGroups.read(json, idLabel))))
+            json -> routes.offLoop(request, () -> requireSome(new TargetGroups(json, idLabel))))
         .compose(listed -> replace(request, listed, forced));
   }
 
   /** A load is judged before it begins, so that one that is refused overtakes no other. */
-  private Future<Reply> replace(
-      ApiRequest request, SortedMap<String, Member> listed, boolean forced) {
+  private Future<Reply> replace(ApiRequest request, TargetGroups listed, boolean forced) {
     Future<?> plausible =
         forced
             ? Future.succeededFuture()
@@ -68,7 +64,7 @@ public final class InventoryEndpoints {
             begun -> compare(request, listed).compose(change -> apply(request, begun, change)));
   }
 
-  private Future<InventoryChange> compare(ApiRequest request, SortedMap<String, Member> listed) {
+  private Future<InventoryChange> compare(ApiRequest request, TargetGroups listed) {
     return gateway
         .readCostly(request, InventoryChange.Current::of)
         .compose(current -> routes.offLoop(request, () -> new InventoryChange(current, listed)));
@@ -88,7 +84,7 @@ public final class InventoryEndpoints {
                     .map(reply));
   }
 
-  private static SortedMap<String, Member> requireSome(SortedMap<String, Member> listed) {
+  private static TargetGroups requireSome(TargetGroups listed) {
     if (listed.isEmpty()) {
       throw ApiException.badRequest(
           "the inventory has no targets, so the last one stays; to expect nobody, clear it");

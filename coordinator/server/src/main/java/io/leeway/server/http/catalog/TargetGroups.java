@@ -1,16 +1,20 @@
 package io.leeway.server.http.catalog;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.model.roster.Member;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.Json;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -23,41 +27,96 @@ final class TargetGroups {
 
   private static final Pattern PORT = Pattern.compile(":\\d+$");
 
-  /** Not a record, since the labels may be left out. */
+  /** Not a record, since either field may be left out. Go takes a field's name in any case. */
+  @JsonFormat(with = JsonFormat.Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
   static final class TargetGroup {
     @JsonProperty
-    @JsonSetter(contentNulls = Nulls.FAIL)
-    @Nullable List<String> targets;
+    @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.AS_EMPTY)
+    List<String> targets = List.of();
 
     @JsonProperty
-    @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+    @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.AS_EMPTY)
     Map<String, String> labels = Map.of();
   }
 
-  private TargetGroups() {}
+  private final SortedMap<String, SortedMap<String, String>> labelsById = new TreeMap<>();
+
+  /** Each kind of thing that was left out, with its first example. */
+  private final SortedMap<String, String> leftOut = new TreeMap<>();
+
+  /** Makes an inventory that lists nobody. */
+  TargetGroups() {}
 
   /**
-   * By id. A host that is listed several times, as for several exporters, has the labels of all its
-   * listings, but a label on which they disagree is empty.
+   * A host that is listed several times, as for several exporters, has the labels of all its
+   * listings, but a label on which they disagree is empty. A target or a label that no agent could
+   * have is left out, since no query can miss it.
    *
    * @param idLabel the label that holds a source's id, or null if it is the target without its port
    */
-  static SortedMap<String, Member> read(InputStream json, @Nullable String idLabel)
-      throws IOException {
-    SortedMap<String, Member> byId = new TreeMap<>();
+  TargetGroups(InputStream json, @Nullable String idLabel) throws IOException {
     for (TargetGroup group :
         Objects.requireNonNullElse(Json.read(json, TargetGroup[].class), new TargetGroup[0])) {
-      if (group == null || group.targets == null) {
+      if (group == null) {
         throw ApiException.badRequest("each group must have a list of \"targets\"");
       }
       SortedMap<String, String> labels = new TreeMap<>(group.labels);
       labels.keySet().removeIf(name -> name.startsWith(META_PREFIX) || name.equals(idLabel));
+      labels.entrySet().removeIf(label -> !isPossibleLabel(label));
       for (String target : group.targets) {
-        Member member = new Member(idOf(target, group, idLabel), labels);
-        byId.merge(member.id(), member, TargetGroups::merge);
+        String id = idOf(target, group, idLabel);
+        if (isPossible("targets", id, () -> Names.checkText("source id", id))) {
+          labelsById.merge(id, labels, TargetGroups::merge);
+        }
       }
     }
+  }
+
+  boolean isEmpty() {
+    return labelsById.isEmpty();
+  }
+
+  /**
+   * Returns the sources by id. One with more labels than an agent can have keeps those that are
+   * wanted before any other.
+   */
+  SortedMap<String, Member> sources(Set<String> wantedLabels) {
+    SortedMap<String, Member> byId = new TreeMap<>();
+    labelsById.forEach((id, labels) -> byId.put(id, new Member(id, fit(labels, wantedLabels))));
     return byId;
+  }
+
+  List<String> warnings() {
+    return leftOut.entrySet().stream()
+        .map(kind -> "%s are left out, such as %.100s".formatted(kind.getKey(), kind.getValue()))
+        .toList();
+  }
+
+  private SortedMap<String, String> fit(SortedMap<String, String> labels, Set<String> wanted) {
+    SortedMap<String, String> kept = new TreeMap<>(labels);
+    labels.keySet().stream()
+        .sorted(Comparator.comparing(name -> !wanted.contains(name)))
+        .skip(Names.MAX_LABELS)
+        .forEach(
+            name -> {
+              kept.remove(name);
+              leftOut.putIfAbsent("labels beyond a source's " + Names.MAX_LABELS, name);
+            });
+    return kept;
+  }
+
+  private boolean isPossibleLabel(Map.Entry<String, String> label) {
+    return isPossible("labels", label.getKey(), () -> Names.checkLabels(Map.ofEntries(label)));
+  }
+
+  private boolean isPossible(String kind, String name, Runnable check) {
+    try {
+      check.run();
+      return true;
+    } catch (IllegalArgumentException e) {
+      leftOut.putIfAbsent(kind + " that no agent could have", name);
+      return false;
+    }
   }
 
   private static String idOf(String target, TargetGroup group, @Nullable String idLabel) {
@@ -69,11 +128,10 @@ final class TargetGroups {
     return id;
   }
 
-  private static Member merge(Member one, Member other) {
-    SortedMap<String, String> labels = new TreeMap<>(one.labels());
-    other
-        .labels()
-        .forEach((name, value) -> labels.merge(name, value, (a, b) -> a.equals(b) ? a : ""));
-    return new Member(one.id(), labels);
+  private static SortedMap<String, String> merge(
+      SortedMap<String, String> one, SortedMap<String, String> other) {
+    SortedMap<String, String> labels = new TreeMap<>(one);
+    other.forEach((name, value) -> labels.merge(name, value, (a, b) -> a.equals(b) ? a : ""));
+    return labels;
   }
 }

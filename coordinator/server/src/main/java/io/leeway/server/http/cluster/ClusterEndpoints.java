@@ -22,6 +22,7 @@ import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.leeway.server.redundancy.Redundancy;
 import io.vertx.core.Future;
+import io.vertx.core.http.HttpMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,8 +93,10 @@ public final class ClusterEndpoints {
     routes.add(DELETE, "/v1/coordinators/:id/drain", request -> drain(request, false));
     routes.add(DELETE, "/v1/coordinators/:id", this::forget);
     routes.add(DELETE, "/v1/relays", this::forgetRelay);
-    routes.add(GET, "/healthz", request -> liveness());
-    routes.add(GET, "/readyz", request -> readiness());
+    for (HttpMethod method : List.of(GET, HttpMethod.HEAD)) {
+      routes.add(method, "/healthz", request -> liveness());
+      routes.add(method, "/readyz", request -> readiness());
+    }
   }
 
   private Future<Reply> status(ApiRequest request, Routes routes) {

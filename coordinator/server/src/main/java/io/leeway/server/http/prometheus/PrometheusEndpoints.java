@@ -91,6 +91,8 @@ public final class PrometheusEndpoints {
       return Reply.json(Map.of("status", "success", "data", data));
     } catch (IllegalArgumentException e) {
       return refusal(400, "bad_data", String.valueOf(e.getMessage()));
+    } catch (Selection.NoUsableInterval e) {
+      return refusal(422, "execution", String.valueOf(e.getMessage()));
     } catch (WorkMeter.Overrun e) {
       return refusal(
           422, "execution", "that takes too long; name a query, or use simpler patterns");
@@ -106,26 +108,25 @@ public final class PrometheusEndpoints {
     if (form.text("query").replace(" ", "").equals(HEALTH_CHECK)) {
       return Map.of("resultType", "scalar", "result", pair(new Value(steps.startUs(), 2)));
     }
-    return results("vector", form, steps, "value", values -> pair(values.get(0)));
+    List<Result> results = selectionOf(form).evaluateAt(history, steps.startUs());
+    return reply("vector", results, "value", values -> pair(values.get(0)));
   }
 
   private Object range(PrometheusForm form) {
-    return results(
+    Steps steps = form.range();
+    return reply(
         "matrix",
-        form,
-        form.range(),
+        selectionOf(form).evaluate(history, steps),
         "values",
         values -> values.stream().map(PrometheusEndpoints::pair).toList());
   }
 
-  private Object results(
-      String type,
-      PrometheusForm form,
-      Steps steps,
-      String field,
-      Function<List<Value>, Object> format) {
-    List<Result> results =
-        Selection.parse(form.text("query"), new WorkMeter(MAX_STEPS)).evaluate(history, steps);
+  private static Selection selectionOf(PrometheusForm form) {
+    return Selection.parse(form.text("query"), new WorkMeter(MAX_STEPS));
+  }
+
+  private static Object reply(
+      String type, List<Result> results, String field, Function<List<Value>, Object> format) {
     Selection.requireRoomFor(results.stream().map(Result::match));
     // Made one at a time as they are written, since all at once they would be ten times as large.
     Iterable<Object> items =

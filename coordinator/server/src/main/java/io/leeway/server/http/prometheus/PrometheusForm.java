@@ -48,8 +48,9 @@ final class PrometheusForm {
     return all(name).get(0);
   }
 
+  /** A time that is yet to come is a client's present, by a clock that is ahead. */
   Steps instant(long nowUs) {
-    return Steps.only(all("time").isEmpty() ? nowUs : timeUs("time"));
+    return Steps.only(all("time").isEmpty() ? nowUs : Math.min(nowUs, timeUs("time")));
   }
 
   Steps range() {
