@@ -8,6 +8,7 @@ import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -109,7 +110,7 @@ final class RosterLimits {
   }
 
   /** Members intern their strings, so each counts once. */
-  private static long measure(List<Member> members) {
+  private static long measure(Collection<Member> members) {
     Set<String> strings = Collections.newSetFromMap(new IdentityHashMap<>());
     long bytes = 0;
     for (Member member : members) {
