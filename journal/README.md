@@ -89,6 +89,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [catalog-stalls](catalog-stalls.md) | A slow disk causes no election. *Its rule for answers is superseded by answer-deadline.* |
 | [far-catalog](far-catalog.md) | A confirmation goes through every member at once, waits follow round trips, and a far leader gives way. |
 | [metric-deletion](metric-deletion.md) | A deleted metric leaves a placeholder, and is refused while a query uses it. |
+| [writes-name-what-they-replace](writes-name-what-they-replace.md) | A write that replaces or deletes names the sequence that its client saw, and no coordinator guesses or retries. |
 | [catalog-growth](catalog-growth.md) | Everything that clients' writes make the catalog hold has a limit. |
 
 ## Scale and speed
@@ -118,6 +119,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). |
 | [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bug-402-silence-resolves-a-page.md). |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
+| [edges-fail-aloud](edges-fail-aloud.md) | Arguments are UTF-8, an autoscaler gets an error and never an empty interval, and discovery takes what Prometheus takes. |
 
 ## Security
 
@@ -171,7 +173,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
 | [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
 | [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *Partly open.* |
-| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Partly open.* |
+| [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Superseded by writes-name-what-they-replace.* |
 | [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Partly open.* |
 | [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
 | [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |

@@ -1,5 +1,7 @@
 # Bug 106: an old write undid an acknowledged one
 
+*Superseded by [writes-name-what-they-replace](writes-name-what-they-replace.md).*
+
 Found by the reviews of the catalog, of the limits that the documents admitted and of alerts and clients that examined bbc28c73.
 
 **How it showed.** A put waited in a paused coordinator while its client went on elsewhere and changed the bound again. When the coordinator woke, the old

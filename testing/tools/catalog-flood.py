@@ -20,9 +20,14 @@ def call(port, method, path, body=None):
     """Returns the status and the reply, or the name of the failure and nothing."""
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=10)
     try:
-        connection.request(method, path, body and json.dumps(body), {"Content-Type": "application/json"})
-        reply = connection.getresponse()
-        return reply.status, json.loads(reply.read())
+        headers = {"Content-Type": "application/json"}
+        while True:
+            connection.request(method, path, body and json.dumps(body), headers)
+            reply = connection.getresponse()
+            content = json.loads(reply.read())
+            if content.get("error", {}).get("code") not in ("sequence_required", "stale_write"):
+                return reply.status, content
+            headers["Leeway-After-Sequence"] = reply.getheader("Leeway-Sequence")
     except (OSError, http.client.HTTPException) as failure:
         return type(failure).__name__, None
     finally:

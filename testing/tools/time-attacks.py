@@ -80,6 +80,8 @@ class Exporter(http.server.BaseHTTPRequestHandler):
 
 
 class Cluster:
+    sequence = "0"
+
     def __init__(self, leeway, folder):
         self.leeway, self.folder, self.processes = leeway, folder, {}
         self.base = random.randrange(10_000, 30_000, 100)
@@ -132,8 +134,10 @@ class Cluster:
     def call(self, connection, token, method, path, body=None):
         """Returns the status and the reply, or the name of the failure and nothing."""
         try:
-            connection.request(method, path, body and json.dumps(body), {"Authorization": "Bearer " + self.tokens[token]})
+            headers = {"Authorization": "Bearer " + self.tokens[token], "Leeway-After-Sequence": self.sequence}
+            connection.request(method, path, body and json.dumps(body), headers)
             reply = connection.getresponse()
+            self.sequence = reply.getheader("Leeway-Sequence", self.sequence)
             if path == "/v1/watch":
                 connection.close()
                 return reply.status, {}

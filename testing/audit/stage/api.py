@@ -12,6 +12,12 @@ from .cluster import HTTP_PORT
 from .journal import now_us
 
 FAILURES = (OSError, http.client.HTTPException, ValueError)
+_TRIES_WHILE_STALE = 16
+
+
+def _is_stale(reply: object) -> bool:
+    error = reply.get("error") if isinstance(reply, dict) else None
+    return isinstance(error, dict) and error.get("code") == "stale_write"
 
 
 class Api:
@@ -20,20 +26,25 @@ class Api:
         self._tls = ssl.create_default_context(cafile=cluster.keys / "ca.pem")
         self._headers = {"Authorization": "Bearer " + cluster.tokens.get(role, "forged")}
         self._journal = journal
+        self._sequence = "0"
         self._coordinators = cluster.coordinators
         # Like the real clients, it allows a request a few round trips more on long links.
         self._distance_s = 4 * 2 * cluster.links.one_way_s
 
     def call(self, coordinator, method, path, body=None, key=None, timeout_s=1.0):
-        """Makes one attempt, and records it. The status is 0 if no reply came."""
+        """Makes one attempt, and records it. The status is 0 if no reply came. A write that is
+        refused as stale is sent again at once, as a part of the same attempt."""
         call = dict(to=coordinator, method=method, path=path, request=body, key=key, status=0)
-        headers = self._headers | ({"Idempotency-Key": key} if key else {})
         connection = self._connect(coordinator, timeout_s + self._distance_s)
         call["sent_us"] = now_us()
         try:
-            connection.request(method, path, body and json.dumps(body), headers)
-            response = connection.getresponse()
-            call["reply"] = json.load(response)
+            for _ in range(_TRIES_WHILE_STALE):
+                self._send(connection, method, path, body, key)
+                response = self._receive(connection)
+                reply = json.load(response)
+                if not _is_stale(reply):
+                    break
+            call["reply"] = reply
             call["server_us"] = int(response.getheader("Leeway-Now-Us", 0))
             call["status"] = response.status
         except FAILURES as failure:
@@ -69,8 +80,8 @@ class Api:
             for method, path, body in itertools.cycle(requests):
                 if time.monotonic() > deadline_s:
                     break
-                connection.request(method, path, body and json.dumps(body), self._headers)
-                connection.getresponse().read()
+                self._send(connection, method, path, body)
+                self._receive(connection).read()
                 answered += 1
         return answered
 
@@ -99,8 +110,25 @@ class Api:
     def give_up(self, connection, method, path, body, key):
         """Sends a write and hangs up, with no record."""
         with closing(connection):
-            headers = self._headers | {"Idempotency-Key": key}
-            connection.request(method, path, json.dumps(body), headers)
+            self._send(connection, method, path, body, key)
+
+    def _send(
+        self,
+        connection: http.client.HTTPConnection,
+        method: str,
+        path: str,
+        body: object,
+        key: str | None = None,
+    ) -> None:
+        headers = self._headers | ({"Idempotency-Key": key} if key else {})
+        if method in ("PUT", "DELETE"):
+            headers["Leeway-After-Sequence"] = self._sequence
+        connection.request(method, path, None if body is None else json.dumps(body), headers)
+
+    def _receive(self, connection: http.client.HTTPConnection) -> http.client.HTTPResponse:
+        response = connection.getresponse()
+        self._sequence = response.getheader("Leeway-Sequence", self._sequence)
+        return response
 
     def abandon(self, coordinator, path):
         """Sends a read and hangs up, with no record."""

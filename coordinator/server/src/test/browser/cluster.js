@@ -63,11 +63,20 @@ export class Cluster {
     });
   }
 
+  put(path, body) {
+    return this.#write("PUT", path, JSON.stringify(body));
+  }
+
+  delete(path) {
+    return this.#write("DELETE", path);
+  }
+
   /** Like any client, it tries again while the coordinator is out of reach or says 503. */
-  async put(path, body) {
-    const request = { method: "PUT", body: JSON.stringify(body) };
+  async #write(method, path, body) {
+    const headers = { "Leeway-After-Sequence": "0" };
     const response = await until(async () => {
-      const reply = await fetch(`${this.url}/v1/${path}`, request);
+      const reply = await fetch(`${this.url}/v1/${path}`, { method, body, headers });
+      headers["Leeway-After-Sequence"] = reply.headers.get("Leeway-Sequence");
       return reply.status !== 503 && { ok: reply.ok, text: await reply.text() };
     });
     assert.ok(response.ok, response.text);

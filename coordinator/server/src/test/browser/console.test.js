@@ -75,7 +75,7 @@ async function seeInk(chart, name) {
 async function putForNow(t, id, query, more) {
   const path = `queries/${encodeURIComponent(id)}`;
   await cluster.put(path, { query, ...more });
-  t.after(() => fetch(`${cluster.url}/v1/${path}`, { method: "DELETE" }));
+  t.after(() => cluster.delete(path));
 }
 
 /** Changes an agent's value until the test ends, and then gives it that of the first tick. */
@@ -105,7 +105,7 @@ test("the filter chart says when values are steady", async () => {
   await visit("queries/steady");
 
   await see("#filters-chart", "Steady");
-  await fetch(`${cluster.url}/v1/queries/steady`, { method: "DELETE" });
+  await cluster.delete("queries/steady");
 });
 
 test("the filter chart's labels stay inside it, however small the noise", async () => {
@@ -215,6 +215,24 @@ test("a query is added after a mistake is pointed at, then changed and deleted",
   await press("Delete");
   await page.locator("#confirmation .danger").click();
   await page.locator(".query", { hasText: id }).waitFor({ state: "detached" });
+});
+
+test("an edit undoes neither another operator's change nor a deletion", async () => {
+  const stored = () => fetch(`${cluster.url}/v1/queries/contested`);
+  await cluster.put("queries/contested", { query: "sum(load) within 1" });
+  await visit("queries/contested");
+  await see("#detail-head", /Changed on /);
+  await press("Change bound");
+  await cluster.put("queries/contested", { query: "max(load) within 3" });
+
+  await page.keyboard.type("2\n");
+  await see("#editor-problem", /someone else has changed it to max\(load\) within 3/);
+  assert.equal((await (await stored()).json()).query, "max(load) within 3");
+
+  await cluster.delete("queries/contested");
+  await press("Save");
+  await see("#editor-problem", /someone else has deleted it/);
+  assert.equal((await stored()).status, 404);
 });
 
 test("a label that no server has is warned of, before the query is saved and after", async () => {

@@ -70,8 +70,11 @@ public final class QueryCommand {
     LeewayClient client = options.client();
     List<Query> queries =
         ids == null ? client.listQueries() : ids.stream().map(client::getQuery).toList();
-    Table table = new Table("ID", "REVISION", "QUERY");
-    queries.forEach(query -> table.row(query.id(), query.revision(), query.query()));
+    Table table = new Table("ID", "REVISION", "CHANGED BY", "QUERY");
+    for (Query query : queries) {
+      String author = query.changedBy().isEmpty() ? "-" : query.changedBy();
+      table.row(query.id(), query.revision(), author, query.query());
+    }
     options.print(Map.of("queries", queries), table::toString);
     queries.forEach(options::warnOf);
   }

@@ -169,6 +169,11 @@ public final class CoordinatorApi {
     }
   }
 
+  /** How many writes of clients this coordinator has applied. Any thread may call this. */
+  public long writeSequence() {
+    return replica.writeSequence();
+  }
+
   /** The latest that the time may be. */
   public long nowUs() {
     return wallClock.read().time().latestUs();

@@ -111,18 +111,20 @@ class AccessTest {
   }
 
   @Test
-  void aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt() throws Exception {
+  void aLateWriteCannotReplaceThatOfAnyTokenAndAQueryNamesItsLastWriter() throws Exception {
     String busy = issue("busy", Access.WRITE);
     cluster.client(busy).putQuery("contested", "sum(load) within 1");
 
-    assertThat(putAfterNoWrite(Files.readString(cluster.keys.adminToken()).strip())).isEqualTo(200);
+    assertThat(putAfterNoWrite(Files.readString(cluster.keys.adminToken()).strip())).isEqualTo(503);
     assertThat(putAfterNoWrite(busy)).isEqualTo(503);
 
-    assertThat(cluster.admin.getQuery("contested").query()).endsWith("within 2");
+    assertThat(cluster.admin.getQuery("contested").query()).endsWith("within 1");
+    assertThat(cluster.admin.getQuery("contested").changedBy()).isEqualTo("busy");
+    LeewayClient other = cluster.client(issue("on-call", Access.ADMIN));
+    assertThat(other.putQuery("contested", "sum(load) within 2").changedBy()).isEqualTo("on-call");
     cluster.admin.deleteQuery("contested");
   }
 
-  /** Under a flood of writes, any number that a client can name is as far behind as this one. */
   private static int putAfterNoWrite(String token) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(cluster.coordinator.httpAddress().resolve("/v1/queries/contested"))

@@ -1,5 +1,6 @@
 package io.leeway.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.leeway.client.TlsTrust;
@@ -130,6 +131,7 @@ final class HostileClient {
   private final URI coordinator;
   private final String readToken;
   private final String writeToken;
+  private volatile String sequence = "0";
 
   HostileClient(SecureCluster cluster, String readToken, String writeToken) throws IOException {
     this.http =
@@ -171,14 +173,20 @@ final class HostileClient {
   private HttpRequest build(Request request) {
     return HttpRequest.newBuilder(coordinator.resolve(request.path()))
         .header("Authorization", "Bearer " + (request.writes() ? writeToken : readToken))
+        .header("Leeway-After-Sequence", sequence)
         .method(request.method(), BodyPublishers.ofString(request.body()))
         .build();
   }
 
+  /** Sends a stale write again, so that each one that can be made is. */
   private int send(Request request) throws IOException, InterruptedException {
     HttpResponse<InputStream> response = http.send(build(request), BodyHandlers.ofInputStream());
+    response.headers().firstValue("Leeway-Sequence").ifPresent(told -> sequence = told);
     try (InputStream body = response.body()) {
-      if (!request.path().equals("/v1/watch")) {
+      if (response.statusCode() == 503
+          && new String(body.readAllBytes(), UTF_8).contains("stale_write")) {
+        return send(request);
+      } else if (!request.path().equals("/v1/watch")) {
         body.transferTo(OutputStream.nullOutputStream());
       }
     }

@@ -202,7 +202,6 @@ class LateWritesTest {
       String body = "{\"query\":\"sum(load) within 5%\"}";
       String put =
           "PUT /v1/queries/plain HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s";
-      // A coordinator that was quicker than this thread would rightly retry before the hang-up.
       loops.newRunner().execute(hungUp::join);
       abandoned.getOutputStream().write(put.formatted(body.length(), body).getBytes(UTF_8));
       abandoned.shutdownOutput();
@@ -225,8 +224,9 @@ class LateWritesTest {
       writes.add(
           CompletableFuture.runAsync(
               () -> own.putQuery("shared", query), task -> new Thread(task).start()));
-      assertThat(http.send("PUT", "/v1/queries/shared", "{\"query\":\"" + query + "\"}").status())
-          .isEqualTo(200);
+      await(
+          () -> http.send("PUT", "/v1/queries/shared", "{\"query\":\"" + query + "\"}").status(),
+          status -> status == 200);
     }
     writes.forEach(CompletableFuture::join);
   }

@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.DeleteQuery;
 import io.leeway.client.LeewayClient;
-import io.leeway.server.http.request.WriteSequence;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Plain requests that a proxy has held, and then delivers on a connection that it keeps open. */
 @Timeout(120)
@@ -42,25 +41,50 @@ class ProxiedWritesTest {
       others.write(new DeleteQuery("none"), 100_000);
     }
     client.getQuery("q");
-    // A new connection then counts as following all those writes.
-    Thread.sleep(4 * WriteSequence.TICK_MS);
 
     String late = Cluster.await(() -> put("first"), reply -> !reply.startsWith("HTTP/1.1 503"));
 
     assertThat(client.getQuery("q").query()).endsWith("within 1%");
-    assertThat(late).startsWith("HTTP/1.1 409").contains("new key");
-    Cluster.await(() -> put("second"), reply -> reply.startsWith("HTTP/1.1 200"));
-    assertThat(client.getQuery("q").query()).endsWith("within 5%");
+    assertThat(late).startsWith("HTTP/1.1 428");
   }
 
   @Test
-  @ExpectedToFail("Bug 106: a plain write of which no try was ever made looks like a new one")
   void aWriteThatItsClientGaveUpCannotUndoALaterOne() throws Exception {
     client.putQuery("q", "sum(load) within 1%");
 
     Cluster.await(() -> put("given up"), reply -> !reply.startsWith("HTTP/1.1 503"));
 
     assertThat(client.getQuery("q").query()).endsWith("within 1%");
+  }
+
+  @Test
+  void aPlainWriteMayCreateOrRepeatAndIsToldTheSequenceForAnythingElse() throws Exception {
+    Http http = new Http(host.httpAddress());
+    String inventory = "[{\"targets\":[\"s%d\"]}]";
+    Map<String, String> bodies =
+        Map.of(
+            "/v1/queries/q", "{\"query\":\"sum(load) within %d\"}",
+            "/v1/metrics/m", "{\"min\":0,\"max\":%d,\"resolution\":1}",
+            "/v1/inventory", inventory);
+    for (Map.Entry<String, String> thing : bodies.entrySet()) {
+      String path = thing.getKey();
+      String first = thing.getValue().formatted(1);
+      String second = thing.getValue().formatted(2);
+      assertThat(http.sendOnce("PUT", path, first).status()).as(path).isEqualTo(200);
+      assertThat(http.sendOnce("PUT", path, first).status()).as(path).isEqualTo(200);
+
+      Http.Reply refusal = http.sendOnce("PUT", path, second);
+
+      assertThat(refusal.status()).as(path).isEqualTo(428);
+      assertThat(refusal.text()).contains("Leeway-After-Sequence: " + refusal.sequence());
+      String[] seen = {"Leeway-After-Sequence", refusal.sequence()};
+      assertThat(http.sendOnce("PUT", path, second, seen).status()).as(path).isEqualTo(200);
+      assertThat(http.sendOnce("PUT", path, first, seen).status()).as(path).isEqualTo(503);
+      assertThat(http.sendOnce("DELETE", path, "").status()).as(path).isEqualTo(428);
+      assertThat(http.send("DELETE", path, "").status()).as(path).isEqualTo(200);
+      assertThat(http.sendOnce("DELETE", path, "").status()).as(path).isEqualTo(200);
+      assertThat(http.sendOnce("PUT", path, first).status()).as(path).isEqualTo(428);
+    }
   }
 
   private String put(String key) throws IOException {

@@ -226,19 +226,17 @@ public final class Catalog {
     if (earlier != null) {
       return earlier.recalled();
     }
-    writeOrder.ageUndatedKeys(stampUs);
-    Outcome refusal = writeOrder.refusalOf(request.key());
-    if (refusal != null) {
+    boolean isOfClient = request.key().check() != WriteKey.Check.NONE;
+    List<Edit> edits = isOfClient ? Edit.of(request.command(), this) : List.of();
+    Outcome refusal = writeOrder.refusalOf(request.key(), edits);
+    if (refusal != null && !deletesNothing(request.command())) {
       return refusal;
-    }
-    if (writeOrder.isStale(request) && !deletesNothing(request.command())) {
-      return WriteOrder.STALE;
     }
     revision++;
     Outcome outcome = applyOrRefuse(request, stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
-    if (version >= Versions.V6 && !request.key().isEmpty()) {
-      writeOrder.record(request, outcome);
+    if (version >= Versions.V6 && isOfClient && outcome.kind() == Kind.DONE) {
+      writeOrder.record(request.key(), edits, stampUs);
     }
     lastCorrected = queries.correctFor(rosters.latest());
     int readByAll =
@@ -275,7 +273,7 @@ public final class Catalog {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
       return request.command() instanceof PutQuery put
-          ? put(put, request.ofFirstRelease(), stampUs)
+          ? put(put, request.key().writer(), request.ofFirstRelease(), stampUs)
           : apply(request.command(), stampUs);
     } catch (RuntimeException e) {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
@@ -372,7 +370,7 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  private Outcome put(PutQuery put, boolean ofFirstRelease, long stampUs) {
+  private Outcome put(PutQuery put, String token, boolean ofFirstRelease, long stampUs) {
     Query query = put.query();
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
@@ -391,7 +389,15 @@ public final class Catalog {
     }
     // A token takes a query over only if it has room for one more.
     String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
-    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata()));
+    queries.put(
+        new StandingQuery(
+            put.id(),
+            query,
+            revision,
+            sinceUs,
+            owner,
+            put.metadata(),
+            new Authorship(token, stampUs)));
     return Outcome.done(revision);
   }
 
@@ -431,7 +437,8 @@ public final class Catalog {
                 saved.revision(),
                 sinceUs,
                 saved.owner(),
-                saved.metadata()));
+                saved.metadata(),
+                saved.authorship()));
       }
     }
     return Outcome.done(revision);

@@ -80,6 +80,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RosterScanner scanner;
   private final RoundTrip writeTime = new RoundTrip();
   private Catalog catalog;
+  private volatile long writeSequence;
   private long ticket;
   private int urgentInFlight;
   private long appendAgainAtUs;
@@ -120,6 +121,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** The local copy, which may lack the latest entries. */
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** The local copy's {@link Catalog#writeSequence}. Any thread may call this. */
+  public long writeSequence() {
+    return writeSequence;
   }
 
   /** Whether it has just applied slow entries, which would explain a late confirmation. */
@@ -317,6 +323,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
     catalog = Catalog.fromSnapshot(snapshot, supported, scanner);
+    writeSequence = catalog.writeSequence();
     compaction.onSnapshot();
     observer.onReplaced();
     waits.poll(catalog, clock.monotonicUs());
@@ -330,6 +337,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     for (Request request : entry.requests()) {
       Outcome outcome = catalog.apply(request, entry.stampUs());
       outcomes.add(outcome);
+      writeSequence = catalog.writeSequence();
       observer.onApplied(AsOwner.carriedOut(request.command(), outcome));
       long nowUs = clock.monotonicUs();
       if (nowUs - beganAtUs > CatalogTimes.HEAVY_ENTRY_US) {

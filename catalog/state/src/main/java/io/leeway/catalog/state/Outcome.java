@@ -19,7 +19,9 @@ public record Outcome(Kind kind, long revision, long effectiveUs, String problem
     CONFLICT,
     UNCERTAIN,
     /** This try was refused by {@link WriteOrder}. A new one, under the same id, may succeed. */
-    STALE
+    STALE,
+    /** Like {@code STALE}, for a try that named no sequence. */
+    NEEDS_SEQUENCE
   }
 
   static Outcome done(long revision) {

@@ -13,7 +13,13 @@ import io.leeway.protocol.wire.WireWriter;
  * @param owner as in {@link Command.PutQuery}
  */
 public record StandingQuery(
-    String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
+    String id,
+    Query query,
+    long revision,
+    long sinceUs,
+    String owner,
+    Metadata metadata,
+    Authorship authorship) {
   /** The owner of the rankings that coordinators register to find the servers behind an alert. */
   public static final String RANKING_OWNER = "(alerting)";
 
@@ -22,6 +28,11 @@ public record StandingQuery(
 
   public StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
     this(id, query, revision, sinceUs, owner, Metadata.NONE);
+  }
+
+  public StandingQuery(
+      String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
+    this(id, query, revision, sinceUs, owner, metadata, Authorship.UNKNOWN);
   }
 
   public StandingQuery {
@@ -35,7 +46,7 @@ public record StandingQuery(
   }
 
   StandingQuery withSince(long instantUs) {
-    return new StandingQuery(id, query, revision, instantUs, owner, metadata);
+    return new StandingQuery(id, query, revision, instantUs, owner, metadata, authorship);
   }
 
   /** Whether the coordinators registered it for an alert, and will delete it again. */
@@ -44,12 +55,13 @@ public record StandingQuery(
   }
 
   public StandingQuery withQuery(Query other) {
-    return new StandingQuery(id, other, revision, sinceUs, owner, metadata);
+    return new StandingQuery(id, other, revision, sinceUs, owner, metadata, authorship);
   }
 
   void write(WireWriter out) {
     out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
     metadata.write(out);
+    authorship.write(out);
   }
 
   static StandingQuery read(WireReader in) {
@@ -59,6 +71,7 @@ public record StandingQuery(
         in.unsigned(),
         in.signed(),
         in.text(),
-        Metadata.read(in));
+        Metadata.read(in),
+        Authorship.read(in));
   }
 }

@@ -1,36 +1,27 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 
 /**
- * Identifies a client's write, and says which writes it is known to follow.
+ * Identifies a client's write, and says which writes its client had seen.
  *
  * @param id the same for each retry, so that the write counts once; empty for a coordinator's own
  *     command
- * @param sequence a value that {@link Catalog#writeSequence} had before this try was sent
- * @param writer the name of the client's token, or empty for an administrator
- * @param isUndated whether the client gave a key and no sequence. The sequence is then a
- *     coordinator's guess, which is too high if something on the way has held the try
+ * @param sequence the {@link Catalog#writeSequence} that the client last saw
+ * @param writer the name of the client's token, or empty in a cluster without security
  */
-public record WriteKey(String id, Check check, long sequence, String writer, boolean isUndated) {
-  /** What happens if the thing to be written has been written since {@code sequence}. */
+public record WriteKey(String id, Check check, long sequence, String writer) {
+  /** How {@link WriteOrder} judges the write. */
   public enum Check {
-    /** The write is made all the same. */
+    /** It is a coordinator's own, and is made in any case. */
     NONE,
-    /** The write is refused. */
+    /** It is refused if what it writes has been written since {@code sequence}. */
     STRICT,
-    /**
-     * The write is refused if that was done with the same token, which may mean the same client.
-     */
-    OWN,
-    /** The command is refused. It is a part of the {@link Command.BeginWrite} of that sequence. */
+    /** Its client named no sequence, so it may only create, or repeat what is in force. */
+    PLAIN,
+    /** Like {@code STRICT}, for a part of the {@link Command.BeginWrite} of that sequence. */
     PART
-  }
-
-  public WriteKey(String id, Check check, long sequence, String writer) {
-    this(id, check, sequence, writer, false);
   }
 
   public WriteKey(String id, Check check, long sequence) {
@@ -47,16 +38,10 @@ public record WriteKey(String id, Check check, long sequence, String writer, boo
 
   /** The id comes before the request's version, and so is written apart. */
   void writeCheck(WireWriter out) {
-    if (out.version() >= Versions.V6) {
-      out.choice(check).unsigned(sequence).text(writer).flag(isUndated);
-    }
+    out.choice(check).unsigned(sequence).text(writer);
   }
 
-  /** A write of an older version follows none of those that the catalog has numbered. */
   static WriteKey readCheck(String id, WireReader in) {
-    if (in.version() >= Versions.V6) {
-      return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text(), in.flag());
-    }
-    return id.isEmpty() ? unchecked(id) : new WriteKey(id, Check.STRICT, 0);
+    return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text());
   }
 }

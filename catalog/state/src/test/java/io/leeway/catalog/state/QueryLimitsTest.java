@@ -10,6 +10,7 @@ import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -146,7 +147,15 @@ class QueryLimitsTest {
 
     assertThat(catalog.queries())
         .containsEntry(
-            "other", new StandingQuery("other", looser, outcome.revision(), NOW_US, "modest"));
+            "other",
+            new StandingQuery(
+                "other",
+                looser,
+                outcome.revision(),
+                NOW_US,
+                "modest",
+                Metadata.NONE,
+                new Authorship("", NOW_US)));
   }
 
   @Test

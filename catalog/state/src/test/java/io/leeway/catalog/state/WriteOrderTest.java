@@ -9,16 +9,13 @@ import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.WriteKey.Check;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.protocol.wire.Versions;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteOrderTest {
   private static final long NOW_US = 1_800_000_000L;
@@ -33,12 +30,11 @@ class WriteOrderTest {
     apply(request(Check.STRICT, new Command.DeclareMetric(new Metric("load", "", 0, 100, 1))));
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"STRICT", "OWN"})
-  void aTryCannotUndoALaterWriteOnceItsKeyAndItsSubjectAreForgotten(Check check) {
-    Request first = request(check, put("50%"));
+  @Test
+  void aTryCannotUndoALaterWriteOnceItsKeyAndItsSubjectAreForgotten() {
+    Request first = request(Check.STRICT, put("50%"));
     apply(first);
-    apply(request(check, put("1%")));
+    apply(request(Check.STRICT, put("1%")));
     for (int i = 0; i < Catalog.OUTCOMES_KEPT; i++) {
       apply(request(Check.STRICT, new DeleteQuery("other" + i)));
     }
@@ -49,7 +45,7 @@ class WriteOrderTest {
     assertThat(catalog.queries().values())
         .extracting(StandingQuery::query)
         .containsExactly(put("1%").query());
-    assertThat(apply(request(check, put("2%")))).isEqualTo(Kind.DONE);
+    assertThat(apply(request(Check.STRICT, put("2%")))).isEqualTo(Kind.DONE);
   }
 
   @Test
@@ -94,14 +90,18 @@ class WriteOrderTest {
   }
 
   @Test
-  void aRetryYieldsToItsOwnTokenAndToNoOther() {
+  void aTryYieldsToALaterWriteOfAnyToken() {
     long after = catalog.writeSequence();
     apply(new Request(new WriteKey("later", Check.STRICT, after, "ci"), put("1%")));
 
-    assertThat(apply(new Request(new WriteKey("held", Check.OWN, after, "ci"), put("50%"))))
-        .isEqualTo(Kind.STALE);
-    assertThat(apply(new Request(new WriteKey("other", Check.OWN, after, ""), put("2%"))))
-        .isEqualTo(Kind.DONE);
+    for (String token : List.of("ci", "other", "")) {
+      assertThat(apply(new Request(new WriteKey("held", Check.STRICT, after, token), put("50%"))))
+          .isEqualTo(Kind.STALE);
+    }
+    catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
+    assertThat(catalog.queries().values())
+        .extracting(StandingQuery::authorship)
+        .containsExactly(new Authorship("ci", NOW_US));
   }
 
   @Test
@@ -117,95 +117,58 @@ class WriteOrderTest {
   }
 
   @Test
-  void aPlainTryThatAProxyHeldCannotUndoALaterWriteOnceItsKeyIsForgotten() {
-    apply(new Request(undated("first", ""), put("50%")));
+  void aPlainTryIsRefusedHoweverLongAProxyHeldIt() {
+    Request first = request(Check.PLAIN, put("50%"));
+    assertThat(apply(first)).isEqualTo(Kind.DONE);
     apply(request(Check.STRICT, put("1%")));
-    for (int i = 0; i < Catalog.OUTCOMES_KEPT; i++) {
-      apply(request(Check.STRICT, new DeleteQuery("none")));
-    }
+    deleteOthers(2 * Catalog.OUTCOMES_KEPT);
     byte[] before = catalog.toSnapshot();
     catalog = Catalog.fromSnapshot(before, scanner);
 
-    assertThat(apply(new Request(undated("first", ""), put("50%")))).isEqualTo(Kind.CONFLICT);
+    assertThat(catalog.apply(first, NOW_US + 2 * DAY_US).kind()).isEqualTo(Kind.NEEDS_SEQUENCE);
 
     assertThat(catalog.toSnapshot()).isEqualTo(before);
-    assertThat(apply(new Request(undated("new", ""), put("2%")))).isEqualTo(Kind.DONE);
-    assertThat(apply(new Request(undated("new", ""), put("2%")))).isEqualTo(Kind.DONE);
-  }
-
-  /** An hourly script that puts 5,000 queries again makes about as many writes. */
-  @Test
-  void aScriptThatWritesEveryDayMeetsNoMoreRefusalsAsTheDaysPass() {
-    for (int day = 0; day < 5; day++) {
-      assertThat(refusalsOfNewKeys(100_000, NOW_US + day * DAY_US)).isLessThan(10);
-      catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
-    }
   }
 
   @Test
-  void aFloodMakesNoKeyForgottenWithinADayAndLeavesNoTraceAfterTwo() {
-    apply(new Request(undated("first", ""), put("50%")));
-    refusalsOfNewKeys(300_000, NOW_US);
+  void aPlainTryCannotBringBackANameThatIsAmongTheLatestDeleted() {
+    apply(request(Check.STRICT, new DeleteQuery("q")));
+    deleteOthers(WriteOrder.DELETIONS_KEPT - 1);
     catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
-    Request late = new Request(undated("first", ""), put("50%"));
+    assertThat(apply(request(Check.PLAIN, put("1%")))).isEqualTo(Kind.NEEDS_SEQUENCE);
 
-    assertThat(catalog.apply(late, NOW_US + DAY_US - 1).kind()).isEqualTo(Kind.CONFLICT);
+    deleteOthers(1);
 
-    refusalsOfNewKeys(1, NOW_US + DAY_US);
-    assertThat(refusalsOfNewKeys(20_000, NOW_US + 2 * DAY_US)).isZero();
+    assertThat(apply(request(Check.PLAIN, put("1%")))).isEqualTo(Kind.DONE);
   }
 
   @Test
-  void noNewWriteIsTakenForALateTry() {
-    assertThat(refusalsOfNewKeys(200_000, NOW_US)).isZero();
+  void aPlainRepetitionOvertakesAnEarlierTryAndMayNotChangeEvenALabel() {
+    apply(request(Check.PLAIN, put("1%")));
+    Request late = request(Check.STRICT, put("50%"));
+    Metadata labelled = Metadata.of(Map.of("team", "a"), Map.of());
+
+    assertThat(apply(request(Check.PLAIN, put("1%")))).isEqualTo(Kind.DONE);
+
+    assertThat(apply(late)).isEqualTo(Kind.STALE);
+    assertThat(apply(request(Check.PLAIN, new PutQuery("q", put("1%").query(), "", labelled))))
+        .isEqualTo(Kind.NEEDS_SEQUENCE);
   }
 
   @Test
-  void aTokenThatHasFilledItsDayIsRefusedAloneAndUntilTheNext() {
-    UndatedKeys known = new UndatedKeys();
-    IntStream.range(0, UndatedKeys.MAX_KEYS_PER_TOKEN)
-        .forEach(i -> known.add(undated("old" + i, "ci")));
-    assertThat(known.refusalOf(undated("new", "ci"))).isNotNull();
-    assertThat(known.refusalOf(undated("new", ""))).isNull();
+  void aPlainRestoreBeginsOnlyInACatalogThatNoClientHasWritten() {
+    Request restore = request(Check.PLAIN, new BeginWrite(BeginWrite.Scope.EVERYTHING));
 
-    known.age(DAY_US);
-
-    assertThat(known.refusalOf(undated("new", "ci"))).isNull();
-    assertThat(known.refusalOf(undated("old0", "ci"))).isNotNull();
+    assertThat(apply(restore)).isEqualTo(Kind.NEEDS_SEQUENCE);
+    assertThat(new Catalog(scanner).apply(restore, NOW_US).kind()).isEqualTo(Kind.DONE);
   }
 
   @Test
-  @ExpectedToFail("Bug 106: a busy catalog forgets a plain key after a day or two")
-  void aPlainTryIsRefusedHoweverLongAProxyHeldIt() {
-    apply(new Request(undated("first", ""), put("50%")));
-    apply(request(Check.STRICT, put("1%")));
-    refusalsOfNewKeys(Catalog.OUTCOMES_KEPT + 100, NOW_US);
-    refusalsOfNewKeys(1, NOW_US + DAY_US);
-
-    Request late = new Request(undated("first", ""), put("50%"));
-
-    assertThat(catalog.apply(late, NOW_US + 2 * DAY_US).kind()).isEqualTo(Kind.CONFLICT);
-  }
-
-  @Test
-  void aTokensUndatedKeysAreAllKnownAndHoldUpFewOfItsNewOnesAndNoneOfAnothers() {
-    UndatedKeys known = new UndatedKeys();
-    IntStream.range(0, 100_000).forEach(i -> known.add(undated("old" + i, "ci")));
-
-    assertThat(IntStream.range(0, 100_000)).allMatch(i -> known.mayHold(undated("old" + i, "ci")));
-    assertThat(IntStream.range(0, 100_000).filter(i -> known.mayHold(undated("new" + i, "ci"))))
-        .hasSizeLessThan(10);
-    assertThat(IntStream.range(0, 100_000)).noneMatch(i -> known.mayHold(undated("old" + i, "")));
-  }
-
-  @Test
-  void aWriteThatWasEncodedBeforeTheUpgradeCannotUndoOneFromAfterIt() {
-    LogEntry held = new LogEntry(0, NOW_US, List.of(request(Check.STRICT, put("50%"))));
-    byte[] entry = held.encode(Versions.V6 - 1);
+  void anEditHasTheOldAndTheNewText() {
     apply(request(Check.STRICT, put("1%")));
 
-    assertThat(apply(LogEntry.decode(entry, Versions.SUPPORTED).requests().get(0)))
-        .isEqualTo(Kind.STALE);
+    assertThat(Edit.of(put("2%"), catalog))
+        .containsExactly(new Edit("query q", "sum(load) within 1%", "sum(load) within 2%"));
   }
 
   @Test
@@ -261,17 +224,10 @@ class WriteOrderTest {
     return new Request(new WriteKey("key" + keys++, check, catalog.writeSequence()), command);
   }
 
-  private WriteKey undated(String id, String writer) {
-    return new WriteKey(id, Check.STRICT, catalog.writeSequence(), writer, true);
-  }
-
-  private int refusalsOfNewKeys(int writes, long nowUs) {
-    int refusals = 0;
-    for (int i = 0; i < writes; i++) {
-      Request request = new Request(undated("key" + keys++, ""), new DeleteQuery("none"));
-      refusals += catalog.apply(request, nowUs).kind() == Kind.CONFLICT ? 1 : 0;
+  private void deleteOthers(int count) {
+    for (int i = 0; i < count; i++) {
+      assertThat(apply(request(Check.PLAIN, new DeleteQuery("other" + keys)))).isEqualTo(Kind.DONE);
     }
-    return refusals;
   }
 
   private Kind applyPart(long begun, Command command) {

@@ -35,7 +35,6 @@ import io.leeway.server.http.request.FairQueue;
 import io.leeway.server.http.request.LoopbackSites;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
-import io.leeway.server.http.request.WriteSequence;
 import io.leeway.server.http.watch.Heartbeats;
 import io.leeway.server.http.watch.WatchEndpoints;
 import io.leeway.server.http.watch.WatchStreams;
@@ -106,7 +105,6 @@ public final class HttpApi implements AutoCloseable {
   private final Context context = vertx.getOrCreateContext();
   private final Executor loop = task -> context.runOnContext(ignored -> task.run());
   private final ApiClock clock = new ApiClock(Clock.SYSTEM);
-  private final WriteSequence sequence = new WriteSequence();
   private final WatchStreams streams = new WatchStreams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
@@ -162,10 +160,7 @@ public final class HttpApi implements AutoCloseable {
             .createHttpServer(options)
             .requestHandler(this::handle)
             .connectionHandler(
-                connection -> {
-                  sequence.onConnected(connection);
-                  connections.admit(connection.exceptionHandler(HttpApi::noteFailure));
-                })
+                connection -> connections.admit(connection.exceptionHandler(HttpApi::noteFailure)))
             .exceptionHandler(HttpApi::noteFailure);
     try {
       server
@@ -195,7 +190,7 @@ public final class HttpApi implements AutoCloseable {
       Supplier<CompletableFuture<List<MemberHealth>>> catalogCheck,
       TrafficMeter traffic) {
     CoordinatorGateway gateway =
-        new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock, sequence);
+        new CoordinatorGateway(coordinatorApi, coordinatorThread, vertx, loop, clock);
     RedundancyChecks redundancy = new RedundancyChecks(gateway, catalogCheck, vertx);
     Routes table =
         new Routes(
@@ -204,7 +199,7 @@ public final class HttpApi implements AutoCloseable {
             connections,
             new FairQueue(WORKERS, loop, Clock.SYSTEM),
             clock,
-            sequence);
+            coordinatorApi::writeSequence);
     new WatchEndpoints(gateway, streams, new FairQueue(1, loop, Clock.SYSTEM), clock).addTo(table);
     QueryWarnings warnings = new QueryWarnings(gateway, table);
     new CatalogEndpoints(gateway, warnings).addTo(table);
@@ -228,7 +223,6 @@ public final class HttpApi implements AutoCloseable {
     Heartbeats heartbeats = new Heartbeats(gateway, streams, clock);
     vertx.setPeriodic(Heartbeats.INTERVAL_MS, timer -> heartbeats.beat());
     redundancy.startRecordingRelays();
-    context.runOnContext(ignored -> gateway.followWriteSequence());
   }
 
   /** Each endpoint that is being served, as its method and path. */

@@ -773,8 +773,9 @@ components:
       name: Leeway-After-Sequence
       in: header
       description: >-
-        The Leeway-Sequence header of an earlier reply, or 0. This try is then refused as stale_write
-        if what it writes has been written since with the same token.
+        The Leeway-Sequence header of the last reply that the client saw. This try is refused as
+        stale_write if anyone has written the same thing since. Without it, a write that would replace
+        or delete something, or create what was deleted, is refused as sequence_required.
       schema: {type: integer, format: int64}
     Stale:
       name: stale
@@ -866,7 +867,8 @@ components:
               type: string
               description: Only uncertain and internal leave open whether a write was made.
               enum: [bad_request, bad_query, unauthenticated, forbidden, not_found,
-                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain, stale_write]
+                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain, stale_write,
+                     sequence_required]
             message: {type: string, description: What to do about it.}
             column: {type: integer, description: "Where a bad query goes wrong, counting from 1."}
 
@@ -877,6 +879,8 @@ components:
         id: {type: string}
         query: {type: string}
         revision: {type: integer, format: int64, description: Rises with each change.}
+        changed_by: {type: string, description: The token that changed it last. Absent without security.}
+        changed_us: {type: integer, format: int64, description: When that was. Absent if it is not known.}
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.leeway.catalog.state.Authorship;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Episodes;
@@ -121,11 +122,21 @@ final class Backup {
       long revision,
       String owner,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> labels,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String changedBy,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long changedUs) {
     private static final List<String> FIELDS =
-        List.of("id", "query", "revision", "owner", "labels", "annotations");
+        List.of(
+            "id",
+            "query",
+            "revision",
+            "owner",
+            "labels",
+            "annotations",
+            "changed_by",
+            "changed_us");
 
-    /** The labels and the annotations are left out if there are none. */
+    /** The fields after the owner are left out if they are empty. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static SavedQuery read(JsonNode json) {
       Body body = new Body(json.toString(), FIELDS);
@@ -135,7 +146,9 @@ final class Backup {
           body.whole("revision"),
           body.text("owner"),
           body.textsByName("labels"),
-          body.textsByName("annotations"));
+          body.textsByName("annotations"),
+          body.has("changed_by") ? body.text("changed_by") : "",
+          body.has("changed_us") ? body.whole("changed_us") : 0);
     }
 
     static SavedQuery of(StandingQuery standing) {
@@ -145,7 +158,9 @@ final class Backup {
           standing.revision(),
           standing.owner(),
           standing.metadata().labels(),
-          standing.metadata().annotations());
+          standing.metadata().annotations(),
+          standing.authorship().token(),
+          standing.authorship().atUs());
     }
 
     StandingQuery standing() {
@@ -154,7 +169,14 @@ final class Backup {
       parsed.expression().terms().stream()
           .flatMap(term -> term.selector().matchers().stream())
           .forEach(Matcher::instructions);
-      return new StandingQuery(id, parsed, revision, 0, owner, Metadata.of(labels, annotations));
+      return new StandingQuery(
+          id,
+          parsed,
+          revision,
+          0,
+          owner,
+          Metadata.of(labels, annotations),
+          new Authorship(changedBy, changedUs));
     }
   }
 

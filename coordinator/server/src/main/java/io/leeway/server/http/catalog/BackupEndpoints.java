@@ -74,7 +74,7 @@ public final class BackupEndpoints {
         .compose(
             present -> {
               requireAllInBackup(present, backup);
-              return gateway.begin(request, BeginWrite.Scope.EVERYTHING);
+              return gateway.begin(request, BeginWrite.Scope.EVERYTHING, request.sequenceSeen());
             })
         .compose(begun -> gateway.writeAll(request, begun, restoration.commands()))
         .map(Reply.json(new Restored(backup.metrics().size(), sources, backup.queries().size())));

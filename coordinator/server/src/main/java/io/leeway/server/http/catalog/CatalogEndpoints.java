@@ -42,6 +42,8 @@ public final class CatalogEndpoints {
       String id,
       String query,
       long revision,
+      @JsonInclude(Include.NON_EMPTY) String changedBy,
+      @JsonInclude(Include.NON_DEFAULT) long changedUs,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings,
@@ -51,6 +53,8 @@ public final class CatalogEndpoints {
           standing.id(),
           standing.query().toString(),
           standing.revision(),
+          standing.authorship().token(),
+          standing.authorship().atUs(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
           found.warnings(),
@@ -187,11 +191,18 @@ public final class CatalogEndpoints {
   }
 
   private Future<Reply> acknowledge(ApiRequest request, Command.PutQuery put, long revision) {
-    StandingQuery standing =
+    StandingQuery asPut =
         new StandingQuery(put.id(), put.query(), revision, 0, put.owner(), put.metadata());
-    return warnings
-        .ofPut(request, put.id())
-        .map(found -> Reply.json(QueryJson.of(standing, found)));
+    // The write is made, so the reply must not fail, though the query may have changed again.
+    return gateway
+        .ask(api -> api.catalog().queries().getOrDefault(put.id(), asPut))
+        .map(stored -> stored.revision() == revision ? stored : asPut)
+        .otherwise(asPut)
+        .compose(
+            standing ->
+                warnings
+                    .ofPut(request, put.id())
+                    .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
   /**
@@ -280,16 +291,10 @@ public final class CatalogEndpoints {
     return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
   }
 
-  /** A client that gives a sequence may be writing back what it read, and relies on the check. */
   private Future<Reply> putSettings(ApiRequest request) {
     return request
         .body(SettingsJson.FIELDS.toArray(String[]::new))
         .map(body -> SettingsJson.of(body).toSettings())
-        .compose(
-            settings ->
-                request.sequenceGiven().isPresent()
-                    ? gateway.requireWriteOrder().map(settings)
-                    : Future.succeededFuture(settings))
         .compose(
             settings ->
                 gateway

@@ -24,10 +24,13 @@ final class InventoryChange {
   private static final int PERCENT_AT_ONCE = 10;
   private static final int MAX_WARNINGS = 10;
 
-  /** The catalog's inventory, and its latest roster. */
-  record Current(Map<String, Member> inventory, Roster roster) {
+  /** The catalog's inventory, its latest roster and its write sequence. */
+  record Current(Map<String, Member> inventory, Roster roster, long sequence) {
     static Current of(Catalog catalog) {
-      return new Current(new HashMap<>(catalog.fleet().inventory()), catalog.rosters().latest());
+      return new Current(
+          new HashMap<>(catalog.fleet().inventory()),
+          catalog.rosters().latest(),
+          catalog.writeSequence());
     }
   }
 
@@ -46,6 +49,7 @@ final class InventoryChange {
   private final Map<String, Member> unenrolled = new HashMap<>();
   private final List<String> removed;
   private final List<String> leftOut;
+  private final boolean listsTheSame;
 
   InventoryChange(Current current, TargetGroups groups) {
     this.current = current;
@@ -58,12 +62,22 @@ final class InventoryChange {
             enrolled.values().stream()
                 .flatMap(member -> member.labels().keySet().stream())
                 .collect(Collectors.toSet()));
+    this.listsTheSame = listed.equals(current.inventory());
     this.leftOut = groups.warnings();
     this.removed =
         current.inventory().keySet().stream()
             .filter(id -> !listed.containsKey(id))
             .sorted()
             .toList();
+  }
+
+  boolean listsTheSame() {
+    return listsTheSame;
+  }
+
+  /** The write sequence of the catalog with which it was compared. */
+  long comparedAt() {
+    return current.sequence();
   }
 
   /** Why it needs an operator's confirmation, or null if it does not. */

@@ -13,6 +13,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** The sources that are expected. A load that broke off can be repeated. */
 public final class InventoryEndpoints {
@@ -53,15 +54,39 @@ public final class InventoryEndpoints {
 
   /** A load is judged before it begins, so that one that is refused overtakes no other. */
   private Future<Reply> replace(ApiRequest request, TargetGroups listed, boolean forced) {
-    Future<?> plausible =
-        forced
-            ? Future.succeededFuture()
-            : compare(request, listed)
-                .compose(change -> routes.offLoop(request, () -> requirePlausible(change)));
-    return plausible
-        .compose(judged -> gateway.begin(request, BeginWrite.Scope.INVENTORY))
+    return compare(request, listed)
+        .compose(change -> routes.offLoop(request, () -> judge(request, change, forced)))
+        .compose(seen -> begin(request, listed, seen));
+  }
+
+  /**
+   * Returns the sequence that the load follows. One that repeats what is in force needs none from
+   * its client, and follows the catalog as it was compared.
+   */
+  private static OptionalLong judge(ApiRequest request, InventoryChange change, boolean forced) {
+    if (!forced) {
+      requirePlausible(change);
+    }
+    return request.sequenceSeen().isEmpty() && change.listsTheSame()
+        ? OptionalLong.of(change.comparedAt())
+        : request.sequenceSeen();
+  }
+
+  private Future<Reply> begin(ApiRequest request, TargetGroups listed, OptionalLong seen) {
+    return gateway
+        .begin(request, BeginWrite.Scope.INVENTORY, seen)
         .compose(
-            begun -> compare(request, listed).compose(change -> apply(request, begun, change)));
+            begun ->
+                compare(request, listed)
+                    .compose(
+                        change -> {
+                          if (!seen.equals(request.sequenceSeen()) && !change.listsTheSame()) {
+                            throw new ApiException(
+                                ApiException.Code.SEQUENCE_REQUIRED,
+                                "this try changed nothing, since another load came first");
+                          }
+                          return apply(request, begun, change);
+                        }));
   }
 
   private Future<InventoryChange> compare(ApiRequest request, TargetGroups listed) {
@@ -92,13 +117,12 @@ public final class InventoryEndpoints {
     return listed;
   }
 
-  private static InventoryChange requirePlausible(InventoryChange change) {
+  private static void requirePlausible(InventoryChange change) {
     String doubt = change.doubt();
     if (doubt != null) {
       throw new ApiException(
           ApiException.Code.CONFLICT,
           "the inventory was not loaded: " + doubt + ". If it is right, force it");
     }
-    return change;
   }
 }

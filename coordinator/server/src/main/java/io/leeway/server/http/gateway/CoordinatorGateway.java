@@ -3,14 +3,12 @@ package io.leeway.server.http.gateway;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.BeginWrite;
-import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.StandingQuery;
-import io.leeway.catalog.state.WriteKey.Check;
+import io.leeway.catalog.state.WriteKey;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
@@ -18,12 +16,12 @@ import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
 import io.leeway.server.http.request.PacedQueue;
 import io.leeway.server.http.request.PacedQueue.Timed;
-import io.leeway.server.http.request.WriteSequence;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -51,8 +49,6 @@ public final class CoordinatorGateway {
   private final PacedQueue costlyQuestions;
   private final FairQueue costlyWrites;
   private final ApiClock clock;
-  private final WriteSequence sequence;
-  private final OrderedWrites writes;
   private final SingleFlight<ClusterOverview> overview =
       new SingleFlight<>(() -> ask(CoordinatorApi::overview));
   private final SingleFlight<Snapshot> allAnswers = new SingleFlight<>(() -> readAnswers(Set.of()));
@@ -74,12 +70,7 @@ public final class CoordinatorGateway {
       Executor coordinatorThread,
       Vertx vertx,
       Executor apiLoop,
-      ApiClock clock,
-      WriteSequence sequence) {
-    this.sequence = sequence;
-    this.writes =
-        new OrderedWrites(
-            sequence, (key, command) -> visit((api, reply) -> api.submit(key, command, reply)));
+      ApiClock clock) {
     this.vertx = vertx;
     this.costlyQuestions = new PacedQueue(apiLoop, Clock.SYSTEM, vertx::timer);
     this.costlyWrites = new FairQueue(1, apiLoop, Clock.SYSTEM);
@@ -192,7 +183,16 @@ public final class CoordinatorGateway {
 
   /** Succeeds only if the command is done and durable. */
   public Future<Outcome> write(ApiRequest request, Command command) {
-    return writes.submit(request, command).map(CoordinatorGateway::requireDone);
+    return write(request, command, request.sequenceSeen());
+  }
+
+  private Future<Outcome> write(ApiRequest request, Command command, OptionalLong seen) {
+    return submit(WriteKeys.of(request, command, seen), command)
+        .map(CoordinatorGateway::requireDone);
+  }
+
+  private Future<Outcome> submit(WriteKey key, Command command) {
+    return visit((api, reply) -> api.submit(key, command, reply));
   }
 
   /**
@@ -218,37 +218,11 @@ public final class CoordinatorGateway {
   /**
    * Begins a write of several commands. What they depend on must be read afterwards.
    *
+   * @param seen the sequence that the write follows, if any
    * @return the write's number
    */
-  public Future<Long> begin(ApiRequest request, BeginWrite.Scope scope) {
-    return requireWriteOrder()
-        .compose(ordered -> write(request, new BeginWrite(scope)))
-        .map(Outcome::revision);
-  }
-
-  /** Fails unless the catalog keeps writes in order, as it does from version 6. */
-  public Future<?> requireWriteOrder() {
-    return read(Catalog::version)
-        .compose(
-            version ->
-                version >= Versions.V6
-                    ? Future.succeededFuture()
-                    : ask(CoordinatorGateway::refusalDuringUpgrade).compose(Future::failedFuture));
-  }
-
-  /** A 503 would send the client on to an old coordinator, which would make the write unchecked. */
-  private static ApiException refusalDuringUpgrade(CoordinatorApi api) {
-    List<String> old =
-        api.catalog().placement().coordinators().stream()
-            .filter(entry -> entry.newestVersion() < Versions.V6 && !entry.id().equals(api.id()))
-            .map(CoordinatorEntry::id)
-            .toList();
-    return old.isEmpty()
-        ? ApiException.unavailable("it is waiting to join the other coordinators")
-        : new ApiException(
-            Code.UNORDERED,
-            "this try changed nothing, since it could undo another write until the upgrade is finished, but any try at an old coordinator may count; upgrade or forget the coordinators "
-                + String.join(", ", old));
+  public Future<Long> begin(ApiRequest request, BeginWrite.Scope scope, OptionalLong seen) {
+    return write(request, new BeginWrite(scope), seen).map(Outcome::revision);
   }
 
   /**
@@ -267,8 +241,7 @@ public final class CoordinatorGateway {
   }
 
   private Future<Outcome> writePart(ApiRequest request, long begun, Command command) {
-    return writes
-        .submit(request, command, Check.PART, begun)
+    return submit(WriteKeys.ofPart(request, command, begun), command)
         .map(
             outcome -> {
               if (outcome.kind() == Outcome.Kind.STALE) {
@@ -278,16 +251,6 @@ public final class CoordinatorGateway {
               }
               return requireDone(outcome);
             });
-  }
-
-  /**
-   * Keeps the sequence up to date while no request does. A periodic timer would make up for a
-   * pause.
-   */
-  public void followWriteSequence() {
-    sequence.tick();
-    ask(CoordinatorApi::id)
-        .onComplete(asked -> vertx.setTimer(WriteSequence.TICK_MS, timer -> followWriteSequence()));
   }
 
   /** Succeeds once the beat has come from which a change to the roster counts. */
@@ -308,10 +271,7 @@ public final class CoordinatorGateway {
           clock.set(frontCoordinatorApi.nowUs());
           errand.accept(
               frontCoordinatorApi,
-              value -> {
-                sequence.set(frontCoordinatorApi.catalog().writeSequence());
-                apiLoop.execute(() -> result.complete(value));
-              });
+              value -> apiLoop.execute(() -> result.complete(value)));
         });
     return result.future().andThen(done -> waiting--);
   }
@@ -335,6 +295,7 @@ public final class CoordinatorGateway {
       case NOT_FOUND -> throw new ApiException(Code.NOT_FOUND, outcome.problem());
       case CONFLICT -> throw new ApiException(Code.CONFLICT, outcome.problem());
       case UNCERTAIN -> throw new ApiException(Code.UNCERTAIN, outcome.problem());
+      case NEEDS_SEQUENCE -> throw new ApiException(Code.SEQUENCE_REQUIRED, outcome.problem());
       case STALE -> throw new ApiException(Code.STALE_WRITE, outcome.problem());
     };
   }

@@ -32,7 +32,9 @@ public final class ApiException extends RuntimeException {
     @JsonProperty("uncertain")
     UNORDERED(409),
     /** This try changed nothing, since it might have undone a later write. */
-    STALE_WRITE(503);
+    STALE_WRITE(503),
+    /** This try changed nothing, since it must name the sequence that its client last saw. */
+    SEQUENCE_REQUIRED(428);
 
     private final int httpStatus;
 

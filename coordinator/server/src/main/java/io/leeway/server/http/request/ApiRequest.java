@@ -35,30 +35,23 @@ public final class ApiRequest {
   private static final int MIN_CHUNK_BYTES = 4 << 10;
 
   private final RoutingContext context;
-  private final String owner;
+  private final Caller caller;
   private final Connections connections;
   private final LoopShares loop;
-  private final long sequenceInferred;
   private @Nullable String idempotencyKey;
   private @Nullable Map<String, List<String>> parameters;
   private long bodyBytes;
 
-  ApiRequest(
-      RoutingContext context,
-      String owner,
-      Connections connections,
-      LoopShares loop,
-      long sequenceInferred) {
-    this.sequenceInferred = sequenceInferred;
+  ApiRequest(RoutingContext context, Caller caller, Connections connections, LoopShares loop) {
     this.loop = loop;
     this.context = context;
-    this.owner = owner;
+    this.caller = caller;
     this.connections = connections;
   }
 
   /** Whose quota it draws on, or empty for nobody's. */
   public String owner() {
-    return owner;
+    return caller.owner();
   }
 
   /** How much of the body has been read. */
@@ -74,12 +67,12 @@ public final class ApiRequest {
 
   /** Does work on the API's loop, and throws instead if the token has had its share of that. */
   public <T> T onLoop(Supplier<T> work) {
-    return loop.spend(owner, work);
+    return loop.spend(caller.owner(), work);
   }
 
   /** Throws if {@link #onLoop} would, which spares the work that would come before it. */
   public void requireShareOfLoop() {
-    loop.check(owner);
+    loop.check(caller.owner());
   }
 
   HttpServerRequest http() {
@@ -92,14 +85,14 @@ public final class ApiRequest {
 
   /** Whether the token's share allows another {@link #write} now. */
   public boolean mayWrite() {
-    return loop.mayStream(owner);
+    return loop.mayStream(caller.owner());
   }
 
   /** Writes part of a streamed response, which counts as memory held until the client takes it. */
   public Future<Void> write(Buffer part) {
     HttpConnection connection = http().connection();
     int bytes = part.length();
-    loop.onStreamed(owner, bytes);
+    loop.onStreamed(caller.owner(), bytes);
     connections.hold(connection, bytes);
     return response().write(part).onComplete(sent -> connections.release(connection, bytes));
   }
@@ -119,10 +112,6 @@ public final class ApiRequest {
     return context.request().getHeader(name);
   }
 
-  public boolean hasIdempotencyKey() {
-    return header("Idempotency-Key") != null;
-  }
-
   /** The client's, so that its retries count once; or else a new one, so that ours do. */
   public String idempotencyKey() {
     if (idempotencyKey == null) {
@@ -133,17 +122,19 @@ public final class ApiRequest {
     return idempotencyKey;
   }
 
-  /** The {@link WriteSequence} that the client had been told before it sent this, if it says. */
-  public OptionalLong sequenceGiven() {
+  /** The sequence of the catalog's writes that the client last saw, if it says. */
+  public OptionalLong sequenceSeen() {
     long given = wholeHeader("Leeway-After-Sequence", -1);
     return given < 0 ? OptionalLong.empty() : OptionalLong.of(given);
   }
 
-  /**
-   * A value that the {@link WriteSequence} had before this was sent, as far as can be told here.
-   */
-  public long sequenceInferred() {
-    return sequenceInferred;
+  RoutingContext context() {
+    return context;
+  }
+
+  /** The name of the request's token, or empty in a cluster without security. */
+  public String token() {
+    return caller.token();
   }
 
   /** Refuses any parameter but these. */

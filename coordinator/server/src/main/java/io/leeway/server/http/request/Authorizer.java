@@ -45,11 +45,10 @@ public final class Authorizer {
    * Throws unless the request may go on.
    *
    * @param path the endpoint's own pattern, and not what the client wrote
-   * @return whose quota the request draws on: empty for an administrator, who has none
    */
-  String admit(HttpMethod method, String path, HttpServerRequest request) {
+  Caller admit(HttpMethod method, String path, HttpServerRequest request) {
     if (PUBLIC.contains(path) || path.startsWith("/console/")) {
-      return ANONYMOUS;
+      return new Caller("", ANONYMOUS);
     }
     String header = request.getHeader(HttpHeaders.AUTHORIZATION);
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
@@ -69,7 +68,7 @@ public final class Authorizer {
               .formatted(needed, holder.name(), holder.access()));
     }
     shown.put(request.connection(), secret);
-    return holder.access().includes(Access.ADMIN) ? "" : holder.name();
+    return new Caller(holder.name(), holder.access().includes(Access.ADMIN) ? "" : holder.name());
   }
 
   /** Closes the connections whose token has been revoked. */

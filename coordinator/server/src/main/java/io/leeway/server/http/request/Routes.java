@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +57,7 @@ public final class Routes {
   private final Connections connections;
   private final Router router;
   private final ApiClock clock;
-  private final WriteSequence sequence;
+  private final LongSupplier sequence;
   private final List<String> endpoints = new ArrayList<>();
   private final FairQueue workers;
   private final LoopShares loopShares = new LoopShares(Clock.SYSTEM);
@@ -69,7 +70,7 @@ public final class Routes {
       Connections connections,
       FairQueue workers,
       ApiClock clock,
-      WriteSequence sequence) {
+      LongSupplier sequence) {
     this.sequence = sequence;
     this.workers = workers;
     this.connections = connections;
@@ -87,7 +88,10 @@ public final class Routes {
     addStream(
         method,
         path,
-        request -> endpoint.apply(request).onSuccess(reply -> send(request.http(), reply)));
+        request ->
+            endpoint
+                .apply(request)
+                .onSuccess(reply -> send(request.http(), reply, sequenceFor(request.context()))));
   }
 
   /** Adds an endpoint that writes its own response, unless it fails before it begins. */
@@ -123,17 +127,16 @@ public final class Routes {
   }
 
   private ApiRequest admit(HttpMethod method, String path, RoutingContext context) {
+    if (method.equals(HttpMethod.GET)) {
+      context.put(SEQUENCE_HEADER, sequence.getAsLong());
+    }
     if (sites != null) {
       sites.check(context.request());
     }
-    String owner = authorizer == null ? "" : authorizer.admit(method, path, context.request());
-    connections.identify(context.request().connection(), owner);
-    return new ApiRequest(
-        context,
-        owner,
-        connections,
-        loopShares,
-        sequence.onRequest(context.request().connection()));
+    Caller caller =
+        authorizer == null ? Caller.UNCHECKED : authorizer.admit(method, path, context.request());
+    connections.identify(context.request().connection(), caller.owner());
+    return new ApiRequest(context, caller, connections, loopShares);
   }
 
   private Future<Void> inTurn(ApiRequest request, Supplier<Future<Void>> endpoint) {
@@ -164,7 +167,20 @@ public final class Routes {
 
   private void refuse(RoutingContext context, Throwable failure) {
     Refusal.Detail detail = explain(failure);
-    send(context.request(), Reply.json(detail.code().httpStatus(), new Refusal(detail)));
+    long told = sequenceFor(context);
+    if (detail.code() == Code.SEQUENCE_REQUIRED || detail.code() == Code.STALE_WRITE) {
+      String advice = "; if you still want it, send it again with Leeway-After-Sequence: " + told;
+      detail = new Refusal.Detail(detail.code(), detail.message() + advice, null);
+    }
+    send(context.request(), Reply.json(detail.code().httpStatus(), new Refusal(detail)), told);
+  }
+
+  /**
+   * A read is told the sequence from before it began, since a later one might include a write that
+   * the reply does not show.
+   */
+  private long sequenceFor(RoutingContext context) {
+    return context.get(SEQUENCE_HEADER, sequence.getAsLong());
   }
 
   /** The core's constructors check what they are given, in words meant for the user. */
@@ -181,7 +197,7 @@ public final class Routes {
     return new Refusal.Detail(Code.INTERNAL, "a bug; see the coordinator's log", null);
   }
 
-  private void send(HttpServerRequest request, Reply reply) {
+  private void send(HttpServerRequest request, Reply reply, long told) {
     HttpServerResponse response = request.response();
     if (!response.closed() && !response.headWritten()) {
       long bytes = reply.body().length + REPLY_OVERHEAD_BYTES;
@@ -191,7 +207,7 @@ public final class Routes {
           .putHeader(HttpHeaders.CONTENT_TYPE, reply.contentType())
           .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
           .putHeader(NOW_HEADER, Long.toString(clock.nowUs()))
-          .putHeader(SEQUENCE_HEADER, Long.toString(sequence.latest()))
+          .putHeader(SEQUENCE_HEADER, Long.toString(told))
           .end(Buffer.buffer(reply.body()))
           .onComplete(sent -> connections.release(request.connection(), bytes));
     }

@@ -8,9 +8,11 @@ const TIMEOUT_MS = 8000;
 
 /** The API's own refusal, as opposed to a failure to reach it. */
 class Refusal extends Error {
-  constructor(status, { message, column }) {
+  constructor(status, sequence, { code, message, column }) {
     super(message);
     this.status = status;
+    this.sequence = sequence;
+    this.code = code;
     this.column = column;
   }
 }
@@ -23,32 +25,41 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN_KEY),
 };
 
+/** Another client has written the thing that the console was about to write. */
+export class Conflict extends Error {}
+
+/** The sequence of the catalog's writes that the last reply gave. */
+let lastSequence = "0";
+
 export function queryPath(id, part = "") {
   return `v1/queries/${encodeURIComponent(id)}${part}`;
 }
 
 /** Resolves to the response once its headers have come, or rejects with a {@link Refusal}. */
-export async function open(method, path, body, signal) {
+export async function open(method, path, body, signal, headers = {}) {
   const askedAt = moment();
   const response = await fetch(path, {
     method,
     signal,
-    headers: token.get() ? { Authorization: `Bearer ${token.get()}` } : {},
+    headers: token.get() ? { ...headers, Authorization: `Bearer ${token.get()}` } : headers,
     body: body && JSON.stringify(body),
   });
   if (response.headers.has("Leeway-Now-Us")) {
     noteTime(Number(response.headers.get("Leeway-Now-Us")), askedAt);
   }
+  const sequence = response.headers.get("Leeway-Sequence");
+  lastSequence = sequence ?? lastSequence;
   token.refused ||= response.status === 401;
   if (!response.ok) {
     const reply = await response.json().catch(() => ({}));
-    throw new Refusal(response.status, reply.error ?? { message: `HTTP ${response.status}` });
+    const error = reply.error ?? { message: `HTTP ${response.status}` };
+    throw new Refusal(response.status, sequence, error);
   }
   return response;
 }
 
-export async function call(method, path, body) {
-  const response = await open(method, path, body, AbortSignal.timeout(TIMEOUT_MS));
+export async function call(method, path, body, headers) {
+  const response = await open(method, path, body, AbortSignal.timeout(TIMEOUT_MS), headers);
   return parse(await response.text());
 }
 
@@ -56,7 +67,33 @@ export function get(path) {
   return call("GET", path);
 }
 
+/** Resolves to a thing, or undefined if there is none, and the sequence that a write of it names. */
+export async function getForWrite(path) {
+  try {
+    const response = await open("GET", path, undefined, AbortSignal.timeout(TIMEOUT_MS));
+    return [parse(await response.text()), response.headers.get("Leeway-Sequence")];
+  } catch (failure) {
+    if (failure.status === 404) {
+      return [undefined, failure.sequence];
+    }
+    throw failure;
+  }
+}
+
+/** Makes a write, or rejects with a {@link Conflict} if its thing was written after `sequence`. */
+export async function write(method, path, body, sequence = lastSequence) {
+  try {
+    return await call(method, path, body, { "Leeway-After-Sequence": sequence });
+  } catch (failure) {
+    if (failure.code === "stale_write") {
+      throw new Conflict("Someone else has just changed this. Look again before you go on.");
+    }
+    throw failure;
+  }
+}
+
 /** What to tell the user of a failed call. */
 export function describe(failure) {
-  return failure instanceof Refusal ? failure.message : "the coordinator did not reply";
+  const isExplained = failure instanceof Refusal || failure instanceof Conflict;
+  return isExplained ? failure.message : "the coordinator did not reply";
 }

@@ -2,7 +2,7 @@
 // it, so that the console still works while the catalog has no quorum.
 
 import { compareNames } from "../ui/format.js";
-import { call, describe, get, queryPath } from "./api.js";
+import { Conflict, describe, get, getForWrite, queryPath, write } from "./api.js";
 import { elapsedMs, moment } from "./clock.js";
 import { measuredMetric } from "./language.js";
 
@@ -40,17 +40,16 @@ export class Catalog {
     }
   }
 
-  /** An alert keeps its labels and annotations, which the console does not edit. */
-  async put(id, query) {
-    const { labels, annotations } = this.query(id) ?? {};
-    const saved = await call("PUT", queryPath(id), { query, labels, annotations });
+  /** Saves a query in place of `seen`, which is the version that the user had, if any. */
+  async put(id, fields, seen) {
+    const saved = await write("PUT", queryPath(id), fields, await this.#confirm(id, seen));
     this.#writes++;
     this.#replace([...this.#without(id), saved]);
   }
 
-  async delete(id) {
-    await call("DELETE", queryPath(id));
-    this.onDeleted(id);
+  async delete(seen) {
+    await write("DELETE", queryPath(seen.id), undefined, await this.#confirm(seen.id, seen));
+    this.onDeleted(seen.id);
   }
 
   onAnswer({ query, revision }) {
@@ -60,6 +59,20 @@ export class Catalog {
   onDeleted(id) {
     this.#writes++;
     this.#replace(this.#without(id));
+  }
+
+  /** Resolves to a sequence at which the query was still as the user saw it, or rejects. */
+  async #confirm(id, seen) {
+    const [current, sequence] = await getForWrite(queryPath(id));
+    if (current?.revision === seen?.revision) {
+      return sequence;
+    }
+    this.#writes++;
+    this.#replace([...this.#without(id), ...(current ? [current] : [])]);
+    const news = current
+      ? `${current.changed_by ?? "someone else"} has changed it to ${current.query}`
+      : "someone else has deleted it";
+    throw new Conflict(`Nothing was changed, since ${news}. Cancel, and begin again.`);
   }
 
   async #refresh() {

@@ -1,6 +1,6 @@
 // Maintenance windows, and what automatic retirement has taken or is holding back.
 
-import { call } from "../data/api.js";
+import { write } from "../data/api.js";
 import { html } from "../ui/dom.js";
 import { counted } from "../ui/format.js";
 import { badge, table } from "../ui/parts.js";
@@ -48,7 +48,7 @@ function end(name) {
     `End ${name}?`,
     "Its sources will count again. Any that is not reporting will be missing.",
     "End",
-    () => call("DELETE", `v1/maintenance/${encodeURIComponent(name)}`),
+    () => write("DELETE", `v1/maintenance/${encodeURIComponent(name)}`),
   );
 }
 
@@ -57,6 +57,6 @@ function confirmRetirements() {
     "Confirm the retirements?",
     "Do this only if those servers are gone. Automatic retirement may then take others.",
     "Confirm",
-    () => call("DELETE", "v1/retirements"),
+    () => write("DELETE", "v1/retirements"),
   );
 }

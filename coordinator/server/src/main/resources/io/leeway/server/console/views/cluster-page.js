@@ -1,6 +1,6 @@
 // The cluster's health, and its zones and sources.
 
-import { call } from "../data/api.js";
+import { write } from "../data/api.js";
 import { Poll } from "../data/poll.js";
 import { byId, html, show } from "../ui/dom.js";
 import { compareNames, fixed, labelsText } from "../ui/format.js";
@@ -106,7 +106,7 @@ function retire(id) {
     "It will count in no query. Do this only if the server is gone: while it runs, answers " +
       "would be bounded without it.",
     "Retire",
-    () => call("DELETE", `v1/sources/${encodeURIComponent(id)}`),
+    () => write("DELETE", `v1/sources/${encodeURIComponent(id)}`),
   );
 }
 

@@ -62,13 +62,13 @@ export class QueryDetail {
         `Delete ${query.id}?`,
         "Clients that watch it will get no more answers.",
         "Delete",
-        () => this.#data.catalog.delete(query.id).then(() => location.assign(linkTo("queries"))),
+        () => this.#data.catalog.delete(query).then(() => location.assign(linkTo("queries"))),
       );
     const pin = () => location.assign(board.linkWith(query.id));
     const edit = () => this.#editor.openExisting(query);
     return html(
       "div.toolbar",
-      html("div", html("h1", query.id), expression(query.query)),
+      html("div", html("h1", query.id), expression(query.query), lastChange(query)),
       html(
         "div.actions",
         html("button", { type: "button", onclick: pin }, "Add to board"),
@@ -77,6 +77,11 @@ export class QueryDetail {
       ),
     );
   }
+}
+
+function lastChange({ changed_by: token, changed_us: atUs }) {
+  const when = atUs && new Date(atUs / 1000).toLocaleString();
+  return when && html("p.note", `Changed ${token ? `by ${token} ` : ""}on ${when}`);
 }
 
 function groupChoice(id, name, answer) {

@@ -15,6 +15,9 @@ export class QueryEditor {
   #fields = this.#form.elements;
   #estimate = new Estimate();
 
+  /** The version of the query that is being changed, or undefined for a new one. */
+  #opened;
+
   /** Why the text as it stands could not be saved, or null. */
   #failure = null;
 
@@ -35,11 +38,13 @@ export class QueryEditor {
   }
 
   openNew() {
+    this.#opened = undefined;
     this.#open("New query", { id: "", query: "" });
   }
 
   /** The bound is selected, so that typing replaces it. */
   openExisting(query) {
+    this.#opened = query;
     this.#open(`Change ${query.id}`, query);
     this.#fields.query.focus();
     this.#fields.query.setSelectionRange(...boundPosition(query.query));
@@ -82,7 +87,10 @@ export class QueryEditor {
     const id = queryId.value.trim();
     save.disabled = true;
     try {
-      await this.#catalog.put(id, query.value);
+      // An alert that is changed keeps its labels and annotations, which the console does not edit.
+      const { labels, annotations } = this.#opened ?? {};
+      const seen = this.#opened ?? this.#catalog.query(id);
+      await this.#catalog.put(id, { query: query.value, labels, annotations }, seen);
       this.#dialog.close();
       location.assign(linkTo("queries", id));
     } catch (failure) {
