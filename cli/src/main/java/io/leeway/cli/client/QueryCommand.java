@@ -70,13 +70,21 @@ public final class QueryCommand {
     LeewayClient client = options.client();
     List<Query> queries =
         ids == null ? client.listQueries() : ids.stream().map(client::getQuery).toList();
-    Table table = new Table("ID", "REVISION", "CHANGED BY", "QUERY");
-    for (Query query : queries) {
-      String author = query.changedBy().isEmpty() ? "-" : query.changedBy();
-      table.row(query.id(), query.revision(), author, query.query());
-    }
-    options.print(Map.of("queries", queries), table::toString);
+    options.print(Map.of("queries", queries), () -> tableOf(queries).toString());
     queries.forEach(options::warnOf);
+  }
+
+  /** A cluster without security has no tokens to name. */
+  private static Table tableOf(List<Query> queries) {
+    if (queries.stream().allMatch(query -> query.changedBy().isEmpty())) {
+      Table table = new Table("ID", "REVISION", "QUERY");
+      queries.forEach(query -> table.row(query.id(), query.revision(), query.query()));
+      return table;
+    }
+    Table table = new Table("ID", "REVISION", "CHANGED BY", "QUERY");
+    queries.forEach(
+        query -> table.row(query.id(), query.revision(), query.changedBy(), query.query()));
+    return table;
   }
 
   @Command(

@@ -71,6 +71,17 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aListNamesTheTokenThatChangedEachQueryLast() {
+    coordinator.reply(
+        "GET /v1/queries",
+        200,
+        """
+        {"queries":[{"id":"eu","query":"sum(x) within 1%","revision":4,"changed_by":"ci"}]}""");
+
+    assertThat(coordinator.leeway("query", "list").out()).containsPattern("4  ci +sum");
+  }
+
+  @Test
   void aWidenedAnswerSaysWhoIsMissingAndFailsAScript() {
     coordinator.reply("GET /v1/queries/eu/answer", 200, WIDENED);
 
@@ -137,10 +148,10 @@ class ClientCommandsTest {
       throws IOException {
     String yaml = Files.writeString(dir.resolve("a.yml"), "- targets: ['a:9100']").toString();
     String json = Files.writeString(dir.resolve("b.json"), "[{\"targets\":[\"b\"]}]").toString();
-    String empty = Files.writeString(dir.resolve("c.yml"), "").toString();
+    String cutOff = Files.writeString(dir.resolve("c.yml"), "- targets: ['c").toString();
     coordinator.reply("PUT /v1/inventory?force=false", 200, "{\"sources\":2,\"warnings\":[]}");
 
-    assertThat(coordinator.leeway("inventory", "load", yaml, empty).err()).contains("c.yml");
+    assertThat(coordinator.leeway("inventory", "load", yaml, cutOff).err()).contains("c.yml");
     assertThat(coordinator.received).isEmpty();
 
     assertThat(coordinator.leeway("inventory", "load", yaml, json).exit()).isZero();

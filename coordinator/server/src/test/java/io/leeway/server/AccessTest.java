@@ -121,7 +121,8 @@ class AccessTest {
     assertThat(cluster.admin.getQuery("contested").query()).endsWith("within 1");
     assertThat(cluster.admin.getQuery("contested").changedBy()).isEqualTo("busy");
     LeewayClient other = cluster.client(issue("on-call", Access.ADMIN));
-    assertThat(other.putQuery("contested", "sum(load) within 2").changedBy()).isEqualTo("on-call");
+    other.putQuery("contested", "sum(load) within 2");
+    assertThat(other.getQuery("contested").changedBy()).isEqualTo("on-call");
     cluster.admin.deleteQuery("contested");
   }
 

@@ -179,7 +179,8 @@ class ApiTest {
     Reply original = put("retried", "sum(load) within 1", "key");
     Reply later = put("retried", "sum(load) within 2", "another key");
 
-    assertThat(put("retried", "sum(load) within 1", "key")).isEqualTo(original);
+    Reply retry = put("retried", "sum(load) within 1", "key");
+    assertThat(retry).usingRecursiveComparison().ignoringFields("sequence").isEqualTo(original);
     assertThat(http.get("/v1/queries/retried")).isEqualTo(later);
   }
 

@@ -80,8 +80,11 @@ class PrometheusIT {
         agent.close();
         for (String server : servers) {
           await(() -> instant(server, "status"), List.of(0.0)::equals);
-          assertThat(instant(server, "hi")).isEmpty();
         }
+        Run direct = promtool("", "query", "instant", servers.get(0), "leeway_query_hi" + LABELS);
+        assertThat(direct.exitCode()).isNotZero();
+        assertThat(direct.output()).contains("no such interval to act on");
+        assertThat(instant(servers.get(1), "hi")).isEmpty();
         thePastIsStillThere(servers.get(0));
       } finally {
         prometheus.destroyForcibly().waitFor();

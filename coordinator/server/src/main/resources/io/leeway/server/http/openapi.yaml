@@ -1314,6 +1314,8 @@ components:
               query: {type: string}
               revision: {type: integer, format: int64}
               owner: {type: string, description: The token whose quota it counts against.}
+              changed_by: {type: string}
+              changed_us: {type: integer, format: int64}
               labels: {$ref: "#/components/schemas/AlertLabels"}
               annotations: {$ref: "#/components/schemas/AlertAnnotations"}
 

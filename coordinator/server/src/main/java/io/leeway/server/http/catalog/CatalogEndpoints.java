@@ -191,18 +191,12 @@ public final class CatalogEndpoints {
   }
 
   private Future<Reply> acknowledge(ApiRequest request, Command.PutQuery put, long revision) {
-    StandingQuery asPut =
+    // A retry gets the same reply, so it leaves out who changed the query last.
+    StandingQuery standing =
         new StandingQuery(put.id(), put.query(), revision, 0, put.owner(), put.metadata());
-    // The write is made, so the reply must not fail, though the query may have changed again.
-    return gateway
-        .ask(api -> api.catalog().queries().getOrDefault(put.id(), asPut))
-        .map(stored -> stored.revision() == revision ? stored : asPut)
-        .otherwise(asPut)
-        .compose(
-            standing ->
-                warnings
-                    .ofPut(request, put.id())
-                    .map(found -> Reply.json(QueryJson.of(standing, found))));
+    return warnings
+        .ofPut(request, put.id())
+        .map(found -> Reply.json(QueryJson.of(standing, found)));
   }
 
   /**

@@ -270,8 +270,7 @@ public final class CoordinatorGateway {
         () -> {
           clock.set(frontCoordinatorApi.nowUs());
           errand.accept(
-              frontCoordinatorApi,
-              value -> apiLoop.execute(() -> result.complete(value)));
+              frontCoordinatorApi, value -> apiLoop.execute(() -> result.complete(value)));
         });
     return result.future().andThen(done -> waiting--);
   }
