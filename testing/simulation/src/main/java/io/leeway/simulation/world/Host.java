@@ -13,6 +13,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
   private final HostClock clock;
   private SimulatedProcess program;
   private boolean powered = true;
+  private int lives;
 
   Host(World world, String name) {
     this.world = world;
@@ -36,6 +37,11 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
     return program.isAlive();
   }
 
+  /** Returns how many times its process has been started. */
+  public int lives() {
+    return lives;
+  }
+
   /** Alive, and not paused. */
   public boolean isRunning() {
     return program.isRunning();
@@ -57,6 +63,7 @@ public abstract sealed class Host permits SourceHost, RelayHost, CoordinatorHost
         clock.restartMonotonicAt(drawUptimeUs());
       }
       powered = true;
+      lives++;
       program = new SimulatedProcess(this, world.timeline());
       program.start(boot(program, random.get()));
     }
