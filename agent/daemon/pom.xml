@@ -20,6 +20,10 @@
       <artifactId>leeway-agent</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.leeway</groupId>
+      <artifactId>leeway-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -1,5 +1,7 @@
 package io.leeway.daemon;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import java.time.Duration;
 import io.leeway.agent.Agent;
 import io.leeway.agent.Repeater;
 import io.leeway.agent.SamplingScheduler;
@@ -27,9 +29,14 @@ final class Collector {
   private static final int WARNINGS_IN_A_BURST = 5;
   private static final double WARNINGS_PER_SECOND = 1 / 60.0;
 
+  /** The scheduler has a time in every beat, so it is left only the end of a longer interval. */
+  private static final long SCHEDULED_US = 950_000;
+
   private final Input input;
   private final Supplier<Agent> agent;
-  private final Sampling sampling;
+  private final Duration interval;
+  private final long intervalUs;
+  private final long timeoutUs;
   private final Thread thread;
   private final TokenBucket warnings =
       new TokenBucket(WARNINGS_IN_A_BURST, WARNINGS_PER_SECOND, Clock.SYSTEM.monotonicUs());
@@ -41,7 +48,9 @@ final class Collector {
   private Collector(Input input, Supplier<Agent> agent, Sampling sampling) {
     this.input = input;
     this.agent = agent;
-    this.sampling = sampling;
+    this.interval = input.interval().orElse(sampling.interval());
+    this.intervalUs = MICROSECONDS.convert(interval);
+    this.timeoutUs = MICROSECONDS.convert(input.timeout().orElse(interval));
     this.thread = new Thread(this::run, "collect " + input.name());
   }
 
@@ -60,7 +69,7 @@ final class Collector {
   /** Whether its last sample was whole, and still stands. Any thread may ask. */
   boolean isWorking() {
     long ageUs = Clock.SYSTEM.monotonicUs() - sampledAtUs;
-    return working && ageUs <= TimeUnit.MICROSECONDS.convert(sampling.maxAge());
+    return working && ageUs <= intervalUs + timeoutUs;
   }
 
   /** Frees the input's port without waiting for a read, which may be hung. No sample follows. */
@@ -79,14 +88,19 @@ final class Collector {
   }
 
   private void collect() throws InterruptedException {
+    long beganAtUs = Clock.SYSTEM.monotonicUs();
     InputSample sample = takeSample();
     scheduler().awaitClearOfBeat();
     publish(sample);
-    scheduler().awaitSample();
+    long untilDueUs = beganAtUs + intervalUs - Clock.SYSTEM.monotonicUs();
+    if (untilDueUs > 0) {
+      MICROSECONDS.sleep(untilDueUs - SCHEDULED_US);
+      scheduler().awaitSample();
+    }
   }
 
   private SamplingScheduler scheduler() {
-    return agent.get().samplingScheduler(sampling.interval());
+    return agent.get().samplingScheduler(interval);
   }
 
   /** Once it has been stopped, the gauges may be another input's. */
@@ -109,9 +123,9 @@ final class Collector {
       problem = "cannot make sense of it: " + e;
     }
     long nowUs = Clock.SYSTEM.monotonicUs();
-    boolean stale = nowUs - sample.atUs() > sampling.intervalUs();
+    boolean stale = nowUs - sample.atUs() > timeoutUs;
     if (stale && problem.isEmpty()) {
-      problem = "reading it takes longer than the interval";
+      problem = "reading it takes too long";
     }
     working = problem.isEmpty();
     logChange(problem, nowUs);

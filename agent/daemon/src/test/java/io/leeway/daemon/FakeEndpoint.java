@@ -1,5 +1,8 @@
 package io.leeway.daemon;
 
+import com.sun.net.httpserver.Headers;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
@@ -21,6 +24,9 @@ public final class FakeEndpoint implements AutoCloseable {
   private volatile byte[] page = {};
   private volatile Runnable onRequest = () -> {};
   private volatile String lastTarget = "";
+  private volatile Headers lastHeaders = new Headers();
+  private volatile int status = 200;
+  private final Map<String, String> headers = new ConcurrentHashMap<>();
   private volatile Fault fault = Fault.NONE;
 
   public FakeEndpoint() {
@@ -33,11 +39,13 @@ public final class FakeEndpoint implements AutoCloseable {
         "/",
         exchange -> {
           lastTarget = exchange.getRequestURI().toString();
+          lastHeaders = exchange.getRequestHeaders();
+          headers.forEach(exchange.getResponseHeaders()::set);
           onRequest.run();
           if (fault != Fault.HANG) {
             byte[] body = page;
             exchange.sendResponseHeaders(
-                fault == Fault.ERROR ? 500 : 200, body.length + (fault == Fault.CUT_SHORT ? 9 : 0));
+                fault == Fault.ERROR ? 500 : status, body.length + (fault == Fault.CUT_SHORT ? 9 : 0));
             exchange.getResponseBody().write(body);
             exchange.getResponseBody().flush();
             exchange.close();
@@ -66,6 +74,19 @@ public final class FakeEndpoint implements AutoCloseable {
   /** Returns the path and the query of the last request. */
   public String lastTarget() {
     return lastTarget;
+  }
+
+  public String lastHeader(String name) {
+    return String.join(",", lastHeaders.getOrDefault(name, List.of()));
+  }
+
+  public void addHeader(String name, String value) {
+    headers.put(name, value);
+  }
+
+  public void redirect(int code, String location) {
+    status = code;
+    addHeader("Location", location);
   }
 
   public void fail() {

@@ -54,7 +54,7 @@ public final class AgentCommand implements Callable<Integer> {
   @Option(
       names = "--check",
       description =
-          "Check the file, ask each relay whether it accepts this server, and exit. This does not"
+          "Check the file, read each page, ask each relay whether it accepts this server, and exit. This does not"
               + " disturb a running agent.")
   boolean check;
 
@@ -67,7 +67,9 @@ public final class AgentCommand implements Callable<Integer> {
     Optional<RelayConfig> relay = config.relay().map(own -> relayConfig(own, config));
     if (check) {
       describe(config);
-      return askRelays(config).code();
+      boolean inputsAnswer = askInputs(config);
+      Exit verdict = askRelays(config);
+      return (verdict == Exit.OK && !inputsAnswer ? Exit.UNAVAILABLE : verdict).code();
     }
     RunningRelay ownRelay = relay.isPresent() ? startRelay(relay.get(), config) : null;
     // A daemon is not stopped for a reload, since it keeps all that the new config does not change.
@@ -108,7 +110,7 @@ public final class AgentCommand implements Callable<Integer> {
     }
   }
 
-  private ConfigReloader.Starter<Daemon> starter(String text, DaemonConfig first) {
+  private ConfigReloader.Starter<Daemon> starter(String text, DaemonConfig first) throws IOException {
     DaemonConfig next = ConfigFile.read(file, text);
     next.source().checkSecurity();
     if (!next.source().id().equals(first.source().id())
@@ -128,6 +130,26 @@ public final class AgentCommand implements Callable<Integer> {
       daemon.reload(config);
     }
     return daemon;
+  }
+
+  /** Names each input that does not answer, and returns whether all do. */
+  private boolean askInputs(DaemonConfig config) {
+    PrintWriter out = spec.commandLine().getOut();
+    boolean allAnswer = true;
+    for (Input input : config.inputs()) {
+      try {
+        input.check();
+      } catch (IOException e) {
+        allAnswer = false;
+        out.printf("%nThe input %s does not answer: %s%n", input.name(), e.getMessage());
+        if (input.hasSeries()) {
+          out.println(
+              "Until it does, all that it may have is unknown on this server: that is every metric,"
+                  + " unless it is given a list such as metrics = [\"node_*\"].");
+        }
+      }
+    }
+    return allAnswer;
   }
 
   private Exit askRelays(DaemonConfig config) throws IOException {

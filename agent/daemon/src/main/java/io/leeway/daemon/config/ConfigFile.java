@@ -1,5 +1,14 @@
 package io.leeway.daemon.config;
 
+import static java.util.Objects.requireNonNull;
+import java.io.UncheckedIOException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.regex.Pattern;
+import io.leeway.daemon.input.Endpoint;
+import io.leeway.daemon.input.MetricNames;
 import static java.util.function.Function.identity;
 
 import io.leeway.agent.SourceConfig;
@@ -31,6 +40,8 @@ public final class ConfigFile {
   private static final Path SYS = Path.of("/sys");
   private static final String STATSD_ADDRESS = "127.0.0.1:8125";
   private static final String OTLP_ADDRESS = "127.0.0.1:4318";
+  private static final Pattern HTTP_URL =
+      Pattern.compile("https?://([\\w.-]+|\\[[\\w:.%]+])(:\\d{1,5})?([/?#].*)?");
 
   private final Path folder;
   private final UnaryOperator<InetSocketAddress> resolver;
@@ -51,12 +62,14 @@ public final class ConfigFile {
   }
 
   /** For text that has been read from this file already. */
-  public static DaemonConfig read(Path file, String text) {
+  public static DaemonConfig read(Path file, String text) throws IOException {
     try {
       return new ConfigFile(file.toAbsolutePath().resolveSibling(""), Notation::resolve)
           .parse(text);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    } catch (UncheckedIOException e) {
+      throw new IOException(file + ": " + requireNonNull(e.getCause()).getMessage(), e);
     }
   }
 
@@ -143,33 +156,79 @@ public final class ConfigFile {
   }
 
   private static Input host(Section section, Sampling sampling) {
-    section.allowOnly("interfaces");
-    return new HostInput(PROC, SYS, section.list("interfaces", identity()), sampling);
+    section.allowOnly("interfaces", "count_close_wait");
+    return new HostInput(PROC, SYS, section.list("interfaces", identity()),
+        // With count_close_wait, connections costs next to nothing however many sockets there are,
+        // where listing them costs time for each. It is off because the kernel's count may include
+        // sockets that their peers have closed. Turn it on for a server with many thousands of
+        // sockets. See journal/host-and-log-without-guesses.md.
+        section.flag("count_close_wait"),
+        sampling);
   }
 
   private Input nginx(Section section, Sampling sampling) {
-    section.allowOnly("status_url", "access_log");
+    section.allowOnly(
+        "status_url", "access_log", "username", "password_file", "token_file", "ca_file");
     return new NginxInput(
-        section.required("status_url", ConfigFile::url),
+        endpoint(section, "status_url", sampling.interval()),
         section.optional("access_log", folder::resolve).orElse(null),
         sampling);
   }
 
-  private static Input prometheus(Section section, Sampling sampling) {
-    section.allowOnly("url", "job", "gauges", "rates");
-    return new PrometheusInput(
-        section.required("url", ConfigFile::url),
-        job(section),
-        section.map("gauges", SeriesName::parse),
-        section.map("rates", SeriesName::parse),
-        sampling);
+  private Input prometheus(Section section, Sampling agents) {
+    section.allowOnly(
+        "url", "job", "labels", "metrics", "interval", "timeout", "username", "password_file",
+        "token_file", "ca_file", "utf8_names", "gauges", "rates");
+    Sampling sampling =
+        section.optional("interval", text -> agents.every(Notation.duration(text))).orElse(agents);
+    Duration timeout =
+        section
+            .optional("timeout", ConfigFile::timeout)
+            .orElse(Collections.max(List.of(Endpoint.DEFAULT_TIMEOUT, sampling.interval())));
+    Input input =
+        new PrometheusInput(
+            endpoint(section, "url", timeout),
+            // With utf8_names an exporter gives names such as queue.depth, as it does to Prometheus
+            // 3, so rules that quote them work. That gain has no measure. It is off because a
+            // stored query of queue_depth would then find no series. Turn it on where queries use
+            // the quoted names. See journal/reading-what-prometheus-reads.md.
+            section.flag("utf8_names"),
+            labels(section),
+            metricNames(section),
+            section.map("gauges", SeriesName::parse),
+            section.map("rates", SeriesName::parse),
+            sampling);
+    if (!input.metrics().isEmpty() && sampling.intervalUs() > agents.intervalUs()) {
+      throw section.mistake(
+          "interval", "a page with gauges or rates must be read at the agent's interval or faster");
+    }
+    return input;
+  }
+
+  private Endpoint endpoint(Section section, String urlKey, Duration timeout) {
+    Optional<String> username = section.optional("username", identity());
+    Optional<Path> password = section.optional("password_file", folder::resolve);
+    Optional<Path> token = section.optional("token_file", folder::resolve);
+    if (username.isPresent() != password.isPresent()) {
+      throw section.missing(username.isPresent() ? "password_file" : "username");
+    } else if (password.isPresent() && token.isPresent()) {
+      throw section.mistake("token_file", "give a password or a token, and not both");
+    }
+    return new Endpoint(
+        section.required(urlKey, ConfigFile::url),
+        timeout,
+        password
+            .or(() -> token)
+            .map(file -> new Endpoint.Login(username.orElse(null), file))
+            .orElse(null),
+        section.optional("ca_file", folder::resolve).orElse(null));
   }
 
   private Input statsd(Section section, Sampling sampling) {
-    section.allowOnly("listen", "job", "max_silence", "forget_after", "gauges", "rates");
+    section.allowOnly("listen", "job", "labels", "max_silence", "forget_after", "gauges", "rates");
     return new StatsdInput(
         section.optional("listen", this::address).orElseGet(() -> address(STATSD_ADDRESS)),
-        job(section),
+        labels(section),
         section.map("gauges", identity()),
         section.map("rates", identity()),
         staleness(section),
@@ -198,8 +257,27 @@ public final class ConfigFile {
         sampling);
   }
 
-  private static Labels job(Section section) {
-    return section.optional("job", job -> Labels.of("job", job)).orElse(Labels.NONE);
+  /** Reads the labels that an input gives all its series, of which {@code job} is one. */
+  private static Labels labels(Section section) {
+    Map<String, String> labels = section.map("labels", identity());
+    Optional<String> job = section.optional("job", identity());
+    if (job.isPresent() && labels.put("job", job.get()) != null) {
+      throw section.mistake("job", "give it here or in labels, and not in both");
+    }
+    return Labels.of(labels);
+  }
+
+  private static MetricNames metricNames(Section section) {
+    List<String> patterns = section.list("metrics", MetricNames::checkPattern);
+    return patterns.isEmpty() ? MetricNames.ANY : new MetricNames(patterns);
+  }
+
+  private static Duration timeout(String text) {
+    Duration timeout = Notation.duration(text);
+    if (timeout.toMillis() < 10 || timeout.compareTo(Duration.ofMinutes(5)) > 0) {
+      throw new IllegalArgumentException("give a timeout between 10ms and 5m");
+    }
+    return timeout;
   }
 
   private static Staleness staleness(Section section) {
@@ -237,17 +315,23 @@ public final class ConfigFile {
     }
   }
 
+  /** A name that cannot be looked up is no mistake in the file, since a later start may find it. */
   private InetSocketAddress address(String text) {
-    return resolver.apply(Notation.address(text));
+    InetSocketAddress named = Notation.address(text);
+    try {
+      return resolver.apply(named);
+    } catch (IllegalArgumentException e) {
+      throw new UncheckedIOException(new UnknownHostException(e.getMessage()));
+    }
   }
 
+  /** The JDK's URI has no host if that has an underscore, so the text itself is checked. */
   private static URI url(String text) {
-    URI url = URI.create(text);
-    if (!text.matches("https?://.*") || url.getHost() == null || url.getUserInfo() != null) {
+    if (!HTTP_URL.matcher(text).matches()) {
       throw new IllegalArgumentException(
-          "give a URL such as http://127.0.0.1:8080/status, with no password");
+          "give a URL such as http://127.0.0.1:8080/status, and any password in password_file");
     }
-    return url;
+    return URI.create(text);
   }
 
   /** From the kernel, since the JDK's way of asking fails for a name that is not in the DNS. */

@@ -7,11 +7,6 @@ import java.nio.file.Path;
 
 /** The share of responses that failed, from a log in the combined or the common format. */
 final class AccessLog implements AutoCloseable {
-  /** This share of a sample's requests, and so many more, may end after nginx's count is read. */
-  private static final double LATE_SHARE = 0.1;
-
-  private static final int LATE_REQUESTS = 2;
-
   private final Path path;
   private final LogTail tail;
   private final String ownRequest;
@@ -19,9 +14,8 @@ final class AccessLog implements AutoCloseable {
   private final Rate responseRate;
   private final Rate recentResponseRate;
   private final Rate unreadableRate;
-  private final Rate truncationRate;
-  private final Rate copyRate;
-  private long copies;
+  private final Rate gapRate;
+  private long gapsWhileEmpty;
   private long unreadable;
   private long failures;
   private long responses;
@@ -33,8 +27,7 @@ final class AccessLog implements AutoCloseable {
     this.tail = new LogTail(path);
     this.ownRequest = "\"GET " + requestTarget(statusUrl) + " ";
     this.unreadableRate = sampling.newRate();
-    this.truncationRate = sampling.newRate();
-    this.copyRate = sampling.newRate();
+    this.gapRate = sampling.newRate();
     this.failureRate = sampling.newRate();
     this.responseRate = sampling.newRate();
     this.recentResponseRate = sampling.newRecentRate();
@@ -53,12 +46,9 @@ final class AccessLog implements AutoCloseable {
     double all = responseRate.update(nowUs, responses);
     boolean lacksSome = unreadableRate.update(nowUs, unreadable) > 0;
     boolean hasStopped = recentResponseRate.update(nowUs, responses) == 0 && serving;
-    boolean hasOldLines = copyRate.update(nowUs, copies) > 0;
-    if (truncationRate.update(nowUs, (double) tail.truncations()) > 0) {
+    if (gapRate.update(nowUs, (double) (tail.gaps() + gapsWhileEmpty)) > 0) {
       throw new IOException(
-          path + " was truncated, and may have lost lines: rotate it by renaming");
-    } else if (hasOldLines) {
-      throw new IOException(path + " was replaced by a file with old lines: start an empty one");
+          path + " was rotated, truncated or empty, so some requests of this window may be missing");
     } else if (hasStopped || lacksSome) {
       throw new IOException(
           "some requests are not showing in "
@@ -85,19 +75,11 @@ final class AccessLog implements AutoCloseable {
     }
   }
 
-  /** Only nginx's count can show that a log's first lines are all there, and are all new. */
+  /** Only nginx's count can show that a log which is still empty has lost nothing. */
   private void readLines(long nowUs, double ended) throws IOException {
-    boolean mustShowAll = tail.mayHideATruncation();
-    long responsesBefore = responses;
-    long replacementsBefore = tail.replacements();
     tail.read(nowUs, this::count);
-    long logged = responses - responsesBefore;
-    double counted = ended - endedAtLastRead;
-    if (tail.replacements() > replacementsBefore
-        && logged > counted * (1 + LATE_SHARE) + LATE_REQUESTS) {
-      copies++;
-    } else if (mustShowAll && logged != counted) {
-      unreadable++;
+    if (tail.isEmpty() && ended != endedAtLastRead) {
+      gapsWhileEmpty++;
     }
     endedAtLastRead = ended;
   }

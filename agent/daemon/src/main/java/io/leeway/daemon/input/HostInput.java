@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import java.time.Duration;
 import io.leeway.agent.Rate;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
@@ -39,6 +40,8 @@ public final class HostInput implements Input {
   private final Path proc;
   private final Path sys;
   private final List<String> namedInterfaces;
+  private final boolean countsCloseWait;
+  private final Duration listingTime;
   private final Rate busy;
   private final Rate idle;
   private final Rate sent;
@@ -49,11 +52,15 @@ public final class HostInput implements Input {
    *
    * @param interfaces whose traffic counts. If none, those with a default route: adding up all of
    *     them would count a packet again for each bond, bridge or VLAN that it crosses.
+   * @param countsCloseWait whether connections are the kernel's own count, which is cheap, but may
+   *     include those that their peers have closed
    */
-  public HostInput(Path proc, Path sys, List<String> interfaces, Sampling sampling) {
+  public HostInput(Path proc, Path sys, List<String> interfaces, boolean countsCloseWait, Sampling sampling) {
+    this.countsCloseWait = countsCloseWait;
+    this.listingTime = sampling.interval().dividedBy(2);
     this.proc = proc;
     this.sys = sys;
-    this.settings = List.of(proc, sys, interfaces, sampling);
+    this.settings = List.of(proc, sys, interfaces, countsCloseWait, sampling);
     this.namedInterfaces = List.copyOf(interfaces);
     this.busy = sampling.newRate();
     this.idle = sampling.newRate();
@@ -100,8 +107,11 @@ public final class HostInput implements Input {
   @Override
   public void read(InputSample sample) throws IOException {
     readCpu(sample);
-    readConnections(sample);
-    readTraffic(sample);
+    try {
+      readTraffic(sample);
+    } finally {
+      sample.put(CONNECTIONS, connections());
+    }
   }
 
   private void readCpu(InputSample sample) throws IOException {
@@ -111,12 +121,12 @@ public final class HostInput implements Input {
     sample.put(CPU, 100 * (busyRate / (busyRate + idleRate)));
   }
 
-  /**
-   * The kernel keeps this count, for IPv6 too; listing net/tcp would cost more with every socket.
-   */
-  private void readConnections(InputSample sample) throws IOException {
+  private double connections() throws IOException {
+    if (!countsCloseWait) {
+      return (double) TcpTable.countEstablished(proc, listingTime);
+    }
     List<List<String>> namesAndValues = rows("net/snmp", "Tcp:");
-    sample.put(CONNECTIONS, sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab")));
+    return sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab"));
   }
 
   private void readTraffic(InputSample sample) throws IOException {
@@ -154,7 +164,8 @@ public final class HostInput implements Input {
     Set<String> routed = new HashSet<>();
     for (List<String> route : rows("net/route", "")) {
       routed.add(route.get(0));
-      if (route.get(ROUTE_MASK_COLUMN).equals("00000000")) {
+      // A route that discards packets, such as an unreachable one, has a star for its interface.
+      if (route.get(ROUTE_MASK_COLUMN).equals("00000000") && !route.get(0).equals("*")) {
         interfaces.add(route.get(0));
       }
     }
@@ -162,14 +173,15 @@ public final class HostInput implements Input {
       throw new IOException("there is no default IPv4 route: name some host.interfaces");
     }
     InterfaceStack stack = new InterfaceStack(sys);
-    interfaces = stack.lowest(interfaces);
+    List<String> uplinks = stack.uplinksOf(interfaces);
+    interfaces.addAll(uplinks);
     List<String> others = stack.otherWaysOut(interfaces, activeInterfaces(), routed);
     if (!others.isEmpty()) {
       throw new IOException(
           "%s may be uplinks as well as %s: name those that count in host.interfaces"
-              .formatted(others, interfaces));
+              .formatted(others, uplinks));
     }
-    return interfaces;
+    return uplinks;
   }
 
   /** Returns the interfaces that have ever carried traffic. */

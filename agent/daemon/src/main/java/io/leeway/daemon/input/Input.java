@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import java.time.Duration;
+import java.util.Optional;
 import io.leeway.agent.series.SeriesStore;
 import java.io.IOException;
 import java.util.List;
@@ -24,6 +26,19 @@ public interface Input extends AutoCloseable {
   default Map<String, Double> limits() {
     return Map.of();
   }
+
+  /** How often it is read, if that is not at the agent's interval. */
+  default Optional<Duration> interval() {
+    return Optional.empty();
+  }
+
+  /** The longest that a read may take, if that is not its interval. */
+  default Optional<Duration> timeout() {
+    return Optional.empty();
+  }
+
+  /** Throws if what it reads does not answer. It needs no opening, and disturbs no other agent. */
+  default void check() throws IOException {}
 
   /** Takes what it must hold from the start, such as a port. */
   default void open() throws IOException {}

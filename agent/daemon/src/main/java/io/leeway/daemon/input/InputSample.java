@@ -37,7 +37,7 @@ public final class InputSample {
 
   /** Tells an operator what to do about a rate that its reads leave in doubt. */
   static String tooSlowFor(String rate) {
-    return "its reads are too slow to give " + rate + " to within 1%: lengthen window";
+    return "its samples are too slow or too old to give " + rate + " to within 1%: lengthen window, or use rate() in a query";
   }
 
   /** The monotonic clock when the reading began. */
@@ -47,6 +47,11 @@ public final class InputSample {
 
   long wallUs() {
     return clock.wallUs();
+  }
+
+  /** Returns what the monotonic clock read at a time of the wall clock. */
+  long monotonicUsOf(long wallUs) {
+    return wallUs - clock.wallUs() + clock.monotonicUs();
   }
 
   public void put(String metric, double value) {

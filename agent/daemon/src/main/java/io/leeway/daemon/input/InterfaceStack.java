@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import java.util.ArrayList;
+import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -17,6 +19,10 @@ import java.util.Set;
 /** Which network interfaces are built on others, as bonds, bridges and VLANs are. */
 final class InterfaceStack {
   private static final String UPPER = "upper_";
+  private static final String LOWER = "lower_";
+
+  /** The names that Docker, LXC, libvirt, Proxmox and Xen give to the ports of their guests. */
+  private static final Pattern GUEST = Pattern.compile("(veth|tap|vnet|vif|fwpr).*");
 
   private final Path folder;
 
@@ -46,8 +52,36 @@ final class InterfaceStack {
     return others.stream().sorted().toList();
   }
 
+  /** Returns the interfaces whose counters show all the traffic of some routed ones, once. */
+  List<String> uplinksOf(List<String> routed) throws IOException {
+    List<String> uplinks = new ArrayList<>();
+    for (String name : routed) {
+      uplinks.add(beneathBridges(name));
+    }
+    return lowest(uplinks);
+  }
+
+  /**
+   * Returns the interface itself, unless it is a bridge or is built on one. A bridge's counters lack
+   * what it forwards, so its one member that is no guest's stands for it.
+   */
+  private String beneathBridges(String name) throws IOException {
+    List<String> lower = linked(name, LOWER);
+    if (Files.isDirectory(folder.resolve(name + "/bridge"))) {
+      lower.removeIf(GUEST.asMatchPredicate());
+      if (lower.size() != 1) {
+        throw new IOException(name + " is a bridge: name its uplinks in host.interfaces");
+      }
+      return beneathBridges(lower.get(0));
+    } else if (lower.size() != 1) {
+      return name;
+    }
+    String beneath = beneathBridges(lower.get(0));
+    return lower.contains(beneath) ? name : beneath;
+  }
+
   /** Leaves out each interface whose traffic also crosses another of them, beneath it. */
-  List<String> lowest(List<String> names) throws IOException {
+  private List<String> lowest(List<String> names) throws IOException {
     Set<String> lowest = new LinkedHashSet<>(names);
     for (String name : names) {
       Set<String> above = andAllAbove(List.of(name));
@@ -61,15 +95,22 @@ final class InterfaceStack {
     Set<String> found = new HashSet<>();
     for (Deque<String> waiting = new ArrayDeque<>(names); !waiting.isEmpty(); ) {
       String name = waiting.remove();
-      if (found.add(name) && Files.isDirectory(folder.resolve(name))) {
-        try (DirectoryStream<Path> links =
-            Files.newDirectoryStream(folder.resolve(name), UPPER + "*")) {
-          links.forEach(
-              link -> waiting.add(link.getFileName().toString().substring(UPPER.length())));
-        }
+      if (found.add(name)) {
+        waiting.addAll(linked(name, UPPER));
       }
     }
     return found;
+  }
+
+  /** Returns the interfaces that are just above one, or just beneath it. */
+  private List<String> linked(String name, String side) throws IOException {
+    List<String> names = new ArrayList<>();
+    if (Files.isDirectory(folder.resolve(name))) {
+      try (DirectoryStream<Path> links = Files.newDirectoryStream(folder.resolve(name), side + "*")) {
+        links.forEach(link -> names.add(link.getFileName().toString().substring(side.length())));
+      }
+    }
+    return names;
   }
 
   private boolean isDown(String name) throws IOException {

@@ -14,8 +14,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a log from its end, through rotation by renaming or by truncation. A renamed file is
- * followed beside the new one for a while, because its writer keeps to it until told to reopen.
+ * Follows a log from its end. It passes on only bytes that follow a verified tail: the bytes that
+ * ended the same file at the last read, and are still there. Anything else is a gap, after which it
+ * goes on from the file's new end. A renamed file is followed beside the new one for a while,
+ * because its writer keeps to it until told to reopen.
  */
 final class LogTail implements AutoCloseable {
   /** After this long a renamed file is closed, so that deleting it frees its space. */
@@ -28,8 +30,7 @@ final class LogTail implements AutoCloseable {
   private final ByteBuffer buffer = ByteBuffer.allocate(64 << 10);
   private @Nullable OpenFile current;
   private @Nullable OpenFile renamed;
-  private long truncations;
-  private long replacements;
+  private long gaps;
 
   LogTail(Path path) {
     this.path = path;
@@ -48,7 +49,7 @@ final class LogTail implements AutoCloseable {
       current.read(nowUs, lines);
     }
     try {
-      openIfNew(nowUs, lines);
+      openIfNew(nowUs);
     } catch (NoSuchFileException e) {
       // Between the renaming and the reopening there may be no such file, and nothing is wrong.
       if (current == null) {
@@ -59,22 +60,14 @@ final class LogTail implements AutoCloseable {
     }
   }
 
-  /** Counts the truncations so far. Each may have removed lines that had not been read. */
-  long truncations() {
-    return truncations;
+  /** Counts the times that lines may have been missed, as at a truncation or in a new file. */
+  long gaps() {
+    return gaps;
   }
 
-  /** Counts the times that another file has taken the log's name. It is read from its start. */
-  long replacements() {
-    return replacements;
-  }
-
-  /**
-   * Whether the log was empty at the last read, so that a truncation since would leave no trace. A
-   * log that has just replaced another is taken not to be truncated so soon.
-   */
-  boolean mayHideATruncation() {
-    return current != null && current.position == 0 && renamed == null;
+  /** Whether the log is empty, so that a truncation would leave no trace. */
+  boolean isEmpty() {
+    return current != null && current.position == 0;
   }
 
   @Override
@@ -83,21 +76,20 @@ final class LogTail implements AutoCloseable {
     close(renamed);
   }
 
-  private void openIfNew(long nowUs, Consumer<String> lines) throws IOException {
+  private void openIfNew(long nowUs) throws IOException {
     BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
     if (!file.isRegularFile()) {
       throw new IOException(path + " is not a regular file");
     }
     if (current == null) {
-      current = new OpenFile(file.fileKey(), file.size(), nowUs);
+      current = new OpenFile(file.fileKey(), nowUs);
     } else if (!Objects.equals(current.key, file.fileKey())) {
-      OpenFile fresh = new OpenFile(file.fileKey(), 0, nowUs);
+      OpenFile fresh = new OpenFile(file.fileKey(), nowUs);
       close(renamed);
       renamed = current;
       renamed.grewAtUs = nowUs;
       current = fresh;
-      replacements++;
-      fresh.read(nowUs, lines);
+      gaps++;
     }
   }
 
@@ -119,35 +111,53 @@ final class LogTail implements AutoCloseable {
     long grewAtUs;
 
     /** What came just before the position when it was reached. */
-    ByteBuffer lastRead;
+    ByteBuffer tail;
 
-    OpenFile(@Nullable Object key, long position, long nowUs) throws IOException {
+    OpenFile(@Nullable Object key, long nowUs) throws IOException {
       this.key = key;
       this.channel = FileChannel.open(path);
-      this.position = position;
+      this.position = channel.size();
       this.grewAtUs = nowUs;
-      this.lastRead = bytesBeforePosition();
+      this.tail = bytesBefore(position);
     }
 
+    /** The tail is verified again at the end, since the file may be truncated during the read. */
     void read(long nowUs, Consumer<String> lines) throws IOException {
-      long size = channel.size();
-      // A file that was truncated may have grown past the position again.
-      if (size < position || !bytesBeforePosition().equals(lastRead)) {
-        truncations++;
-        position = 0;
+      long end = channel.size();
+      if (end == 0 && position == 0) {
+        return;
+      }
+      ByteBuffer nextTail = bytesBefore(end);
+      if (!hasItsTail() || !passOn(end, lines) || !hasItsTail()) {
+        gaps++;
         splitter = new LineSplitter();
       }
-      while (position < size && channel.read(buffer.clear(), position) > 0) {
-        position += buffer.position();
-        grewAtUs = nowUs;
-        splitter.feed(buffer.array(), buffer.position(), lines);
-      }
-      lastRead = bytesBeforePosition();
+      grewAtUs = end == position ? grewAtUs : nowUs;
+      position = end;
+      tail = nextTail;
     }
 
-    private ByteBuffer bytesBeforePosition() throws IOException {
-      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(position, REMEMBERED_BYTES));
-      channel.read(bytes, position - bytes.capacity());
+    private boolean hasItsTail() throws IOException {
+      return tail.hasRemaining() && bytesBefore(position).equals(tail);
+    }
+
+    /** Returns whether all the bytes from the position to the end were there. */
+    private boolean passOn(long end, Consumer<String> lines) throws IOException {
+      long at = position;
+      while (at < end) {
+        buffer.clear().limit((int) Math.min(end - at, buffer.capacity()));
+        if (channel.read(buffer, at) <= 0) {
+          return false;
+        }
+        splitter.feed(buffer.array(), buffer.position(), lines);
+        at += buffer.position();
+      }
+      return at == end;
+    }
+
+    private ByteBuffer bytesBefore(long end) throws IOException {
+      ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(end, REMEMBERED_BYTES));
+      channel.read(bytes, end - bytes.capacity());
       return bytes.flip();
     }
   }

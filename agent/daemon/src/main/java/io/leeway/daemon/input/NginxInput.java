@@ -34,11 +34,11 @@ public final class NginxInput implements Input {
   private final @Nullable AccessLog log;
   private long ownRequests;
 
-  public NginxInput(URI statusUrl, @Nullable Path accessLog, Sampling sampling) {
-    this.statusUrl = statusUrl;
-    this.settings = Arrays.asList(statusUrl, accessLog, sampling);
+  public NginxInput(Endpoint status, @Nullable Path accessLog, Sampling sampling) {
+    this.statusUrl = status.url();
+    this.settings = Arrays.asList(status, accessLog, sampling);
     URI markedUrl = marked(statusUrl);
-    this.statusPage = new Page(markedUrl, sampling.interval());
+    this.statusPage = new Page(status.at(markedUrl), "text/plain");
     this.requests = sampling.newRate();
     this.recentRequests = sampling.newRecentRate();
     this.log = accessLog == null ? null : new AccessLog(accessLog, markedUrl, sampling);
@@ -60,13 +60,17 @@ public final class NginxInput implements Input {
   }
 
   @Override
+  public void check() throws IOException {
+    StringBuilder text = new StringBuilder();
+    fetchStatus(text);
+    parseStatus(text);
+  }
+
+  @Override
   public void read(InputSample sample) throws IOException {
     StringBuilder text = new StringBuilder();
     TimeInterval when = sample.time(() -> fetchStatus(text));
-    Matcher status = STATUS.matcher(text);
-    if (!status.lookingAt()) {
-      throw new IOException(statusUrl + " is some other page: give its location 'stub_status;'");
-    }
+    Matcher status = parseStatus(text);
     // nginx counts the agent's own requests and connection with the rest.
     ownRequests++;
     double served = Double.parseDouble(status.group(2)) - ownRequests;
@@ -103,6 +107,14 @@ public final class NginxInput implements Input {
     String query = url.getRawQuery() == null ? "" : url.getRawQuery() + "&";
     return URI.create(
         url.getScheme() + "://" + url.getRawAuthority() + path + "?" + query + "leeway-agent");
+  }
+
+  private Matcher parseStatus(CharSequence text) throws IOException {
+    Matcher status = STATUS.matcher(text);
+    if (!status.lookingAt()) {
+      throw new IOException(statusUrl + " is some other page: give its location 'stub_status;'");
+    }
+    return status;
   }
 
   private void fetchStatus(StringBuilder text) throws IOException {

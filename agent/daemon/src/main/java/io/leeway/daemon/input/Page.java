@@ -1,75 +1,164 @@
 package io.leeway.daemon.input;
 
+import io.leeway.client.TlsTrust;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
-import java.net.URI;
-import java.time.Duration;
+import java.net.URL;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A page of text over HTTP. The JDK's older client serves, since it needs no threads of its own.
  */
 final class Page {
-  private static final String OPEN_METRICS = "application/openmetrics-text";
+  /** The text format comes first, since some exporters give other names in OpenMetrics. */
+  static final String CLASSIC_NAMES =
+      "text/plain;version=0.0.4,text/plain;q=0.5,*/*;q=0.1";
 
-  private final URI url;
-  private final Duration timeout;
+  static final String UTF8_NAMES =
+      "text/plain;version=1.0.0;escaping=allow-utf-8,"
+          + "text/plain;version=0.0.4;escaping=allow-utf-8;q=0.5,*/*;q=0.1";
+
+  private static final String OPEN_METRICS = "application/openmetrics-text";
+  private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+  private static final int MAX_REDIRECTS = 10;
+
+  private final Endpoint endpoint;
+  private final String accept;
+  private final String timeoutSeconds;
   private final byte[] buffer = new byte[16 << 10];
 
-  Page(URI url, Duration timeout) {
-    this.url = url;
-    this.timeout = timeout;
+  /** The JDK reuses a connection only for the same factory. A failure has it made again. */
+  private @Nullable SSLSocketFactory tls;
+
+  /** Makes a page that is asked for with a certain {@code Accept} header. */
+  Page(Endpoint endpoint, String accept) {
+    this.endpoint = endpoint;
+    this.accept = accept;
+    this.timeoutSeconds =
+        BigDecimal.valueOf(endpoint.timeout().toMillis(), 3).stripTrailingZeros().toPlainString();
   }
 
   /** Passes on each line as it comes. They are the whole page only if this returns normally. */
   void fetch(Consumer<String> lines) throws IOException {
-    long startNs = System.nanoTime();
-    HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout((int) timeout.toMillis());
-    connection.setReadTimeout((int) timeout.toMillis());
-    connection.setInstanceFollowRedirects(false);
-    connection.setRequestProperty("Accept", "text/plain");
-    connection.setRequestProperty("User-Agent", "leeway-agent");
+    long deadlineNs = System.nanoTime() + endpoint.timeout().toNanos();
     try {
-      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-        throw new IOException("status " + connection.getResponseCode());
-      }
-      AtomicBoolean hasEnded = new AtomicBoolean();
-      readBody(
-          connection, startNs, lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))));
-      if (String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS) && !hasEnded.get()) {
-        throw new IOException("it was cut short");
+      URL url = endpoint.url().toURL();
+      for (int redirects = 0; url != null; redirects++) {
+        if (redirects > MAX_REDIRECTS) {
+          throw new IOException("it redirects over " + MAX_REDIRECTS + " times");
+        }
+        url = fetch(url, deadlineNs, lines);
       }
     } catch (IOException | IllegalArgumentException e) {
-      connection.disconnect();
-      throw new IOException("cannot read " + url + ": " + e.getMessage(), e);
+      tls = null;
+      throw new IOException("cannot read " + endpoint.url() + ": " + e.getMessage(), e);
     }
   }
 
-  private void readBody(HttpURLConnection connection, long startNs, Consumer<String> lines)
+  /** Returns where the page has moved to, or null once it has been read. */
+  private @Nullable URL fetch(URL url, long deadlineNs, Consumer<String> lines) throws IOException {
+    HttpURLConnection connection = open(url, deadlineNs);
+    try {
+      int status = connection.getResponseCode();
+      String location = connection.getHeaderField("Location");
+      if (REDIRECTS.contains(status) && location != null) {
+        connection.getInputStream().close();
+        return new URL(url, location);
+      } else if (status != HttpURLConnection.HTTP_OK) {
+        throw new IOException("status " + status);
+      }
+      AtomicBoolean hasEnded = new AtomicBoolean();
+      readBody(
+          connection,
+          deadlineNs,
+          lines.andThen(line -> hasEnded.set(line.strip().equals("# EOF"))));
+      if (String.valueOf(connection.getContentType()).startsWith(OPEN_METRICS) && !hasEnded.get()) {
+        throw new IOException("it was cut short");
+      }
+      return null;
+    } catch (IOException | IllegalArgumentException e) {
+      connection.disconnect();
+      throw e;
+    }
+  }
+
+  private HttpURLConnection open(URL url, long deadlineNs) throws IOException {
+    if (!Set.of("http", "https").contains(url.getProtocol())) {
+      throw new IOException("it redirects to something other than HTTP");
+    }
+    HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout(millisUntil(deadlineNs));
+    connection.setReadTimeout(millisUntil(deadlineNs));
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestProperty("Accept", accept);
+    connection.setRequestProperty("User-Agent", "leeway-agent");
+    connection.setRequestProperty("X-Prometheus-Scrape-Timeout-Seconds", timeoutSeconds);
+    Endpoint.Login login = endpoint.login();
+    if (login != null && mayBeToldTheSecret(url)) {
+      connection.setRequestProperty("Authorization", login.authorization());
+    }
+    Path caFile = endpoint.caFile();
+    if (caFile != null && connection instanceof HttpsURLConnection secure) {
+      tls = tls == null ? TlsTrust.inAuthority(caFile).getSocketFactory() : tls;
+      secure.setSSLSocketFactory(tls);
+    }
+    return connection;
+  }
+
+  /** A secret follows a redirect only to the same server, or to its host over HTTPS. */
+  private boolean mayBeToldTheSecret(URL url) throws IOException {
+    URL own = endpoint.url().toURL();
+    return url.getHost().equalsIgnoreCase(own.getHost())
+        && (url.getProtocol().equals("https")
+            || (own.getProtocol().equals("http") && portOf(url) == portOf(own)));
+  }
+
+  private static int portOf(URL url) {
+    return url.getPort() < 0 ? url.getDefaultPort() : url.getPort();
+  }
+
+  private void readBody(HttpURLConnection connection, long deadlineNs, Consumer<String> lines)
       throws IOException {
     LineSplitter splitter = new LineSplitter();
     long totalBytes = 0;
     boolean withinLine = false;
-    try (InputStream body = connection.getInputStream()) {
+    boolean isZipped = "gzip".equalsIgnoreCase(connection.getContentEncoding());
+    try (InputStream sent = connection.getInputStream();
+        InputStream body = isZipped ? new GZIPInputStream(sent, buffer.length) : sent) {
       for (int count = body.read(buffer); count >= 0; count = body.read(buffer)) {
-        if (System.nanoTime() - startNs > timeout.toNanos()) {
-          throw new IOException("it takes longer than the interval");
-        }
+        millisUntil(deadlineNs);
         splitter.feed(buffer, count, lines);
         totalBytes += count;
         withinLine = count > 0 ? buffer[count - 1] != '\n' : withinLine;
       }
     }
-    // With neither a length nor chunks, only an unfinished line shows that the server died.
+    // With neither a length nor chunks, only an unfinished line shows that the server died. A
+    // gzipped page ends in its own checksum.
     long statedBytes = connection.getContentLengthLong();
     boolean framed = statedBytes >= 0 || connection.getHeaderField("Transfer-Encoding") != null;
-    if (totalBytes < statedBytes || (withinLine && !framed)) {
+    if (!isZipped && (totalBytes < statedBytes || (withinLine && !framed))) {
       throw new IOException("it was cut short");
     }
     splitter.finish(lines);
+  }
+
+  /** Returns the time that is left, or throws if none is. */
+  private int millisUntil(long deadlineNs) throws IOException {
+    long leftMs = TimeUnit.NANOSECONDS.toMillis(deadlineNs - System.nanoTime());
+    if (leftMs <= 0) {
+      throw new IOException("it takes longer than its timeout of " + timeoutSeconds + " s");
+    }
+    return (int) leftMs;
   }
 }

@@ -13,16 +13,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one page in Prometheus's text format or in OpenMetrics. Of a metric that is not wanted it
  * reads only the name, and labels that were on the page before are not parsed again. Comments and
- * exemplars are ignored, and a timestamp only shows that a sample is not current.
+ * exemplars are ignored, and so is a line that only repeats another.
  */
 final class PageParser {
   /** The metric that the agent itself adds for each page. */
   static final String UP = "up";
 
+  /** What a line says of its series. A line without a timestamp has NaN for it. */
+  record Sample(Labels labels, double value, double stampS) {}
+
   private final Scrape.Builder scrape;
   private final double nowS;
-  private final Map<String, Labels> earlier;
-  private final Map<String, Labels> parsed = new HashMap<>();
+  private final Map<String, Sample> earlier;
+  private final Map<String, Sample> parsed = new HashMap<>();
+
+  /** Each metric's count of lines, by the hash of its name, since names may be long. */
+  private final Map<Integer, int[]> lineCounts = new HashMap<>();
+
+  private int[] lineCount = {0};
   private String metric = "";
   private boolean wanted;
   private boolean hasText;
@@ -31,8 +39,8 @@ final class PageParser {
   private boolean isBlank = true;
   private @Nullable String problem;
 
-  /** Takes the {@link #parsedLabels} of the page before, and the wall clock. */
-  PageParser(Scrape.Builder scrape, Map<String, Labels> earlier, long wallUs) {
+  /** Takes the {@link #samples} of the page before, and the wall clock. */
+  PageParser(Scrape.Builder scrape, Map<String, Sample> earlier, long wallUs) {
     this.nowS = wallUs / 1e6;
     this.scrape = scrape;
     this.earlier = earlier;
@@ -49,7 +57,8 @@ final class PageParser {
     if (line.isEmpty() || line.charAt(0) == '#') {
       return;
     }
-    int nameEnd = readName(line);
+    int nameEnd = line.charAt(0) == '{' ? readQuotedName(line) : readName(line);
+    lineCount[0]++;
     hasText = true;
     hasSample = hasSample || looksLikeSample(line, nameEnd);
     if (wanted) {
@@ -74,8 +83,13 @@ final class PageParser {
   }
 
   /** By the text of each series, from its name to its closing brace. */
-  Map<String, Labels> parsedLabels() {
+  Map<String, Sample> samples() {
     return parsed;
+  }
+
+  int linesOf(String name) {
+    int[] count = lineCounts.get(name.hashCode());
+    return count == null ? 0 : count[0];
   }
 
   /** Describes the last line that was wrong, if any was. */
@@ -92,38 +106,61 @@ final class PageParser {
       if (end == 0) {
         throw new IllegalArgumentException("the page is not in Prometheus's text format");
       }
-      metric = line.substring(0, end);
-      wanted = scrape.accepts(metric);
+      beginMetric(line.substring(0, end));
     }
     return metric.length();
   }
 
+  /** Returns 0, since a quoted name stands among the labels. */
+  private int readQuotedName(String line) {
+    beginMetric(SeriesName.parse(line.substring(0, afterClosingBrace(line, 0))).name());
+    return 0;
+  }
+
+  private void beginMetric(String name) {
+    metric = name;
+    wanted = scrape.accepts(name);
+    lineCount = lineCounts.getOrDefault(name.hashCode(), new int[1]);
+    if (lineCounts.size() < 2 * SeriesLimits.SERIES_PER_INPUT) {
+      lineCounts.put(name.hashCode(), lineCount);
+    }
+  }
+
   private void readSeries(String line, int nameEnd) {
     int start = skipBlanks(line, nameEnd);
-    Labels labels = Labels.NONE;
+    String series = metric;
     if (line.startsWith("{", start)) {
-      int end = afterClosingBrace(line, start);
-      labels = labelsOf(line.substring(0, end));
-      start = skipBlanks(line, end);
+      series = line.substring(0, afterClosingBrace(line, start));
+      start = skipBlanks(line, series.length());
     } else if (start == nameEnd) {
       throw new IllegalArgumentException("its name does not end at a blank or a brace");
     }
     String value = wordAt(line, start);
     String timestamp = wordAt(line, skipBlanks(line, start + value.length()));
-    if (timestamp.isEmpty() || timestamp.startsWith("#") || isCurrent(number(timestamp))) {
-      scrape.add(metric, labels, number(value));
-    } else {
+    boolean isStamped = !timestamp.isEmpty() && !timestamp.startsWith("#");
+    Sample sample =
+        new Sample(labelsOf(series), number(value), isStamped ? seconds(timestamp) : Double.NaN);
+    if (isStamped && !isCurrent(sample.stampS())) {
       problem = "a sample of " + metric + " is stamped over five minutes from now";
       scrape.unknown(metric, Unknown.INPUT_FAILED);
+    } else if (!sample.equals(remember(series, sample))) {
+      scrape.add(metric, sample.labels(), sample.value());
+      if (isStamped) {
+        scrape.stampLast(metric, Math.round(sample.stampS() * 1e6));
+      }
     }
   }
 
   /**
    * OpenMetrics counts in seconds, and the text format in milliseconds. No time could be either.
    */
-  private boolean isCurrent(double timestamp) {
-    return Math.abs(timestamp - nowS) <= Staleness.CURRENT_FOR_S
-        || Math.abs(timestamp / 1_000 - nowS) <= Staleness.CURRENT_FOR_S;
+  private double seconds(String timestamp) {
+    double number = number(timestamp);
+    return isCurrent(number) ? number : number / 1_000;
+  }
+
+  private boolean isCurrent(double stampS) {
+    return Math.abs(stampS - nowS) <= Staleness.CURRENT_FOR_S;
   }
 
   private static boolean looksLikeSample(String line, int nameEnd) {
@@ -153,16 +190,17 @@ final class PageParser {
   }
 
   private Labels labelsOf(String series) {
-    Labels labels = earlier.get(series);
-    if (labels == null) {
-      labels = Labels.of(SeriesName.parse(series).labels());
-    }
+    Sample before = earlier.get(series);
+    return before == null ? Labels.of(SeriesName.parse(series).labels()) : before.labels();
+  }
+
+  /** Returns what an earlier line of this page said of the series, if that is known. */
+  private @Nullable Sample remember(String series, Sample sample) {
     // Counting the text again leaves room for the page before, which is held beside this one.
-    parsedBytes += labels.bytes() + series.length();
-    if (parsed.size() < SeriesLimits.SERIES_PER_INPUT && parsedBytes <= scrape.maxBytes()) {
-      parsed.put(series, labels);
-    }
-    return labels;
+    parsedBytes += sample.labels().bytes() + series.length();
+    boolean hasRoom =
+        parsed.size() < SeriesLimits.SERIES_PER_INPUT && parsedBytes <= scrape.maxBytes();
+    return hasRoom ? parsed.put(series, sample) : null;
   }
 
   private static int afterClosingBrace(String line, int from) {

@@ -1,5 +1,9 @@
 package io.leeway.daemon.input;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Optional;
+import java.util.Collections;
 import static io.leeway.daemon.input.PageParser.UP;
 import static java.util.Objects.requireNonNull;
 
@@ -30,42 +34,54 @@ public final class PrometheusInput implements Input {
   /** A gauge, the series that make it, and their rate if they are counters. */
   private record Choice(String gauge, SeriesName selector, @Nullable Rate rate) {}
 
-  private record Feeds(Feed page, Feed up) {}
+  /** The page's own feed is added once the page has been read. */
+  private record Feeds(SeriesStore store, Feed up, UnknownMetrics unseen) {}
 
   private final List<?> settings;
-  private final URI url;
+  private final Endpoint endpoint;
   private final Page page;
-
+  private final MetricNames expected;
+  private final Sampling sampling;
   private final FeedConfig feedConfig;
+  private final ExporterHealth health;
   private final List<Choice> choices = new ArrayList<>();
   private volatile long maxBytes = SeriesLimits.INPUT_BYTES;
   private @Nullable Feeds feeds;
+  private volatile @Nullable Feed pageFeed;
+  private Duration lastReadTook = Duration.ZERO;
 
   /** The series named {@code up} on the last page that was read, as a federated one has. */
   private Family pagesUp = Scrape.EMPTY.family(UP);
 
-  private Map<String, Labels> parsedLabels = Map.of();
+  private Map<String, PageParser.Sample> lastSamples = Map.of();
 
   /**
    * Both maps are from a gauge's name to what it selects.
    *
+   * @param asksForUtf8Names whether the exporter is told that it need not escape its names
    * @param labels added to every series
+   * @param expected the metrics that are unknown until the page has been read
    * @param gauges reported as they are
    * @param rates counters, reported as their rise in a second
    */
   public PrometheusInput(
-      URI url,
+      Endpoint endpoint,
+      boolean asksForUtf8Names,
       Labels labels,
+      MetricNames expected,
       Map<String, SeriesName> gauges,
       Map<String, SeriesName> rates,
       Sampling sampling) {
-    this.url = url;
-    this.settings = List.of(url, labels, gauges, rates, sampling);
-    this.page = new Page(url, sampling.interval());
+    this.endpoint = endpoint;
+    this.settings = List.of(endpoint, asksForUtf8Names, labels, expected, gauges, rates, sampling);
+    this.page = new Page(endpoint, asksForUtf8Names ? Page.UTF8_NAMES : Page.CLASSIC_NAMES);
+    this.expected = expected;
+    this.sampling = sampling;
+    this.health = new ExporterHealth(expected);
     this.feedConfig =
         FeedConfig.of(sampling.maxAge())
             .withLabels(labels)
-            .withNewCounters(FeedConfig.NewCounters.START_AT_FIRST_VALUE);
+            .withNewCounters(FeedConfig.NewCounters.MAY_BE_OLD);
     gauges.forEach((gauge, selector) -> choices.add(new Choice(gauge, selector, null)));
     rates.forEach(
         (gauge, selector) -> choices.add(new Choice(gauge, selector, sampling.newRate())));
@@ -73,7 +89,17 @@ public final class PrometheusInput implements Input {
 
   @Override
   public String name() {
-    return "prometheus " + url;
+    return "prometheus " + endpoint.url();
+  }
+
+  @Override
+  public Optional<Duration> interval() {
+    return Optional.of(sampling.interval());
+  }
+
+  @Override
+  public Optional<Duration> timeout() {
+    return Optional.of(endpoint.timeout());
   }
 
   @Override
@@ -93,10 +119,11 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void addFeeds(SeriesStore store) {
-    feeds =
-        new Feeds(
-            store.addFeed(feedConfig.withOnly(metric -> !metric.equals(UP))),
-            store.addFeed(feedConfig.withOnly(UP::equals)));
+    Feed up = store.addFeed(feedConfig.withOnly(UP::equals));
+    // A read that has not ended has not failed, so the last verdict stands until it does.
+    up.standFor(sampling.maxAge().plus(endpoint.timeout()));
+    feeds = new Feeds(store, up, new UnknownMetrics(store, feedConfig.labels()));
+    feeds.unseen().changeTo(expected.and(metric -> !metric.equals(UP)), () -> {});
   }
 
   @Override
@@ -106,26 +133,29 @@ public final class PrometheusInput implements Input {
 
   @Override
   public void removeFeeds() {
-    requireNonNull(feeds).page().close();
-    feeds.up().close();
+    Optional.ofNullable(pageFeed).ifPresent(Feed::close);
+    requireNonNull(feeds).up().close();
+    feeds.unseen().close();
+  }
+
+  @Override
+  public void check() throws IOException {
+    fetch(new PageParser(new Scrape.Builder(metric -> false, maxBytes), Map.of(), 0));
   }
 
   @Override
   public void read(InputSample sample) throws IOException {
     Scrape.Builder builder = new Scrape.Builder(this::wants, maxBytes);
-    PageParser parser = new PageParser(builder, parsedLabels, sample.wallUs());
-    TimeInterval when = sample.time(() -> page.fetch(parser::onLine));
-    if (parser.hasTextButNoSample()) {
-      throw new IOException("cannot read " + url + ": it is not in Prometheus's text format");
-    } else if (parser.isBlank()) {
-      throw new IOException("cannot read " + url + ": it is blank");
-    }
-    parsedLabels = parser.parsedLabels();
-    Scrape scrape = builder.build();
+    PageParser parser = new PageParser(builder, lastSamples, sample.wallUs());
+    TimeInterval when = sample.time(() -> fetch(parser));
+    lastSamples = parser.samples();
+    lastReadTook = Duration.of(when.widthUs(), ChronoUnit.MICROS);
+    Scrape scrape = health.judge(builder, parser::linesOf);
     pagesUp = scrape.metrics().getOrDefault(UP, Scrape.EMPTY.family(UP));
     sample.putSeries(scrape, when.earliestUs(), when.widthUs());
 
     List<String> problems = new ArrayList<>();
+    health.problem().ifPresent(problems::add);
     if (parser.problem() != null) {
       problems.add(parser.problem());
     }
@@ -152,11 +182,37 @@ public final class PrometheusInput implements Input {
   @Override
   public void publish(InputSample sample) {
     Feed up = requireNonNull(feeds).up();
-    sample.publishTo(feeds.page());
+    if (sample.hasSeries()) {
+      feeds.unseen().changeTo(health.unseen(), () -> publishPage(sample));
+    } else {
+      Optional.ofNullable(pageFeed).ifPresent(Feed::fail);
+    }
     Scrape.Builder scrape =
         new Scrape.Builder(up::wants).add(UP, Labels.NONE, sample.hasSeries() ? 1 : 0);
     addPagesUp(scrape, sample.hasSeries());
     up.publish(scrape.build(), sample.atUs());
+  }
+
+  private void fetch(PageParser parser) throws IOException {
+    page.fetch(parser::onLine);
+    if (parser.hasTextButNoSample() || parser.isBlank()) {
+      throw new IOException(
+          "cannot read %s: it is %s"
+              .formatted(
+                  endpoint.url(), parser.isBlank() ? "blank" : "not in Prometheus's text format"));
+    }
+  }
+
+  /** A slow page stands until a next read that is twice as slow would have ended. */
+  private void publishPage(InputSample sample) {
+    Feed feed = pageFeed;
+    if (feed == null) {
+      feed = requireNonNull(feeds).store().addFeed(feedConfig.withOnly(it -> !it.equals(UP)));
+      pageFeed = feed;
+    }
+    Duration untilNext = sampling.interval().plus(lastReadTook.multipliedBy(2));
+    feed.standFor(Collections.max(List.of(sampling.maxAge(), untilNext)));
+    sample.publishTo(feed);
   }
 
   /**
@@ -181,8 +237,8 @@ public final class PrometheusInput implements Input {
   }
 
   private boolean wants(String metric) {
-    return metric.equals(UP)
-        || requireNonNull(feeds).page().wants(metric)
+    return ExporterHealth.mayBeFlag(metric)
+        || requireNonNull(feeds).up().wants(metric)
         || choices.stream().anyMatch(choice -> choice.selector().name().equals(metric));
   }
 
@@ -190,10 +246,17 @@ public final class PrometheusInput implements Input {
   private static boolean putGauge(
       Choice choice, Family family, TimeInterval when, InputSample sample) {
     Map<Labels, Double> values = new LinkedHashMap<>();
+    long earliestUs = when.earliestUs();
+    long latestUs = when.latestUs();
     for (int i = 0; i < family.series().size(); i++) {
       if (choice.selector().selects(family.series().get(i))) {
         // A series that is on the page twice has no one value.
         values.merge(family.series().get(i), family.values()[i], (first, second) -> Double.NaN);
+        Long stampUs = family.stampsUs().get(i);
+        if (stampUs != null) {
+          earliestUs = Math.min(earliestUs, sample.monotonicUsOf(stampUs));
+          latestUs = Math.max(latestUs, sample.monotonicUsOf(stampUs));
+        }
       }
     }
     if (values.isEmpty()) {
@@ -201,7 +264,8 @@ public final class PrometheusInput implements Input {
     }
     double sum = ExactSum.of(values.values());
     Rate rate = choice.rate();
-    sample.put(choice.gauge(), rate == null ? sum : rate.update(when, values));
+    TimeInterval taken = new TimeInterval(earliestUs, latestUs);
+    sample.put(choice.gauge(), rate == null ? sum : rate.update(taken, values));
     return true;
   }
 }

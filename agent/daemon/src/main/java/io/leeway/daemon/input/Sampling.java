@@ -34,6 +34,11 @@ public record Sampling(Duration interval, Duration window) {
     return interval.multipliedBy(2);
   }
 
+  /** Returns the sampling of an input that has an interval of its own. */
+  public Sampling every(Duration own) {
+    return new Sampling(own, Collections.max(List.of(own, window)));
+  }
+
   Rate newRate() {
     return new Rate(window, maxAge());
   }

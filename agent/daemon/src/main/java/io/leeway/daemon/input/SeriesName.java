@@ -5,7 +5,10 @@ import io.leeway.agent.series.Labels;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A name and labels as Prometheus spells them: {@code http_requests_total{code="500"}}. */
+/**
+ * A name and labels as Prometheus spells them: {@code http_requests_total{code="500"}}, or with
+ * quoted names, {@code {"queue.depth","service.name"="shop"}}.
+ */
 public record SeriesName(String name, Map<String, String> labels) {
   /** Reads a series that stands alone. */
   public static SeriesName parse(String text) {
@@ -18,7 +21,14 @@ public record SeriesName(String name, Map<String, String> labels) {
   /** Whether a series of this name has these labels, among others. An empty label is none. */
   boolean selects(Labels others) {
     return labels.entrySet().stream()
-        .allMatch(label -> label.getValue().equals(others.get(label.getKey())));
+        .allMatch(label -> matches(label.getKey(), label.getValue(), others.get(label.getKey())));
+  }
+
+  /** The values of {@code le} and {@code quantile} are numbers, however they are spelt. */
+  private static boolean matches(String label, String wanted, String value) {
+    return wanted.equals(value)
+        || ((label.equals("le") || label.equals("quantile"))
+            && StatsdLine.number(wanted) == StatsdLine.number(value));
   }
 
   private static final class Cursor {
@@ -30,16 +40,22 @@ public record SeriesName(String name, Map<String, String> labels) {
     }
 
     SeriesName series() {
-      String name = identifier();
+      String name = accept('{') ? "" : identifier();
       Map<String, String> labels = new HashMap<>();
-      if (accept('{')) {
+      if (name.isEmpty() || accept('{')) {
         while (!accept('}')) {
-          String label = identifier();
-          require(accept('=') && accept('"'));
-          require(labels.put(label.intern(), restOfQuoted()) == null);
+          boolean isQuoted = accept('"');
+          String word = isQuoted ? restOfQuoted() : identifier();
+          if (accept('=')) {
+            require(accept('"') && labels.put(word.intern(), restOfQuoted()) == null);
+          } else {
+            require(isQuoted && name.isEmpty());
+            name = word;
+          }
           accept(',');
         }
       }
+      require(!name.isEmpty());
       return new SeriesName(name, labels);
     }
 

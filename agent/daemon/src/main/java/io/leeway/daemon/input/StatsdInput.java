@@ -172,8 +172,7 @@ public final class StatsdInput implements Input {
   }
 
   private void onLine(String text, TimeInterval arrival) {
-    StatsdLine line = StatsdLine.parse(text);
-    if (line != null) {
+    for (StatsdLine line : StatsdLine.parse(text)) {
       totals.onLine(line, arrival.earliestUs());
       series.onLine(line, arrival);
     }

@@ -1,5 +1,8 @@
 package io.leeway.daemon.input;
 
+import java.util.SortedSet;
+import java.util.TreeSet;
+import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * name:12|g    name:+3|g    name:1|c|@0.1    name:1:4|c|#code:200,ssl:on    name,code=200:35|ms
+ * name:10|ms:20|ms|@0.5
  * </pre>
  *
  * @param tags as they were written, each with an equals sign or a colon before its value
@@ -36,6 +40,9 @@ record StatsdLine(
     UNREADABLE
   }
 
+  static final int LONGEST_TAGS = 2 * SeriesLimits.LABEL_CHARACTERS;
+
+  private static final Pattern TYPED_VALUE = Pattern.compile(":[^:|]++\\|[a-z]++(?:\\|@[^:|]++)?");
   private static final Pattern SEPARATOR = Pattern.compile("[:=]");
 
   /** A name with the tags of Librato, Graphite or SignalFx, which would pass for another name. */
@@ -49,23 +56,51 @@ record StatsdLine(
           "h", Type.DISTRIBUTION,
           "d", Type.DISTRIBUTION);
 
-  /** Returns null if it names no metric, as DogStatsD's events and service checks do not. */
-  static @Nullable StatsdLine parse(String text) {
+  /**
+   * Returns a line for each value that has a type of its own. There is none if the text names no
+   * metric, as DogStatsD's events and service checks do not.
+   */
+  static List<StatsdLine> parse(String text) {
     String line = text.strip();
     int nameEnd = 0;
     while (nameEnd < line.length() && ",:|".indexOf(line.charAt(nameEnd)) < 0) {
       nameEnd++;
     }
     if (nameEnd == 0 || line.startsWith("_e{") || line.startsWith("_sc|")) {
-      return null;
+      return List.of();
     }
     String name = line.substring(0, nameEnd);
     Matcher otherTags = OTHER_TAGS.matcher(name);
     if (otherTags.lookingAt()) {
-      return unreadable(otherTags.group(1));
+      return List.of(unreadable(otherTags.group(1)));
     }
-    StatsdLine parsed = parseAfter(name, line.substring(nameEnd));
-    return parsed == null ? unreadable(name) : parsed;
+    List<StatsdLine> lines = new ArrayList<>(1);
+    for (String rest : splitTypedValues(line.substring(nameEnd))) {
+      StatsdLine parsed = parseAfter(name, rest);
+      if (parsed == null) {
+        return List.of(unreadable(name));
+      }
+      lines.add(parsed);
+    }
+    return lines;
+  }
+
+  /** Cuts {@code :1|c:2|c} into {@code :1|c} and {@code :2|c}, each with all the line's tags. */
+  private static List<String> splitTypedValues(String rest) {
+    int start = Math.max(0, rest.indexOf(':'));
+    int end = start;
+    List<String> values = new ArrayList<>();
+    for (Matcher value = TYPED_VALUE.matcher(rest);
+        value.region(end, rest.length()).lookingAt();
+        end = value.end()) {
+      values.add(value.group());
+    }
+    if (values.size() < 2 || start + rest.length() - end > LONGEST_TAGS) {
+      return List.of(rest);
+    }
+    String before = rest.substring(0, start);
+    String after = rest.substring(end);
+    return values.stream().map(value -> before + value + after).toList();
   }
 
   private static StatsdLine unreadable(String name) {
@@ -109,16 +144,23 @@ record StatsdLine(
         sampleRate);
   }
 
-  /** Returns its labels, or null if two tags make one label. A tag without a value is left out. */
-  @Nullable Labels labels() {
-    Map<String, String> labels = new HashMap<>();
+  /**
+   * Returns its labels. A tag without a value is left out, and the values of tags that make one
+   * label are sorted and joined.
+   */
+  Labels labels() {
+    Map<String, SortedSet<String>> valuesByName = new HashMap<>();
     for (String tag : tagSet()) {
       String[] nameAndValue = SEPARATOR.split(tag, 2);
-      if (nameAndValue.length == 2
-          && labels.put(PrometheusNames.of(nameAndValue[0]), nameAndValue[1]) != null) {
-        return null;
+      if (nameAndValue.length == 2) {
+        valuesByName
+            .computeIfAbsent(PrometheusNames.of(nameAndValue[0]), first -> new TreeSet<>())
+            .add(nameAndValue[1]);
       }
     }
+    Map<String, String> labels = new HashMap<>();
+    valuesByName.forEach(
+        (label, all) -> all.forEach(value -> labels.merge(label, value, PrometheusNames::join)));
     return Labels.of(labels);
   }
 

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * line out would pass a part for the whole. Any thread may call.
  */
 final class StatsdSeries {
-  private static final int LONGEST_TAGS = 2 * SeriesLimits.LABEL_CHARACTERS;
   private static final int BYTES_PER_ENTRY = 450;
   private static final int BYTES_PER_TAG = 56;
   private static final double SECONDS_PER_MILLISECOND = 1e-3;
@@ -59,11 +58,11 @@ final class StatsdSeries {
   synchronized void onLine(StatsdLine line, TimeInterval arrival) {
     String metric = PrometheusNames.of(line.name());
     Labels labels = line.labels();
-    if (labels == null || !makesSense(line)) {
+    if (!makesSense(line)) {
       table.refuse(metric, Unknown.MALFORMED);
       return;
     } else if (labels.areTooLong()
-        || line.tags().length() + line.origin().length() > LONGEST_TAGS) {
+        || line.tags().length() + line.origin().length() > StatsdLine.LONGEST_TAGS) {
       table.refuse(metric, Unknown.TOO_MANY_SERIES);
       return;
     }

@@ -1,5 +1,7 @@
 package io.leeway.daemon.config;
 
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -41,6 +43,27 @@ class ConfigFileTest {
     assertThat(config.sampling().window()).isEqualTo(Duration.ofMinutes(1));
   }
 
+  @Test
+  void aPageMayHaveItsOwnPaceAndAnUnderscoreInItsHost() {
+    Input page =
+        reader
+            .parse("id='a'\nrelays=['r:1']\n[[prometheus]]\nurl='http://node_1:9100/m'\ninterval='30s'\ntimeout='20s'")
+            .inputs()
+            .get(0);
+
+    assertThat(page.interval()).contains(Duration.ofSeconds(30));
+    assertThat(page.timeout()).contains(Duration.ofSeconds(20));
+  }
+
+  @Test
+  void aNameThatCannotBeLookedUpIsNoMistakeInTheFile() {
+    ConfigFile withoutNames =
+        new ConfigFile(Path.of("."), address -> { throw new IllegalArgumentException("cannot find the host"); });
+
+    assertThatThrownBy(() -> withoutNames.parse("id='a'\nrelays=['r:1']\n[otlp]\nlisten='me:1'"))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -61,6 +84,12 @@ class ConfigFileTest {
           [nginx]                                     | nginx.status_url is missing
           [nginx];status_url='localhost/status'       | line 4: nginx.status_url: give a URL
           [prometheus];url='http://a'                 | headed [[prometheus]]
+          [[prometheus]];url='http://a:pw@b'          | any password in password_file
+          [[prometheus]];url='http://a';username='u'  | prometheus.password_file is missing
+          [[prometheus]];url='http://a';timeout='0s'  | line 5: prometheus.timeout:
+          [[prometheus]];url='http://a';metrics=['a_.*'] | a prefix such as node_*
+          [[prometheus]];url='http://a';interval='5s';gauges.x='y' | at the agent's interval
+          [statsd];job='a';labels.job='b'             | line 4: statsd.job: give it here or in labels
           [otlp];port=4318                            | line 4: otlp.port: there is no such key
           [[prometheus]];url='http://a';rates.x='y{'  | line 5: prometheus.rates.x: expected a series
           [host];[statsd];gauges.connections='c'      | a gauge is named twice

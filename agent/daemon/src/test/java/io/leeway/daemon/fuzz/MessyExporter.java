@@ -1,5 +1,8 @@
 package io.leeway.daemon.fuzz;
 
+import io.leeway.daemon.input.Endpoint;
+import io.leeway.daemon.input.MetricNames;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -59,7 +62,7 @@ final class MessyExporter implements MessyInput {
     this.origin = wild.oneIn(3) ? Map.of() : Map.of("job", wild.oneOf(List.of("a", "b")));
     this.input =
         new PrometheusInput(
-            endpoint.url(), Labels.of(origin), Map.of(), Map.of(), Sampling.DEFAULT);
+            Endpoint.of(endpoint.url()), false, Labels.of(origin), MetricNames.ANY, Map.of(), Map.of(), Sampling.DEFAULT);
     input.addFeeds(store);
     for (String metric : METRICS) {
       for (String k : List.of("a", "b", "c", wild.oneIn(4) ? "a" : "d")) {
@@ -140,6 +143,7 @@ final class MessyExporter implements MessyInput {
 
   private List<Series> write(String metric, StringBuilder page, long nowUs) {
     List<Series> written = new ArrayList<>();
+    Map<String, Double> lastValues = new HashMap<>();
     for (Exported series : exported) {
       if (series.metric.equals(metric) && nowUs >= series.hiddenUntilUs) {
         double value = wild.oneIn(100) ? wild.anyGlitch() : series.value;
@@ -148,7 +152,9 @@ final class MessyExporter implements MessyInput {
                 .map(label -> label.getKey() + "=\"" + label.getValue() + "\"")
                 .collect(joining(",", "{", "}"));
         page.append(metric).append(labels).append(' ').append(value).append('\n');
-        written.add(new Series(series.labels, Real.of(value)));
+        if (!Double.valueOf(value).equals(lastValues.put(labels, value))) {
+          written.add(new Series(series.labels, Real.of(value)));
+        }
       }
     }
     return written;

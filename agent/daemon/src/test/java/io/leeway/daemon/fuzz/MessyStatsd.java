@@ -13,10 +13,10 @@ import java.util.Map;
 /** A program that sends StatsD, with wild amounts, changes to gauges, and some nonsense. */
 final class MessyStatsd implements MessyInput {
   private static final List<String> NONSENSE =
-      List.of(":-1|c", ":x|c", ":1|c|@0", ":1|c|#k:x,k:y", ":1|c|#k:\u00ff");
+      List.of(":-1|c", ":x|c", ":1|c|@0", ":1|c:x|c", ":1|c|#k:\u00ff");
 
   private static final List<String> OTHER_DIALECTS =
-      List.of(":1|c:1|c", ":1|s", ",peer=10.0.0.1:8080:1|c", ":1|c|T1656581400");
+      List.of(":1|c:1|s", ":1|s", ",peer=10.0.0.1:8080:1|c", ":1|c|T1656581400");
 
   private final Wild wild;
 

@@ -20,6 +20,8 @@ class HostInputTest {
   @TempDir Path proc;
   @TempDir Path sys;
   private String moreRoutes = "";
+  private String moreDevices = "";
+  private String routedInterface = "bond0";
 
   @Test
   void countsTrafficOnceThoughItCrossesABondAndItsMember() throws IOException {
@@ -35,7 +37,6 @@ class HostInputTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1045: the kernel's count includes connections that their peers have closed")
   void aConnectionThatItsPeerHasClosedIsNotEstablished() throws IOException {
     Files.writeString(
         Files.createDirectories(proc.resolve("net")).resolve("tcp"),
@@ -64,7 +65,7 @@ class HostInputTest {
   void readsTheRealThing() {
     Reader reader =
         new Reader(
-            new HostInput(Path.of("/proc"), Path.of("/sys"), List.of("lo"), Sampling.DEFAULT));
+            new HostInput(Path.of("/proc"), Path.of("/sys"), List.of("lo"), false, Sampling.DEFAULT));
     reader.next();
     InputSample sample = reader.next();
 
@@ -136,8 +137,46 @@ class HostInputTest {
     assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
   }
 
+  @Test
+  void theKernelsOwnCountOfConnectionsServesIfThatIsAskedFor() throws IOException {
+    Files.writeString(Files.createDirectories(proc.resolve("net")).resolve("tcp"), "");
+    writeProc(100);
+    Reader reader = new Reader(new HostInput(proc, sys, List.of("eth0"), true, Sampling.DEFAULT));
+    assertThat(reader.next().get("connections")).isEqualTo(42);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"br0", "br0.7"})
+  void whatABridgeForwardsCountsOnItsUplink(String routed) throws IOException {
+    Files.createDirectories(sys.resolve("class/net/br0/bridge"));
+    stack("br0.7", "br0", "bond0", "eth0");
+    stack("br0", "veth1");
+    routedInterface = routed;
+    moreDevices = (" br0:" + " 7".repeat(16) + "\n br0.7:" + " 7".repeat(16) + "\n veth1:" + " 7".repeat(16) + "\n");
+    assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
+
+    stack("br0", "eth1");
+    assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
+  }
+
+  @Test
+  void anUnreachableDefaultRouteIsNoWayOut() throws IOException {
+    stack("bond0", "eth0");
+    moreRoutes = "*\t00000000\t00000000\t0201\t0\t0\t-16769024\t00000000\t0\t0\t0\n";
+    assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
+  }
+
+  private void stack(String... fromTheTop) throws IOException {
+    for (int i = 1; i < fromTheTop.length; i++) {
+      Path lower = sys.resolve("class/net/" + fromTheTop[i]);
+      Files.createDirectories(lower.resolve("upper_" + fromTheTop[i - 1]));
+      Files.createDirectories(lower.resolve("master"));
+      Files.createDirectories(lower.resolveSibling(fromTheTop[i - 1] + "/lower_" + fromTheTop[i]));
+    }
+  }
+
   private Map<String, Double> limitsOf(String... interfaces) {
-    return new HostInput(proc, sys, List.of(interfaces), Sampling.DEFAULT).limits();
+    return new HostInput(proc, sys, List.of(interfaces), false, Sampling.DEFAULT).limits();
   }
 
   private void writeSpeed(String name, int mbps) throws IOException {
@@ -146,7 +185,7 @@ class HostInputTest {
   }
 
   private InputSample secondSample(List<String> interfaces) throws IOException {
-    Reader reader = new Reader(new HostInput(proc, sys, interfaces, Sampling.DEFAULT));
+    Reader reader = new Reader(new HostInput(proc, sys, interfaces, false, Sampling.DEFAULT));
     writeProc(100);
     reader.next();
     writeProc(101);
@@ -154,7 +193,11 @@ class HostInputTest {
   }
 
   private void writeProc(long second) throws IOException {
-    Files.createDirectories(proc.resolve("net"));
+    Path sockets = Files.createDirectories(proc.resolve("net")).resolve("tcp");
+    if (!Files.exists(sockets)) {
+      Files.writeString(sockets, "   0: 0100007F:0050 0100007F:9C40 01 0:0\n".repeat(40));
+      Files.writeString(proc.resolve("net/tcp6"), "10000: 0001:0050 0001:9C40 01 0:0\n".repeat(2));
+    }
     Files.writeString(
         proc.resolve("stat"),
         "cpu  %d 0 %d %d %d 0 0 0 %1$d 0\ncpu0 1 1 1 1 1 1 1 1 1 1\n"
@@ -168,7 +211,7 @@ class HostInputTest {
         Iface\tDestination\tGateway\tFlags\tRefCnt\tUse\tMetric\tMask\tMTU\tWindow\tIRTT
         bond0\t00000000\t010200C0\t0003\t0\t0\t0\t00000000\t0\t0\t0
         eth0\t000200C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0
-        """
+        """.replace("bond0", routedInterface)
             + moreRoutes);
     Files.writeString(
         proc.resolve("net/dev"),
@@ -179,6 +222,6 @@ class HostInputTest {
           eth0:%1$d 1 0 0 0 0 0 0 %2$d 1 0 0 0 0 0 0
          bond0: %1$d 1 0 0 0 0 0 0 %2$d 1 0 0 0 0 0 0
         """
-            .formatted(1_000_000 * second, 10_000_000 * second));
+            .formatted(1_000_000 * second, 10_000_000 * second) + moreDevices);
   }
 }

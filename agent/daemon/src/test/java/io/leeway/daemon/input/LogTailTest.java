@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -42,13 +43,14 @@ class LogTailTest {
   }
 
   @Test
-  void losesNoLineWhenTheLogIsRenamed() throws IOException {
+  void aRenamedLogIsStillFollowedAndItsSuccessorBeginsWithAGap() throws IOException {
     Path old = Files.move(log, folder.resolve("access.log.1"));
     append(old, "before there is a new file\n");
     assertThat(read(tail)).containsExactly("before there is a new file");
 
     append(log, "first in the new file\n");
-    assertThat(read(tail)).containsExactly("first in the new file");
+    assertThat(read(tail)).isEmpty();
+    assertThat(tail.gaps()).isOne();
 
     append(old, "from a worker that has not reopened\n");
     append(log, "second\n");
@@ -58,7 +60,11 @@ class LogTailTest {
   @Test
   void startsAgainWhenTheLogIsTruncated() throws IOException {
     Files.writeString(log, "new\n");
-    assertThat(read(tail)).containsExactly("new");
+    assertThat(read(tail)).isEmpty();
+    assertThat(tail.gaps()).isOne();
+    append(log, "next\n");
+    assertThat(read(tail)).containsExactly("next");
+    assertThat(tail.gaps()).isOne();
   }
 
   @Test
@@ -72,6 +78,13 @@ class LogTailTest {
     assertThatIOException()
         .isThrownBy(() -> read(new LogTail(folder.resolve("typo.log"))))
         .withMessageContaining("typo.log does not exist");
+  }
+
+  @Test
+  void aTruncationDuringAReadIsAGap() throws IOException {
+    append(log, "one\n");
+    tail.read(0, line -> assertThatCode(() -> Files.writeString(log, "x".repeat(50))).doesNotThrowAnyException());
+    assertThat(tail.gaps()).isOne();
   }
 
   private static List<String> read(LogTail tail) throws IOException {

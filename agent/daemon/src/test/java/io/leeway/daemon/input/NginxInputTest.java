@@ -29,7 +29,8 @@ class NginxInputTest {
   @BeforeEach
   void takeTheFirstSample() throws IOException {
     log = Files.createFile(folder.resolve("access.log"));
-    input = new NginxInput(status.url(), log, Sampling.DEFAULT);
+    log("/before-the-agent", 500);
+    input = new NginxInput(Endpoint.of(status.url()), log, Sampling.DEFAULT);
     reader = new Reader(input);
     sampleAfter(0);
   }
@@ -57,7 +58,7 @@ class NginxInputTest {
   @Test
   void knowsItsOwnRequestsByTheirParametersToo() throws IOException {
     input.close();
-    input = new NginxInput(URI.create(status.url() + "?from=agent"), log, Sampling.DEFAULT);
+    input = new NginxInput(Endpoint.of(URI.create(status.url() + "?from=agent")), log, Sampling.DEFAULT);
     reader = new Reader(input);
     sampleAfter(0);
     log("/a", 500);
@@ -105,7 +106,7 @@ class NginxInputTest {
     input.close();
     input =
         new NginxInput(
-            status.url(), log, new Sampling(Duration.ofSeconds(1), Duration.ofMinutes(5)));
+            Endpoint.of(status.url()), log, new Sampling(Duration.ofSeconds(1), Duration.ofMinutes(5)));
     reader = new Reader(input);
     sampleAfter(0);
     log("/a", 200);
@@ -161,6 +162,11 @@ class NginxInputTest {
 
   @Test
   void aTruncationOfALogThatWasEmptyHidesNoFailure() throws IOException {
+    startWithAnEmptyLog();
+    truncateBetweenAFailureAndASuccess();
+  }
+
+  private void truncateBetweenAFailureAndASuccess() throws IOException {
     log("/lost", 500);
     Files.writeString(log, "");
     log("/a", 200);
@@ -170,6 +176,7 @@ class NginxInputTest {
 
   @Test
   void aRequestThatWasUnderWayIsMissedFromAnEmptyLogOnceItHasEnded() throws IOException {
+    startWithAnEmptyLog();
     underWay = 1;
     assertThat(sampleAfter(1).get("error_rate")).isNaN();
     for (int second = 0; second < 5; second++) {
@@ -190,18 +197,9 @@ class NginxInputTest {
   }
 
   @Test
-  void aLogThatIsEmptyAfterARenamingNeedNotShowEveryRequest() throws IOException {
-    rotateByRenaming();
-    log("/a", 500);
-
-    assertThat(sampleAfter(3).get("error_rate")).isEqualTo(100);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 1041: it looks like a renaming alone, and a request that is not logged")
   void aTruncationJustAfterARenamingHidesNoFailure() throws IOException {
     rotateByRenaming();
-    aTruncationOfALogThatWasEmptyHidesNoFailure();
+    truncateBetweenAFailureAndASuccess();
   }
 
   @Test
@@ -213,7 +211,7 @@ class NginxInputTest {
     log("/a", 200);
 
     assertThat(sampleAfter(1).get("error_rate")).isNaN();
-    assertThat(reader.problem()).contains("old lines");
+    assertThat(reader.problem()).contains("rotated");
     for (int second = 0; second < 5; second++) {
       log("/b", 200);
       sampleAfter(1);
@@ -222,24 +220,35 @@ class NginxInputTest {
   }
 
   @Test
-  void theNewLinesOfALogThatReplacesAnotherCount() throws IOException {
-    replaceALogInUse();
-    for (int line = 0; line < 100; line++) {
-      log("/a", 500);
-    }
-
-    // Three requests end between the reading of the status page and that of the log.
-    assertThat(sampleAfter(97).get("error_rate")).isEqualTo(100);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 1266: a few old lines look like requests that have only just ended")
   void oneOldLineOfALogThatReplacesAnotherIsNotCountedAgain() throws IOException {
     replaceALogInUse();
     log("/long-ago", 500);
     log("/a", 200);
 
     assertThat(sampleAfter(1).get("error_rate")).isIn(Double.NaN, 0.0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRotationLeavesTheErrorRateUnknownForAWindowAndNoLonger(boolean isSeenEmpty) throws IOException {
+    replaceALogInUse();
+    if (isSeenEmpty) {
+      assertThat(sampleAfter(0).get("error_rate")).isNaN();
+    }
+    for (int second = 0; second < 5; second++) {
+      log("/a", 500);
+      assertThat(sampleAfter(3).get("error_rate")).isNaN();
+    }
+    log("/a", 500);
+    assertThat(sampleAfter(3).get("error_rate")).isEqualTo(100);
+  }
+
+  private void startWithAnEmptyLog() throws IOException {
+    input.close();
+    Files.writeString(log, "");
+    input = new NginxInput(Endpoint.of(status.url()), log, Sampling.DEFAULT);
+    reader = new Reader(input);
+    sampleAfter(0);
   }
 
   private void replaceALogInUse() throws IOException {

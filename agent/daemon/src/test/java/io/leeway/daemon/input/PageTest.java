@@ -1,5 +1,17 @@
 package io.leeway.daemon.input;
 
+import io.leeway.daemon.FakeEndpoint;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,7 +30,7 @@ class PageTest {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       new Thread(() -> replyOnce(server, "HTTP/1.0 200 OK\r\n\r\njobs 12")).start();
       URI url = URI.create("http://localhost:" + server.getLocalPort());
-      Page page = new Page(url, Duration.ofSeconds(30));
+      Page page = pageAt(url);
 
       assertThatThrownBy(() -> page.fetch(line -> {})).hasMessageContaining("cut short");
     }
@@ -30,13 +42,82 @@ class PageTest {
         "HTTP/1.0 200 OK\r\nContent-Type: application/openmetrics-text; version=1.0.0\r\n\r\njobs 12\n";
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Page page =
-          new Page(URI.create("http://localhost:" + server.getLocalPort()), Duration.ofSeconds(30));
+          pageAt(URI.create("http://localhost:" + server.getLocalPort()));
       new Thread(() -> replyOnce(server, reply)).start();
       assertThatThrownBy(() -> page.fetch(line -> {})).hasMessageContaining("cut short");
 
       new Thread(() -> replyOnce(server, reply + "# EOF\n")).start();
       page.fetch(line -> {});
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {301, 302, 303, 307, 308})
+  void aRedirectIsFollowedAndASecretGoesOnlyToItsOwnServer(int status, @TempDir Path folder) throws IOException {
+    try (FakeEndpoint own = new FakeEndpoint(); FakeEndpoint other = new FakeEndpoint()) {
+      own.redirect(status, other.url().toString());
+      other.serve("ok 5\n");
+      var login = new Endpoint.Login("ann", Files.writeString(folder.resolve("password"), "pw\r\n"));
+      Endpoint endpoint = new Endpoint(own.url(), Duration.ofMillis(30_500), login, null);
+
+      assertThat(linesOf(new Page(endpoint, Page.CLASSIC_NAMES))).containsExactly("ok 5");
+      assertThat(own.lastHeader("Authorization")).isEqualTo("Basic YW5uOnB3");
+      assertThat(other.lastHeader("Authorization")).isEmpty();
+      assertThat(other.lastHeader("X-Prometheus-Scrape-Timeout-Seconds")).isEqualTo("30.5");
+    }
+  }
+
+  @Test
+  void aTokenIsReadForEachRequestAndIsNeverInAMessage(@TempDir Path folder) throws IOException {
+    try (FakeEndpoint server = new FakeEndpoint()) {
+      server.serve("ok 5\n");
+      Path token = Files.writeString(folder.resolve("token"), "first\n");
+      Page page = new Page(new Endpoint(server.url(), Duration.ofSeconds(30), new Endpoint.Login(null, token), null), Page.CLASSIC_NAMES);
+      linesOf(page);
+      Files.writeString(token, "second");
+      linesOf(page);
+      assertThat(server.lastHeader("Authorization")).isEqualTo("Bearer second");
+
+      Files.writeString(token, "hidden\nwords");
+      assertThatThrownBy(() -> linesOf(page)).hasMessageContaining("one line").hasMessageNotContaining("hidden");
+    }
+  }
+
+  @Test
+  void aRedirectMayNeitherLoopNorLeaveHttp(@TempDir Path folder) throws IOException {
+    try (FakeEndpoint server = new FakeEndpoint()) {
+      server.redirect(302, "/again");
+      assertThatThrownBy(() -> linesOf(pageAt(server.url()))).hasMessageContaining("10 times");
+
+      server.redirect(302, Files.writeString(folder.resolve("page"), "ok 5\n").toUri().toString());
+      assertThatThrownBy(() -> linesOf(pageAt(server.url()))).hasMessageContaining("other than HTTP");
+    }
+  }
+
+  @Test
+  void aGzippedPageIsReadOnlyIfItIsWhole() throws IOException {
+    ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(zipped)) {
+      out.write("ok 5\n".getBytes(UTF_8));
+    }
+    try (FakeEndpoint server = new FakeEndpoint()) {
+      server.addHeader("Content-Encoding", "gzip");
+      server.serve(zipped.toByteArray());
+      assertThat(linesOf(pageAt(server.url()))).containsExactly("ok 5");
+
+      server.serve(Arrays.copyOf(zipped.toByteArray(), zipped.size() - 4));
+      assertThatThrownBy(() -> linesOf(pageAt(server.url()))).isInstanceOf(IOException.class);
+    }
+  }
+
+  private static Page pageAt(URI url) {
+    return new Page(new Endpoint(url, Duration.ofSeconds(30), null, null), Page.CLASSIC_NAMES);
+  }
+
+  private static List<String> linesOf(Page page) throws IOException {
+    List<String> lines = new ArrayList<>();
+    page.fetch(lines::add);
+    return lines;
   }
 
   private static void replyOnce(ServerSocket server, String reply) {

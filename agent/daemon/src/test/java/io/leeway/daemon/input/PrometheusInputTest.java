@@ -29,8 +29,7 @@ class PrometheusInputTest {
   private final Reader reader =
       new Reader(
           new PrometheusInput(
-              endpoint.url(),
-              Labels.of("job", "web"),
+Endpoint.of(endpoint.url()), false, Labels.of("job", "web"), MetricNames.ANY,
               Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
               Map.of("served", SeriesName.parse("served_total")),
               Sampling.DEFAULT),
@@ -258,7 +257,7 @@ class PrometheusInputTest {
     assertThat(built.metrics().values())
         .anyMatch(family -> family.problem() == Unknown.TOO_MANY_SERIES);
     assertThat(built.family("small").series()).hasSize(1);
-    assertThat(parser.parsedLabels().size()).isLessThan(15_000);
+    assertThat(parser.samples().size()).isLessThan(15_000);
   }
 
   @Test
@@ -299,5 +298,57 @@ class PrometheusInputTest {
         assertThat(value.hi() - value.lo()).isLessThan(widest);
       }
     }
+  }
+
+  @Test
+  void quotedNamesAreReadAndALineThatRepeatsAnotherCountsOnce() {
+    reader.series.want("ok", "twice", "up");
+    endpoint.serve(
+        """
+        {"queue.depth",queue="}"} 7
+        ok{"service.name"="shop"} 5
+        {k="v", "ok"} 6
+        twice{k="a"} 5
+        twice{k="a"} 5.0
+        """);
+    reader.next();
+
+    assertThat(reader.series.read("ok")).isEqualTo("[job, web, service.name, shop]=5.0 [job, web, k, v]=6.0");
+    assertThat(reader.series.read("twice")).isEqualTo("[job, web, k, a]=5.0");
+    assertThat(reader.series.read("up")).isEqualTo("[job, web]=1.0");
+  }
+
+  @Test
+  void aGaugeSelectsABucketHoweverItsEdgeIsSpelt() {
+    SeriesName selector = SeriesName.parse("wait_bucket{le=\"1.0\"}");
+    assertThat(List.of("1", "1.0", "1e0", "1.00")).allMatch(edge -> selector.selects(Labels.of("le", edge)));
+    assertThat(List.of("10", "+Inf", "")).noneMatch(edge -> selector.selects(Labels.of("le", edge)));
+  }
+
+  @Test
+  void aCachedCounterGivesNoWrongRateAsAGauge() {
+    for (int second = 1; second < 40; second++) {
+      int sampledS = second / 12 * 12;
+      endpoint.serve("served_total %d %d000\n".formatted(10 * sampledS, 1_000 + sampledS));
+      assertThat(reader.next().get("served")).isIn(Double.NaN, 10.0);
+    }
+    assertThat(reader.problem()).contains("use rate()");
+  }
+
+  @Test
+  void aSlowPageStandsForLongerAndOneThatHangsLosesItsSeriesBeforeItsUp() {
+    reader.series.want("x", "up");
+    endpoint.serve("x 5\n");
+    endpoint.onRequest(() -> clock.nowUs += 4_000_000);
+    reader.next();
+    clock.nowUs += 5_000_000;
+    assertThat(reader.series.read("x")).isEqualTo("[job, web]=5.0");
+
+    endpoint.onRequest(() -> {});
+    reader.next();
+    clock.nowUs += 2_100_000;
+    assertThat(reader.series.read("x")).isEqualTo("INPUT_FAILED");
+    clock.nowUs += 8_000_000;
+    assertThat(reader.series.read("up")).isEqualTo("[job, web]=1.0");
   }
 }

@@ -27,8 +27,7 @@ public final class StatsdPort {
   }
 
   private void take(String text, long nowUs) {
-    StatsdLine line = StatsdLine.parse(text);
-    if (line != null) {
+    for (StatsdLine line : StatsdLine.parse(text)) {
       series.onLine(line, new TimeInterval(nowUs, nowUs));
     }
   }

@@ -143,7 +143,8 @@ class StatsdSeriesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "hits:1|c:1|c",
+        "hits:1|c:1|s",
+"hits:1|c:1",
         "hits:42|s",
         "hits",
         "hits:1",
@@ -267,10 +268,27 @@ class StatsdSeriesTest {
     assertThat(readAfter(5, "depth")).isEqualTo("[queue, BB]=10.0");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "->",
+      textBlock =
+          """
+          jobs:1|c:2|c                 -> jobs       -> 3.0
+          wait:10|ms:20|ms|@0.5:30|ms  -> wait_count -> 4.0
+          depth:0|g:-3|g               -> depth      -> -3.0
+          jobs,k=v:1|c:2|c             -> jobs       -> [k, v]=3.0
+          jobs:1|c:2|c|#k:v            -> jobs       -> [k, v]=3.0
+          jobs:1|c|#team:b,team:a      -> jobs       -> [team, a;b]=1.0
+          """)
+  void aLineMayHaveSeveralTypedValuesAndATagSeveralValues(String line, String metric, String expected) {
+    readAfter(0, metric);
+    send(line);
+    assertThat(readAfter(10, metric)).isEqualTo(expected);
+  }
+
   private void send(String... lines) {
     for (String line : lines) {
-      Optional.ofNullable(StatsdLine.parse(line))
-          .ifPresent(parsed -> series.onLine(parsed, new TimeInterval(probe.nowUs, probe.nowUs)));
+      StatsdLine.parse(line).forEach(parsed -> series.onLine(parsed, new TimeInterval(probe.nowUs, probe.nowUs)));
     }
   }
 

@@ -48,7 +48,7 @@ class StatsdTotalsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"hits:1|c|@0", "hits:NaN|c", "hits", "hits:|", "hits:1|c:1|c"})
+  @ValueSource(strings = {"hits:1|c|@0", "hits:NaN|c", "hits", "hits:|", "hits:1|c:1|s"})
   void aRiseThatCannotBeCountedLeavesItsCounterUnknown(String nonsense) {
     send("hits:1|c", nonsense, "hits:1|c");
     assertThat(totals.counter("hits", 0)).isNaN();
@@ -59,7 +59,7 @@ class StatsdTotalsTest {
     send("hits:1e15|c", "hits:0.01|c");
     assertThat(totals.counter("hits", 0)).isNaN();
 
-    totals.onLine(Objects.requireNonNull(StatsdLine.parse("hits:0.01|c")), SILENCE_US + 1);
+    totals.onLine(StatsdLine.parse("hits:0.01|c").get(0), SILENCE_US + 1);
     assertThat(totals.counter("hits", SILENCE_US + 1)).isEqualTo(0.01);
   }
 
@@ -68,7 +68,7 @@ class StatsdTotalsTest {
     send("depth:500|g|#queue:a", "depth:10|g|#queue:b", "depth:10|g|#queue:b");
     assertThat(totals.gauge("depth", 0)).isNaN();
 
-    StatsdLine alone = Objects.requireNonNull(StatsdLine.parse("depth:10|g|#queue:b"));
+    StatsdLine alone = StatsdLine.parse("depth:10|g|#queue:b").get(0);
     totals.onLine(alone, SILENCE_US + 1);
     assertThat(totals.gauge("depth", SILENCE_US + 1)).isEqualTo(10);
   }
@@ -97,7 +97,7 @@ class StatsdTotalsTest {
 
   private void send(String... lines) {
     for (String line : lines) {
-      Optional.ofNullable(StatsdLine.parse(line)).ifPresent(parsed -> totals.onLine(parsed, 0));
+      StatsdLine.parse(line).forEach(parsed -> totals.onLine(parsed, 0));
     }
   }
 }

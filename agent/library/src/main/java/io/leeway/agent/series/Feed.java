@@ -3,6 +3,7 @@ package io.leeway.agent.series;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.expression.Unknown;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -15,7 +16,7 @@ public final class Feed implements AutoCloseable {
 
   private final Evaluator evaluator;
   private final FeedConfig config;
-  private final long maxAgeUs;
+  private volatile long maxAgeUs;
   private final boolean isOfGauges;
 
   // Only the evaluator changes these, under its lock.
@@ -67,6 +68,11 @@ public final class Feed implements AutoCloseable {
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
     evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false));
+  }
+
+  /** Changes how long a scrape stands if no other follows. */
+  public void standFor(Duration maxAge) {
+    maxAgeUs = MICROSECONDS.convert(maxAge);
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */

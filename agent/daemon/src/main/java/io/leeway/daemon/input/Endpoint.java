@@ -1,0 +1,53 @@
+package io.leeway.daemon.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a page is, and what it takes to be let in.
+ *
+ * @param timeout the longest that one read may take
+ * @param caFile the authorities that an HTTPS server is checked against, in place of the JDK's
+ */
+public record Endpoint(URI url, Duration timeout, @Nullable Login login, @Nullable Path caFile) {
+  /** Prometheus, too, waits ten seconds. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * A secret that is kept in a file. The file is read for each request, so it can be replaced.
+   *
+   * @param username whose password the secret is, or null if it is a bearer token
+   */
+  public record Login(@Nullable String username, Path secretFile) {
+    String authorization() throws IOException {
+      String secret;
+      try {
+        secret = Files.readString(secretFile).strip();
+      } catch (IOException e) {
+        throw new IOException("cannot read its secret: " + e, e);
+      }
+      // The JDK would refuse such a header with a message that quotes it.
+      if (secret.isEmpty() || secret.chars().anyMatch(Character::isISOControl)) {
+        throw new IOException(secretFile + " must hold one line");
+      }
+      return username == null
+          ? "Bearer " + secret
+          : "Basic " + Base64.getEncoder().encodeToString((username + ":" + secret).getBytes(UTF_8));
+    }
+  }
+
+  public static Endpoint of(URI url) {
+    return new Endpoint(url, DEFAULT_TIMEOUT, null, null);
+  }
+
+  Endpoint at(URI other) {
+    return new Endpoint(other, timeout, login, caFile);
+  }
+}

@@ -1,0 +1,52 @@
+package io.leeway.daemon.input;
+
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesStore;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps some metrics of an input unknown, without disturbing their windows. It is a feed that may
+ * have those metrics and is never read.
+ */
+public final class UnknownMetrics implements AutoCloseable {
+  private final SeriesStore store;
+  private final FeedConfig config;
+  private @Nullable Predicate<String> metrics;
+  private @Nullable Feed feed;
+
+  /** A selector that the input's labels rule out is not affected. */
+  public UnknownMetrics(SeriesStore store, Labels labels) {
+    this.store = store;
+    this.config = FeedConfig.of(Duration.ZERO).withLabels(labels);
+  }
+
+  /**
+   * Changes which metrics are unknown. Both the old and the new ones are while the input publishes.
+   *
+   * @param next a test that never changes, or null for no metrics. An equal one costs nothing.
+   */
+  public void changeTo(@Nullable Predicate<String> next, Runnable publish) {
+    if (Objects.equals(next, metrics)) {
+      publish.run();
+      return;
+    }
+    try (Feed unused = feed) {
+      metrics = next;
+      feed = next == null ? null : store.addFeed(config.withOnly(next));
+      if (feed != null) {
+        feed.fail();
+      }
+      publish.run();
+    }
+  }
+
+  @Override
+  public void close() {
+    changeTo(null, () -> {});
+  }
+}

@@ -1,0 +1,121 @@
+package io.leeway.daemon.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.Labels;
+import io.leeway.daemon.FakeEndpoint;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Exporters that have never answered, or that say they have failed. */
+class ExporterHealthTest {
+  private final FakeEndpoint endpoint = new FakeEndpoint();
+  private Reader reader = readerExpecting("*");
+
+  @AfterEach
+  void close() {
+    endpoint.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      value = {
+        "nginx_up, 1, 0",
+        "php_fpm_up, 1, 0",
+        "pg_up{server='b'}, 1, 0",
+        "up{job='federated'}, 1, 0",
+        "probe_success, 1, 0",
+        "node_scrape_collector_success{collector='disks'}, 1, 0",
+        "node_textfile_scrape_error, 0, 1",
+        "node_filesystem_device_error{device='b'}, 0, 1"
+      })
+  void whatAPageLacksIsUnknownOnlyWhileItReportsAFailure(String flag, int good, int bad) {
+    reader.series.want("whole", "part", "kept", "never");
+    read(flag + " " + good, "whole 9000", "part{k='a'} 1", "part{k='b'} 2", "kept 3");
+
+    for (int second = 0; second < 3; second++) {
+      InputSample sample = read(flag + " " + bad, "part{k='a'} 1", "part{k='c'} 2", "kept 3");
+      assertThat(sample.get("parts")).isNaN();
+      assertThat(valuesOf("whole", "part", "kept", "never")).containsExactly("INPUT_FAILED", "INPUT_FAILED", "3.0", "");
+      assertThat(reader.problem()).contains("reports a failure");
+    }
+
+    assertThat(read(flag + " " + good, "part{k='a'} 1").get("parts")).isEqualTo(1);
+    assertThat(valuesOf("whole", "part")).containsExactly("", "[k, a]=1.0");
+  }
+
+  @Test
+  void aQueryThatIsAddedDuringAFailureDoesNotTakeAPartForTheWhole() {
+    read("db_up 1", "size{k='a'} 1", "size{k='b'} 2");
+    read("db_up 0", "size{k='a'} 1");
+    reader.series.want("size");
+    read("db_up 0", "size{k='a'} 1");
+    assertThat(valuesOf("size")).containsExactly("INPUT_FAILED");
+  }
+
+  @Test
+  void anAgentThatStartsDuringAFailureAwaitsTheMetricsThatAreNamedAfterTheExporter() {
+    reader.series.want("nginx_connections_active", "nginx_up", "other");
+    read("nginx_up 0");
+    assertThat(valuesOf("nginx_connections_active", "nginx_up", "other")).containsExactly("INPUT_FAILED", "0.0", "");
+    read("nginx_up 1", "nginx_connections_active 9000");
+    assertThat(valuesOf("nginx_connections_active")).containsExactly("9000.0");
+  }
+
+  @Test
+  void seriesMayEndBesideAbsentHardwareALinkThatIsDownAndAnotherJobsFailure() {
+    String absent = "node_scrape_collector_success{collector='zfs'} 0";
+    reader.series.want("part", "backup_bytes");
+    read(absent, "node_network_up{device='b'} 1", "backup_success 1", "backup_bytes 1", "part{k='a'} 1", "part{k='b'} 2");
+    read(absent, "node_network_up{device='b'} 0", "backup_success 0", "part{k='a'} 1");
+    assertThat(valuesOf("part", "backup_bytes")).containsExactly("[k, a]=1.0", "INPUT_FAILED");
+  }
+
+  @Test
+  void aMetricThatIsNamedInFullIsAwaitedFromACollectorThatHasNeverWorked() {
+    reader = readerExpecting("node_*", "node_zfs_arc_size");
+    reader.series.want("node_zfs_arc_size", "node_nfs_requests");
+    read("node_scrape_collector_success{collector='zfs'} 0");
+    assertThat(valuesOf("node_zfs_arc_size", "node_nfs_requests")).containsExactly("INPUT_FAILED", "");
+  }
+
+  @Test
+  void anExporterThatHasNeverAnsweredCostsOnlyTheMetricsThatItIsToldItMayHave() {
+    reader = readerExpecting("redis_*");
+    reader.series.want("redis_keys", "other", "up");
+    endpoint.fail();
+    reader.next();
+    assertThat(valuesOf("redis_keys", "other", "up")).containsExactly("INPUT_FAILED", "", "0.0");
+
+    read("other 7");
+    assertThat(valuesOf("redis_keys", "other", "up")).containsExactly("", "7.0", "1.0");
+  }
+
+  @Test
+  void anExporterThatHasNeverAnsweredAndIsToldNothingMayHaveAnyMetric() {
+    reader.series.want("other");
+    endpoint.fail();
+    reader.next();
+    assertThat(valuesOf("other")).containsExactly("INPUT_FAILED");
+  }
+
+  private Reader readerExpecting(String... patterns) {
+    return new Reader(
+        new PrometheusInput(Endpoint.of(endpoint.url()), false, Labels.NONE, new MetricNames(List.of(patterns)),
+            Map.of("parts", SeriesName.parse("part")), Map.of(), Sampling.DEFAULT));
+  }
+
+  private InputSample read(String... lines) {
+    endpoint.serve(String.join("\n", lines).replace('\'', '"') + "\n");
+    return reader.next();
+  }
+
+  private List<String> valuesOf(String... metrics) {
+    return List.of(metrics).stream().map(reader.series::read).toList();
+  }
+}
