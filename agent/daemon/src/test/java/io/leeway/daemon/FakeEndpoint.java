@@ -1,5 +1,6 @@
 package io.leeway.daemon;
 
+import java.util.List;
 import com.sun.net.httpserver.Headers;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

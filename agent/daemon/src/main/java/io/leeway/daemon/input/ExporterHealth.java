@@ -165,7 +165,7 @@ if (works || haveWorked.contains(flag)) {
   }
 
   private boolean isCovered(String metric) {
-    return !failures.isEmpty() && failures.stream().anyMatch(flag -> flag.covers(metric));
+    return !failures.isEmpty() && !metric.equals(PageParser.UP) && failures.stream().anyMatch(flag -> flag.covers(metric));
   }
 
   private static boolean lacksSome(Had before, int lines, Family now) {

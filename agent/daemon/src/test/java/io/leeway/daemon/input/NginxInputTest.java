@@ -152,7 +152,8 @@ class NginxInputTest {
 
     assertThat(sampleAfter(1 + linesSince).get("error_rate")).isNaN();
     assertThat(reader.problem()).contains("truncated");
-    for (int second = 0; second < 4; second++) {
+    // The first line of a log that was seen empty follows no verified tail either.
+    for (int second = 0; second < (linesSince == 0 ? 5 : 4); second++) {
       log("/d", 500);
       assertThat(sampleAfter(1).get("error_rate")).isNaN();
     }

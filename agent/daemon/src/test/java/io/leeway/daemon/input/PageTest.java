@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.daemon.FakeEndpoint;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
