@@ -1,7 +1,7 @@
 package io.leeway.daemon;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import java.time.Duration;
+
 import io.leeway.agent.Agent;
 import io.leeway.agent.Repeater;
 import io.leeway.agent.SamplingScheduler;
@@ -11,8 +11,8 @@ import io.leeway.daemon.input.Sampling;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

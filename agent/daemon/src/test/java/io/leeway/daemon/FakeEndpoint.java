@@ -1,16 +1,16 @@
 package io.leeway.daemon;
 
-import java.util.List;
-import com.sun.net.httpserver.Headers;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves one page, which a test can change or break. */
 public final class FakeEndpoint implements AutoCloseable {
@@ -46,7 +46,8 @@ public final class FakeEndpoint implements AutoCloseable {
           if (fault != Fault.HANG) {
             byte[] body = page;
             exchange.sendResponseHeaders(
-                fault == Fault.ERROR ? 500 : status, body.length + (fault == Fault.CUT_SHORT ? 9 : 0));
+                fault == Fault.ERROR ? 500 : status,
+                body.length + (fault == Fault.CUT_SHORT ? 9 : 0));
             exchange.getResponseBody().write(body);
             exchange.getResponseBody().flush();
             exchange.close();

@@ -110,7 +110,8 @@ public final class AgentCommand implements Callable<Integer> {
     }
   }
 
-  private ConfigReloader.Starter<Daemon> starter(String text, DaemonConfig first) throws IOException {
+  private ConfigReloader.Starter<Daemon> starter(String text, DaemonConfig first)
+      throws IOException {
     DaemonConfig next = ConfigFile.read(file, text);
     next.source().checkSecurity();
     if (!next.source().id().equals(first.source().id())

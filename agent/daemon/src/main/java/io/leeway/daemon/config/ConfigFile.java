@@ -1,20 +1,14 @@
 package io.leeway.daemon.config;
 
 import static java.util.Objects.requireNonNull;
-import java.io.UncheckedIOException;
-import java.net.UnknownHostException;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.Map;
-import java.util.regex.Pattern;
-import io.leeway.daemon.input.Endpoint;
-import io.leeway.daemon.input.MetricNames;
 import static java.util.function.Function.identity;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.Labels;
+import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.HostInput;
 import io.leeway.daemon.input.Input;
+import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.NginxInput;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
@@ -25,14 +19,20 @@ import io.leeway.daemon.otlp.OtlpInput;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 
 /** Reads the daemon's config. Every mistake in it is an {@link IllegalArgumentException}. */
 public final class ConfigFile {
@@ -157,7 +157,10 @@ public final class ConfigFile {
 
   private static Input host(Section section, Sampling sampling) {
     section.allowOnly("interfaces", "count_close_wait");
-    return new HostInput(PROC, SYS, section.list("interfaces", identity()),
+    return new HostInput(
+        PROC,
+        SYS,
+        section.list("interfaces", identity()),
         // With count_close_wait, connections costs next to nothing however many sockets there are,
         // where listing them costs time for each. It is off because the kernel's count may include
         // sockets that their peers have closed. Turn it on for a server with many thousands of
@@ -177,8 +180,19 @@ public final class ConfigFile {
 
   private Input prometheus(Section section, Sampling agents) {
     section.allowOnly(
-        "url", "job", "labels", "metrics", "interval", "timeout", "username", "password_file",
-        "token_file", "ca_file", "utf8_names", "gauges", "rates");
+        "url",
+        "job",
+        "labels",
+        "metrics",
+        "interval",
+        "timeout",
+        "username",
+        "password_file",
+        "token_file",
+        "ca_file",
+        "utf8_names",
+        "gauges",
+        "rates");
     Sampling sampling =
         section.optional("interval", text -> agents.every(Notation.duration(text))).orElse(agents);
     Duration timeout =

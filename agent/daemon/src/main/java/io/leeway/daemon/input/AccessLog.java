@@ -48,7 +48,8 @@ final class AccessLog implements AutoCloseable {
     boolean hasStopped = recentResponseRate.update(nowUs, responses) == 0 && serving;
     if (gapRate.update(nowUs, (double) (tail.gaps() + gapsWhileEmpty)) > 0) {
       throw new IOException(
-          path + " was rotated, truncated or empty, so some requests of this window may be missing");
+          path
+              + " was rotated, truncated or empty, so some requests of this window may be missing");
     } else if (hasStopped || lacksSome) {
       throw new IOException(
           "some requests are not showing in "

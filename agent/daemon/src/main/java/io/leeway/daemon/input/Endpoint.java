@@ -39,7 +39,8 @@ public record Endpoint(URI url, Duration timeout, @Nullable Login login, @Nullab
       }
       return username == null
           ? "Bearer " + secret
-          : "Basic " + Base64.getEncoder().encodeToString((username + ":" + secret).getBytes(UTF_8));
+          : "Basic "
+              + Base64.getEncoder().encodeToString((username + ":" + secret).getBytes(UTF_8));
     }
   }
 

@@ -91,7 +91,9 @@ final class ExporterHealth {
     List<Flag> failing = failingFlags(page);
     failures = failing.stream().filter(this::isFailure).toList();
     if (!failing.isEmpty()) {
-      expected.stream().filter(metric -> linesOf.applyAsInt(metric) == 0).forEach(builder::withhold);
+      expected.stream()
+          .filter(metric -> linesOf.applyAsInt(metric) == 0)
+          .forEach(builder::withhold);
     }
     page.metrics().keySet().forEach(this::remember);
     had.replaceAll(
@@ -145,11 +147,10 @@ final class ExporterHealth {
               for (int i = 0; i < family.series().size() && mayBeFlag(name); i++) {
                 Flag flag = new Flag(name, family.series().get(i));
                 boolean works = (family.values()[i] == 0) == name.endsWith("_error");
-if (works || haveWorked.contains(flag)) {
+                if (works || haveWorked.contains(flag)) {
                   worked.add(flag);
                 }
-                if (!works
-                    && (flag.isAboutCollecting() || name.endsWith("_success"))) {
+                if (!works && (flag.isAboutCollecting() || name.endsWith("_success"))) {
                   failed.add(flag);
                 }
               }
@@ -165,7 +166,9 @@ if (works || haveWorked.contains(flag)) {
   }
 
   private boolean isCovered(String metric) {
-    return !failures.isEmpty() && !metric.equals(PageParser.UP) && failures.stream().anyMatch(flag -> flag.covers(metric));
+    return !failures.isEmpty()
+        && !metric.equals(PageParser.UP)
+        && failures.stream().anyMatch(flag -> flag.covers(metric));
   }
 
   private static boolean lacksSome(Had before, int lines, Family now) {

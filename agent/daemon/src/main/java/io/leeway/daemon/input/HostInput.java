@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import java.time.Duration;
 import io.leeway.agent.Rate;
 import io.leeway.protocol.time.TimeInterval;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,7 +55,8 @@ public final class HostInput implements Input {
    * @param countsCloseWait whether connections are the kernel's own count, which is cheap, but may
    *     include those that their peers have closed
    */
-  public HostInput(Path proc, Path sys, List<String> interfaces, boolean countsCloseWait, Sampling sampling) {
+  public HostInput(
+      Path proc, Path sys, List<String> interfaces, boolean countsCloseWait, Sampling sampling) {
     this.countsCloseWait = countsCloseWait;
     this.listingTime = sampling.interval().dividedBy(2);
     this.proc = proc;

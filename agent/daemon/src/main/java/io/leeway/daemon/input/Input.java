@@ -1,11 +1,11 @@
 package io.leeway.daemon.input;
 
-import java.time.Duration;
-import java.util.Optional;
 import io.leeway.agent.series.SeriesStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Something to read numbers from. It holds nothing until opened, and one thread reads it. */
 public interface Input extends AutoCloseable {

@@ -37,7 +37,9 @@ public final class InputSample {
 
   /** Tells an operator what to do about a rate that its reads leave in doubt. */
   static String tooSlowFor(String rate) {
-    return "its samples are too slow or too old to give " + rate + " to within 1%: lengthen window, or use rate() in a query";
+    return "its samples are too slow or too old to give "
+        + rate
+        + " to within 1%: lengthen window, or use rate() in a query";
   }
 
   /** The monotonic clock when the reading began. */

@@ -1,13 +1,12 @@
 package io.leeway.daemon.input;
 
-import java.util.ArrayList;
-import java.util.regex.Pattern;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Which network interfaces are built on others, as bonds, bridges and VLANs are. */
 final class InterfaceStack {
@@ -62,8 +62,8 @@ final class InterfaceStack {
   }
 
   /**
-   * Returns the interface itself, unless it is a bridge or is built on one. A bridge's counters lack
-   * what it forwards, so its one member that is no guest's stands for it.
+   * Returns the interface itself, unless it is a bridge or is built on one. A bridge's counters
+   * lack what it forwards, so its one member that is no guest's stands for it.
    */
   private String beneathBridges(String name) throws IOException {
     List<String> lower = linked(name, LOWER);
@@ -106,7 +106,8 @@ final class InterfaceStack {
   private List<String> linked(String name, String side) throws IOException {
     List<String> names = new ArrayList<>();
     if (Files.isDirectory(folder.resolve(name))) {
-      try (DirectoryStream<Path> links = Files.newDirectoryStream(folder.resolve(name), side + "*")) {
+      try (DirectoryStream<Path> links =
+          Files.newDirectoryStream(folder.resolve(name), side + "*")) {
         links.forEach(link -> names.add(link.getFileName().toString().substring(side.length())));
       }
     }

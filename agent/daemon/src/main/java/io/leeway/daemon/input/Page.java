@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Page {
   /** The text format comes first, since some exporters give other names in OpenMetrics. */
-  static final String CLASSIC_NAMES =
-      "text/plain;version=0.0.4,text/plain;q=0.5,*/*;q=0.1";
+  static final String CLASSIC_NAMES = "text/plain;version=0.0.4,text/plain;q=0.5,*/*;q=0.1";
 
   static final String UTF8_NAMES =
       "text/plain;version=1.0.0;escaping=allow-utf-8,"

@@ -1,17 +1,17 @@
 package io.leeway.daemon.input;
 
-import java.util.SortedSet;
-import java.util.TreeSet;
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.SeriesLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -8,7 +8,6 @@ import io.leeway.agent.instrument.PrometheusNames;
 import io.leeway.agent.instrument.SeriesTable;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
-import io.leeway.agent.series.SeriesLimits;
 import io.leeway.daemon.input.StatsdLine.Type;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.time.TimeInterval;

@@ -1,12 +1,12 @@
 package io.leeway.daemon.config;
 
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.leeway.daemon.input.Input;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,7 +47,8 @@ class ConfigFileTest {
   void aPageMayHaveItsOwnPaceAndAnUnderscoreInItsHost() {
     Input page =
         reader
-            .parse("id='a'\nrelays=['r:1']\n[[prometheus]]\nurl='http://node_1:9100/m'\ninterval='30s'\ntimeout='20s'")
+            .parse(
+                "id='a'\nrelays=['r:1']\n[[prometheus]]\nurl='http://node_1:9100/m'\ninterval='30s'\ntimeout='20s'")
             .inputs()
             .get(0);
 
@@ -58,7 +59,11 @@ class ConfigFileTest {
   @Test
   void aNameThatCannotBeLookedUpIsNoMistakeInTheFile() {
     ConfigFile withoutNames =
-        new ConfigFile(Path.of("."), address -> { throw new IllegalArgumentException("cannot find the host"); });
+        new ConfigFile(
+            Path.of("."),
+            address -> {
+              throw new IllegalArgumentException("cannot find the host");
+            });
 
     assertThatThrownBy(() -> withoutNames.parse("id='a'\nrelays=['r:1']\n[otlp]\nlisten='me:1'"))
         .isInstanceOf(UncheckedIOException.class);

@@ -1,8 +1,5 @@
 package io.leeway.daemon.fuzz;
 
-import io.leeway.daemon.input.Endpoint;
-import io.leeway.daemon.input.MetricNames;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 
@@ -10,11 +7,14 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.FakeEndpoint;
+import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.InputSample;
+import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +62,13 @@ final class MessyExporter implements MessyInput {
     this.origin = wild.oneIn(3) ? Map.of() : Map.of("job", wild.oneOf(List.of("a", "b")));
     this.input =
         new PrometheusInput(
-            Endpoint.of(endpoint.url()), false, Labels.of(origin), MetricNames.ANY, Map.of(), Map.of(), Sampling.DEFAULT);
+            Endpoint.of(endpoint.url()),
+            false,
+            Labels.of(origin),
+            MetricNames.ANY,
+            Map.of(),
+            Map.of(),
+            Sampling.DEFAULT);
     input.addFeeds(store);
     for (String metric : METRICS) {
       for (String k : List.of("a", "b", "c", wild.oneIn(4) ? "a" : "d")) {

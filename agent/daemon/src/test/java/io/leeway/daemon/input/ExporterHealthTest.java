@@ -41,7 +41,8 @@ class ExporterHealthTest {
     for (int second = 0; second < 3; second++) {
       InputSample sample = read(flag + " " + bad, "part{k='a'} 1", "part{k='c'} 2", "kept 3");
       assertThat(sample.get("parts")).isNaN();
-      assertThat(valuesOf("whole", "part", "kept", "never")).containsExactly("INPUT_FAILED", "INPUT_FAILED", "3.0", "");
+      assertThat(valuesOf("whole", "part", "kept", "never"))
+          .containsExactly("INPUT_FAILED", "INPUT_FAILED", "3.0", "");
       assertThat(reader.problem()).contains("reports a failure");
     }
 
@@ -62,7 +63,8 @@ class ExporterHealthTest {
   void anAgentThatStartsDuringAFailureAwaitsTheMetricsThatAreNamedAfterTheExporter() {
     reader.series.want("nginx_connections_active", "nginx_up", "other");
     read("nginx_up 0");
-    assertThat(valuesOf("nginx_connections_active", "nginx_up", "other")).containsExactly("INPUT_FAILED", "0.0", "");
+    assertThat(valuesOf("nginx_connections_active", "nginx_up", "other"))
+        .containsExactly("INPUT_FAILED", "0.0", "");
     read("nginx_up 1", "nginx_connections_active 9000");
     assertThat(valuesOf("nginx_connections_active")).containsExactly("9000.0");
   }
@@ -71,7 +73,13 @@ class ExporterHealthTest {
   void seriesMayEndBesideAbsentHardwareALinkThatIsDownAndAnotherJobsFailure() {
     String absent = "node_scrape_collector_success{collector='zfs'} 0";
     reader.series.want("part", "backup_bytes");
-    read(absent, "node_network_up{device='b'} 1", "backup_success 1", "backup_bytes 1", "part{k='a'} 1", "part{k='b'} 2");
+    read(
+        absent,
+        "node_network_up{device='b'} 1",
+        "backup_success 1",
+        "backup_bytes 1",
+        "part{k='a'} 1",
+        "part{k='b'} 2");
     read(absent, "node_network_up{device='b'} 0", "backup_success 0", "part{k='a'} 1");
     assertThat(valuesOf("part", "backup_bytes")).containsExactly("[k, a]=1.0", "INPUT_FAILED");
   }
@@ -81,7 +89,8 @@ class ExporterHealthTest {
     reader = readerExpecting("node_*", "node_zfs_arc_size");
     reader.series.want("node_zfs_arc_size", "node_nfs_requests");
     read("node_scrape_collector_success{collector='zfs'} 0");
-    assertThat(valuesOf("node_zfs_arc_size", "node_nfs_requests")).containsExactly("INPUT_FAILED", "");
+    assertThat(valuesOf("node_zfs_arc_size", "node_nfs_requests"))
+        .containsExactly("INPUT_FAILED", "");
   }
 
   @Test
@@ -106,8 +115,14 @@ class ExporterHealthTest {
 
   private Reader readerExpecting(String... patterns) {
     return new Reader(
-        new PrometheusInput(Endpoint.of(endpoint.url()), false, Labels.NONE, new MetricNames(List.of(patterns)),
-            Map.of("parts", SeriesName.parse("part")), Map.of(), Sampling.DEFAULT));
+        new PrometheusInput(
+            Endpoint.of(endpoint.url()),
+            false,
+            Labels.NONE,
+            new MetricNames(List.of(patterns)),
+            Map.of("parts", SeriesName.parse("part")),
+            Map.of(),
+            Sampling.DEFAULT));
   }
 
   private InputSample read(String... lines) {

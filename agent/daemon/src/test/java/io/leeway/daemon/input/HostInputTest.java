@@ -14,7 +14,6 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostInputTest {
   @TempDir Path proc;
@@ -65,7 +64,8 @@ class HostInputTest {
   void readsTheRealThing() {
     Reader reader =
         new Reader(
-            new HostInput(Path.of("/proc"), Path.of("/sys"), List.of("lo"), false, Sampling.DEFAULT));
+            new HostInput(
+                Path.of("/proc"), Path.of("/sys"), List.of("lo"), false, Sampling.DEFAULT));
     reader.next();
     InputSample sample = reader.next();
 
@@ -152,7 +152,14 @@ class HostInputTest {
     stack("br0.7", "br0", "bond0", "eth0");
     stack("br0", "veth1");
     routedInterface = routed;
-    moreDevices = (" br0:" + " 7".repeat(16) + "\n br0.7:" + " 7".repeat(16) + "\n veth1:" + " 7".repeat(16) + "\n");
+    moreDevices =
+        (" br0:"
+            + " 7".repeat(16)
+            + "\n br0.7:"
+            + " 7".repeat(16)
+            + "\n veth1:"
+            + " 7".repeat(16)
+            + "\n");
     assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
 
     stack("br0", "eth1");
@@ -211,7 +218,8 @@ class HostInputTest {
         Iface\tDestination\tGateway\tFlags\tRefCnt\tUse\tMetric\tMask\tMTU\tWindow\tIRTT
         bond0\t00000000\t010200C0\t0003\t0\t0\t0\t00000000\t0\t0\t0
         eth0\t000200C0\t00000000\t0001\t0\t0\t0\t00FFFFFF\t0\t0\t0
-        """.replace("bond0", routedInterface)
+        """
+                .replace("bond0", routedInterface)
             + moreRoutes);
     Files.writeString(
         proc.resolve("net/dev"),
@@ -222,6 +230,7 @@ class HostInputTest {
           eth0:%1$d 1 0 0 0 0 0 0 %2$d 1 0 0 0 0 0 0
          bond0: %1$d 1 0 0 0 0 0 0 %2$d 1 0 0 0 0 0 0
         """
-            .formatted(1_000_000 * second, 10_000_000 * second) + moreDevices);
+                .formatted(1_000_000 * second, 10_000_000 * second)
+            + moreDevices);
   }
 }

@@ -1,9 +1,9 @@
 package io.leeway.daemon.input;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
@@ -83,7 +83,11 @@ class LogTailTest {
   @Test
   void aTruncationDuringAReadIsAGap() throws IOException {
     append(log, "one\n");
-    tail.read(0, line -> assertThatCode(() -> Files.writeString(log, "x".repeat(50))).doesNotThrowAnyException());
+    tail.read(
+        0,
+        line ->
+            assertThatCode(() -> Files.writeString(log, "x".repeat(50)))
+                .doesNotThrowAnyException());
     assertThat(tail.gaps()).isOne();
   }
 

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NginxInputTest {
   @TempDir Path folder;
@@ -58,7 +57,9 @@ class NginxInputTest {
   @Test
   void knowsItsOwnRequestsByTheirParametersToo() throws IOException {
     input.close();
-    input = new NginxInput(Endpoint.of(URI.create(status.url() + "?from=agent")), log, Sampling.DEFAULT);
+    input =
+        new NginxInput(
+            Endpoint.of(URI.create(status.url() + "?from=agent")), log, Sampling.DEFAULT);
     reader = new Reader(input);
     sampleAfter(0);
     log("/a", 500);
@@ -106,7 +107,9 @@ class NginxInputTest {
     input.close();
     input =
         new NginxInput(
-            Endpoint.of(status.url()), log, new Sampling(Duration.ofSeconds(1), Duration.ofMinutes(5)));
+            Endpoint.of(status.url()),
+            log,
+            new Sampling(Duration.ofSeconds(1), Duration.ofMinutes(5)));
     reader = new Reader(input);
     sampleAfter(0);
     log("/a", 200);
@@ -231,7 +234,8 @@ class NginxInputTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRotationLeavesTheErrorRateUnknownForAWindowAndNoLonger(boolean isSeenEmpty) throws IOException {
+  void aRotationLeavesTheErrorRateUnknownForAWindowAndNoLonger(boolean isSeenEmpty)
+      throws IOException {
     replaceALogInUse();
     if (isSeenEmpty) {
       assertThat(sampleAfter(0).get("error_rate")).isNaN();

@@ -1,29 +1,29 @@
 package io.leeway.daemon.input;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import io.leeway.daemon.FakeEndpoint;
-import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.daemon.FakeEndpoint;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PageTest {
   @Test
@@ -42,8 +42,7 @@ class PageTest {
     String reply =
         "HTTP/1.0 200 OK\r\nContent-Type: application/openmetrics-text; version=1.0.0\r\n\r\njobs 12\n";
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Page page =
-          pageAt(URI.create("http://localhost:" + server.getLocalPort()));
+      Page page = pageAt(URI.create("http://localhost:" + server.getLocalPort()));
       new Thread(() -> replyOnce(server, reply)).start();
       assertThatThrownBy(() -> page.fetch(line -> {})).hasMessageContaining("cut short");
 
@@ -54,11 +53,14 @@ class PageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {301, 302, 303, 307, 308})
-  void aRedirectIsFollowedAndASecretGoesOnlyToItsOwnServer(int status, @TempDir Path folder) throws IOException {
-    try (FakeEndpoint own = new FakeEndpoint(); FakeEndpoint other = new FakeEndpoint()) {
+  void aRedirectIsFollowedAndASecretGoesOnlyToItsOwnServer(int status, @TempDir Path folder)
+      throws IOException {
+    try (FakeEndpoint own = new FakeEndpoint();
+        FakeEndpoint other = new FakeEndpoint()) {
       own.redirect(status, other.url().toString());
       other.serve("ok 5\n");
-      var login = new Endpoint.Login("ann", Files.writeString(folder.resolve("password"), "pw\r\n"));
+      var login =
+          new Endpoint.Login("ann", Files.writeString(folder.resolve("password"), "pw\r\n"));
       Endpoint endpoint = new Endpoint(own.url(), Duration.ofMillis(30_500), login, null);
 
       assertThat(linesOf(new Page(endpoint, Page.CLASSIC_NAMES))).containsExactly("ok 5");
@@ -73,14 +75,20 @@ class PageTest {
     try (FakeEndpoint server = new FakeEndpoint()) {
       server.serve("ok 5\n");
       Path token = Files.writeString(folder.resolve("token"), "first\n");
-      Page page = new Page(new Endpoint(server.url(), Duration.ofSeconds(30), new Endpoint.Login(null, token), null), Page.CLASSIC_NAMES);
+      Page page =
+          new Page(
+              new Endpoint(
+                  server.url(), Duration.ofSeconds(30), new Endpoint.Login(null, token), null),
+              Page.CLASSIC_NAMES);
       linesOf(page);
       Files.writeString(token, "second");
       linesOf(page);
       assertThat(server.lastHeader("Authorization")).isEqualTo("Bearer second");
 
       Files.writeString(token, "hidden\nwords");
-      assertThatThrownBy(() -> linesOf(page)).hasMessageContaining("one line").hasMessageNotContaining("hidden");
+      assertThatThrownBy(() -> linesOf(page))
+          .hasMessageContaining("one line")
+          .hasMessageNotContaining("hidden");
     }
   }
 
@@ -91,7 +99,8 @@ class PageTest {
       assertThatThrownBy(() -> linesOf(pageAt(server.url()))).hasMessageContaining("10 times");
 
       server.redirect(302, Files.writeString(folder.resolve("page"), "ok 5\n").toUri().toString());
-      assertThatThrownBy(() -> linesOf(pageAt(server.url()))).hasMessageContaining("other than HTTP");
+      assertThatThrownBy(() -> linesOf(pageAt(server.url())))
+          .hasMessageContaining("other than HTTP");
     }
   }
 

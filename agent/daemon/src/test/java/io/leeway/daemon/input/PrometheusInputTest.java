@@ -29,7 +29,10 @@ class PrometheusInputTest {
   private final Reader reader =
       new Reader(
           new PrometheusInput(
-Endpoint.of(endpoint.url()), false, Labels.of("job", "web"), MetricNames.ANY,
+              Endpoint.of(endpoint.url()),
+              false,
+              Labels.of("job", "web"),
+              MetricNames.ANY,
               Map.of("queued", SeriesName.parse("jobs{state=\"queued\"}")),
               Map.of("served", SeriesName.parse("served_total")),
               Sampling.DEFAULT),
@@ -313,7 +316,8 @@ Endpoint.of(endpoint.url()), false, Labels.of("job", "web"), MetricNames.ANY,
         """);
     reader.next();
 
-    assertThat(reader.series.read("ok")).isEqualTo("[job, web, service.name, shop]=5.0 [job, web, k, v]=6.0");
+    assertThat(reader.series.read("ok"))
+        .isEqualTo("[job, web, service.name, shop]=5.0 [job, web, k, v]=6.0");
     assertThat(reader.series.read("twice")).isEqualTo("[job, web, k, a]=5.0");
     assertThat(reader.series.read("up")).isEqualTo("[job, web]=1.0");
   }
@@ -321,8 +325,10 @@ Endpoint.of(endpoint.url()), false, Labels.of("job", "web"), MetricNames.ANY,
   @Test
   void aGaugeSelectsABucketHoweverItsEdgeIsSpelt() {
     SeriesName selector = SeriesName.parse("wait_bucket{le=\"1.0\"}");
-    assertThat(List.of("1", "1.0", "1e0", "1.00")).allMatch(edge -> selector.selects(Labels.of("le", edge)));
-    assertThat(List.of("10", "+Inf", "")).noneMatch(edge -> selector.selects(Labels.of("le", edge)));
+    assertThat(List.of("1", "1.0", "1e0", "1.00"))
+        .allMatch(edge -> selector.selects(Labels.of("le", edge)));
+    assertThat(List.of("10", "+Inf", ""))
+        .noneMatch(edge -> selector.selects(Labels.of("le", edge)));
   }
 
   @Test

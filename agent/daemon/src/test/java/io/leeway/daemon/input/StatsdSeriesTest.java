@@ -16,7 +16,6 @@ import io.leeway.protocol.time.TimeInterval;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,7 +143,7 @@ class StatsdSeriesTest {
   @ValueSource(
       strings = {
         "hits:1|c:1|s",
-"hits:1|c:1",
+        "hits:1|c:1",
         "hits:42|s",
         "hits",
         "hits:1",
@@ -280,7 +279,8 @@ class StatsdSeriesTest {
           jobs:1|c:2|c|#k:v            -> jobs       -> [k, v]=3.0
           jobs:1|c|#team:b,team:a      -> jobs       -> [team, a;b]=1.0
           """)
-  void aLineMayHaveSeveralTypedValuesAndATagSeveralValues(String line, String metric, String expected) {
+  void aLineMayHaveSeveralTypedValuesAndATagSeveralValues(
+      String line, String metric, String expected) {
     readAfter(0, metric);
     send(line);
     assertThat(readAfter(10, metric)).isEqualTo(expected);
@@ -288,7 +288,8 @@ class StatsdSeriesTest {
 
   private void send(String... lines) {
     for (String line : lines) {
-      StatsdLine.parse(line).forEach(parsed -> series.onLine(parsed, new TimeInterval(probe.nowUs, probe.nowUs)));
+      StatsdLine.parse(line)
+          .forEach(parsed -> series.onLine(parsed, new TimeInterval(probe.nowUs, probe.nowUs)));
     }
   }
 

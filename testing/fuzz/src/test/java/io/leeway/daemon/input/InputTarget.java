@@ -27,7 +27,7 @@ public final class InputTarget implements Target {
         new AccessLog(Path.of("unread"), URI.create("http://localhost/status"), Sampling.DEFAULT)) {
       Consumer<String> readers =
           line -> {
-    for (StatsdLine parsed : StatsdLine.parse(line)) {
+            for (StatsdLine parsed : StatsdLine.parse(line)) {
               statsd.onLine(parsed, 0);
               series.onLine(parsed, new TimeInterval(0, 0));
             }
