@@ -23,7 +23,7 @@ class Query:
     """A registered query: its id, its text, and a revision that grows with each change.
 
     `warnings` tells of the labels and values that it names and no source has at present.
-    `changed_by` and `changed_us` say which token changed it last and when, if that is known.
+    `changed_by` names the token that changed it last, if that is known.
     """
 
     id: str
@@ -33,13 +33,12 @@ class Query:
     labels: dict[str, str] = field(default_factory=dict, hash=False)
     annotations: dict[str, str] = field(default_factory=dict, hash=False)
     changed_by: str | None = None
-    changed_us: int | None = None
 
     @staticmethod
     def from_json(body: Json) -> Query:
         return Query(body["id"], body["query"], body["revision"], tuple(body.get("warnings", ())),
                      body.get("labels", {}), body.get("annotations", {}),
-                     body.get("changed_by"), body.get("changed_us"))
+                     body.get("changed_by"))
 
 
 @dataclass(frozen=True)

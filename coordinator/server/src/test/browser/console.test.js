@@ -221,7 +221,7 @@ test("an edit undoes neither another operator's change nor a deletion", async ()
   const stored = () => fetch(`${cluster.url}/v1/queries/contested`);
   await cluster.put("queries/contested", { query: "sum(load) within 1" });
   await visit("queries/contested");
-  await see("#detail-head", /Changed on /);
+  await see("#detail-head code", /within 1$/);
   await press("Change bound");
   await cluster.put("queries/contested", { query: "max(load) within 3" });
 

@@ -12,7 +12,6 @@ import java.util.Map;
  * @param query its text, such as {@code sum(egress_mbps) within 1%}
  * @param revision grows with each change
  * @param changedBy the name of the token that changed it last, or empty if that is not known
- * @param changedUs when that was, or 0 if it is not known
  * @param labels those of its alerts in Alertmanager
  * @param annotations likewise
  * @param warnings of the labels and values that it names and no source has at present
@@ -25,7 +24,6 @@ public record Query(
     long revision,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         String changedBy,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long changedUs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, String> labels,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)

@@ -39,7 +39,7 @@ class RequestsTest {
 
     assertThat(client.putQuery("q", "sum(x) within 1"))
         .isEqualTo(
-            new Query("q", "sum(x) within 1", 9, "", 0, Map.of(), Map.of(), List.of(), false));
+            new Query("q", "sum(x) within 1", 9, "", Map.of(), Map.of(), List.of(), false));
 
     assertThat(second.requests.get(0).idempotencyKey()).isNotBlank();
     assertThat(first.requests.get(0)).isEqualTo(second.requests.get(0));

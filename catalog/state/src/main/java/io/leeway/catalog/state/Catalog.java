@@ -374,7 +374,7 @@ public final class Catalog {
             sinceUs,
             owner,
             put.metadata(),
-            new Authorship(token, stampUs)));
+            token));
     return Outcome.done(revision);
   }
 
@@ -404,7 +404,7 @@ public final class Catalog {
                 sinceUs,
                 saved.owner(),
                 saved.metadata(),
-                saved.authorship()));
+                saved.changedBy()));
       }
     }
     return Outcome.done(revision);

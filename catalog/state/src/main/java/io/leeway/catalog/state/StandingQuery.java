@@ -11,6 +11,7 @@ import io.leeway.protocol.wire.WireWriter;
  *
  * @param sinceUs when its expression was registered; no earlier instant is answered
  * @param owner as in {@link Command.PutQuery}
+ * @param changedBy the name of the token that changed it last, or empty if that is not known
  */
 public record StandingQuery(
     String id,
@@ -19,7 +20,7 @@ public record StandingQuery(
     long sinceUs,
     String owner,
     Metadata metadata,
-    Authorship authorship) {
+    String changedBy) {
   /** The owner of the rankings that coordinators register to find the servers behind an alert. */
   public static final String RANKING_OWNER = "(alerting)";
 
@@ -32,7 +33,7 @@ public record StandingQuery(
 
   public StandingQuery(
       String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
-    this(id, query, revision, sinceUs, owner, metadata, Authorship.UNKNOWN);
+    this(id, query, revision, sinceUs, owner, metadata, "");
   }
 
   public StandingQuery {
@@ -46,7 +47,7 @@ public record StandingQuery(
   }
 
   StandingQuery withSince(long instantUs) {
-    return new StandingQuery(id, query, revision, instantUs, owner, metadata, authorship);
+    return new StandingQuery(id, query, revision, instantUs, owner, metadata, changedBy);
   }
 
   /** Whether the coordinators registered it for an alert, and will delete it again. */
@@ -55,13 +56,13 @@ public record StandingQuery(
   }
 
   public StandingQuery withQuery(Query other) {
-    return new StandingQuery(id, other, revision, sinceUs, owner, metadata, authorship);
+    return new StandingQuery(id, other, revision, sinceUs, owner, metadata, changedBy);
   }
 
   void write(WireWriter out) {
     out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
     metadata.write(out);
-    authorship.write(out);
+    out.text(changedBy);
   }
 
   static StandingQuery read(WireReader in) {
@@ -72,6 +73,6 @@ public record StandingQuery(
         in.signed(),
         in.text(),
         Metadata.read(in),
-        Authorship.read(in));
+        in.text());
   }
 }

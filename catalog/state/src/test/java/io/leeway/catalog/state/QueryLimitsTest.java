@@ -10,7 +10,6 @@ import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -147,15 +146,7 @@ class QueryLimitsTest {
 
     assertThat(catalog.queries())
         .containsEntry(
-            "other",
-            new StandingQuery(
-                "other",
-                looser,
-                outcome.revision(),
-                NOW_US,
-                "modest",
-                Metadata.NONE,
-                new Authorship("", NOW_US)));
+            "other", new StandingQuery("other", looser, outcome.revision(), NOW_US, "modest"));
   }
 
   @Test

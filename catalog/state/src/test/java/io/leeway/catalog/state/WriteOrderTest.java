@@ -100,8 +100,8 @@ class WriteOrderTest {
     }
     catalog = Catalog.fromSnapshot(catalog.toSnapshot(), scanner);
     assertThat(catalog.queries().values())
-        .extracting(StandingQuery::authorship)
-        .containsExactly(new Authorship("ci", NOW_US));
+        .extracting(StandingQuery::changedBy)
+        .containsExactly("ci");
   }
 
   @Test

@@ -880,7 +880,6 @@ components:
         query: {type: string}
         revision: {type: integer, format: int64, description: Rises with each change.}
         changed_by: {type: string, description: The token that changed it last. Absent without security.}
-        changed_us: {type: integer, format: int64, description: When that was. Absent if it is not known.}
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}
@@ -1315,7 +1314,6 @@ components:
               revision: {type: integer, format: int64}
               owner: {type: string, description: The token whose quota it counts against.}
               changed_by: {type: string}
-              changed_us: {type: integer, format: int64}
               labels: {$ref: "#/components/schemas/AlertLabels"}
               annotations: {$ref: "#/components/schemas/AlertAnnotations"}
 

@@ -123,8 +123,7 @@ final class Backup {
       String owner,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) String changedBy,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long changedUs) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String changedBy) {
     private static final List<String> FIELDS =
         List.of(
             "id",
@@ -133,8 +132,7 @@ final class Backup {
             "owner",
             "labels",
             "annotations",
-            "changed_by",
-            "changed_us");
+            "changed_by");
 
     /** The fields after the owner are left out if they are empty. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -147,8 +145,7 @@ final class Backup {
           body.text("owner"),
           body.textsByName("labels"),
           body.textsByName("annotations"),
-          body.has("changed_by") ? body.text("changed_by") : "",
-          body.has("changed_us") ? body.whole("changed_us") : 0);
+          body.has("changed_by") ? body.text("changed_by") : "");
     }
 
     static SavedQuery of(StandingQuery standing) {
@@ -159,8 +156,7 @@ final class Backup {
           standing.owner(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
-          standing.authorship().token(),
-          standing.authorship().atUs());
+          standing.changedBy());
     }
 
     StandingQuery standing() {
@@ -176,7 +172,7 @@ final class Backup {
           0,
           owner,
           Metadata.of(labels, annotations),
-          new Authorship(changedBy, changedUs));
+          changedBy);
     }
   }
 

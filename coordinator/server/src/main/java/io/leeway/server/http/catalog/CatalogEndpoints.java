@@ -43,7 +43,6 @@ public final class CatalogEndpoints {
       String query,
       long revision,
       @JsonInclude(Include.NON_EMPTY) String changedBy,
-      @JsonInclude(Include.NON_DEFAULT) long changedUs,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings,
@@ -53,8 +52,7 @@ public final class CatalogEndpoints {
           standing.id(),
           standing.query().toString(),
           standing.revision(),
-          standing.authorship().token(),
-          standing.authorship().atUs(),
+          standing.changedBy(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
           found.warnings(),
@@ -191,12 +189,19 @@ public final class CatalogEndpoints {
   }
 
   private Future<Reply> acknowledge(ApiRequest request, Command.PutQuery put, long revision) {
-    // A retry gets the same reply, so it leaves out who changed the query last.
-    StandingQuery standing =
-        new StandingQuery(put.id(), put.query(), revision, 0, put.owner(), put.metadata());
-    return warnings
-        .ofPut(request, put.id())
-        .map(found -> Reply.json(QueryJson.of(standing, found)));
+    StandingQuery asPut =
+        new StandingQuery(
+            put.id(), put.query(), revision, 0, put.owner(), put.metadata(), request.token());
+    // The write is made, so the reply must not fail, though the query may have changed again.
+    return gateway
+        .ask(api -> api.catalog().queries().getOrDefault(put.id(), asPut))
+        .map(stored -> stored.revision() == revision ? stored : asPut)
+        .otherwise(asPut)
+        .compose(
+            standing ->
+                warnings
+                    .ofPut(request, put.id())
+                    .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
   /**

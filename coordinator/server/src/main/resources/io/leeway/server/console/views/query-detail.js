@@ -79,9 +79,8 @@ export class QueryDetail {
   }
 }
 
-function lastChange({ changed_by: token, changed_us: atUs }) {
-  const when = atUs && new Date(atUs / 1000).toLocaleString();
-  return when && html("p.note", `Changed ${token ? `by ${token} ` : ""}on ${when}`);
+function lastChange({ changed_by: token }) {
+  return token && html("p.note", `Last changed by ${token}`);
 }
 
 function groupChoice(id, name, answer) {
