@@ -367,14 +367,7 @@ public final class Catalog {
     // A token takes a query over only if it has room for one more.
     String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
     queries.put(
-        new StandingQuery(
-            put.id(),
-            query,
-            revision,
-            sinceUs,
-            owner,
-            put.metadata(),
-            token));
+        new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata(), token));
     return Outcome.done(revision);
   }
 

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.leeway.catalog.state.Authorship;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Episodes;
@@ -125,14 +124,7 @@ final class Backup {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String changedBy) {
     private static final List<String> FIELDS =
-        List.of(
-            "id",
-            "query",
-            "revision",
-            "owner",
-            "labels",
-            "annotations",
-            "changed_by");
+        List.of("id", "query", "revision", "owner", "labels", "annotations", "changed_by");
 
     /** The fields after the owner are left out if they are empty. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -166,13 +158,7 @@ final class Backup {
           .flatMap(term -> term.selector().matchers().stream())
           .forEach(Matcher::instructions);
       return new StandingQuery(
-          id,
-          parsed,
-          revision,
-          0,
-          owner,
-          Metadata.of(labels, annotations),
-          changedBy);
+          id, parsed, revision, 0, owner, Metadata.of(labels, annotations), changedBy);
     }
   }
 
