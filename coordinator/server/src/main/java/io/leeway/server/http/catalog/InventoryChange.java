@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a new inventory differs from the catalog's, and whether it looks broken. */
@@ -22,10 +24,13 @@ final class InventoryChange {
   private static final int PERCENT_AT_ONCE = 10;
   private static final int MAX_WARNINGS = 10;
 
-  /** The catalog's inventory, and its latest roster. */
-  record Current(Map<String, Member> inventory, Roster roster) {
+  /** The catalog's inventory, its latest roster and its write sequence. */
+  record Current(Map<String, Member> inventory, Roster roster, long sequence) {
     static Current of(Catalog catalog) {
-      return new Current(new HashMap<>(catalog.fleet().inventory()), catalog.rosters().latest());
+      return new Current(
+          new HashMap<>(catalog.fleet().inventory()),
+          catalog.rosters().latest(),
+          catalog.writeSequence());
     }
   }
 
@@ -43,19 +48,36 @@ final class InventoryChange {
   private final Map<String, Member> enrolled = new HashMap<>();
   private final Map<String, Member> unenrolled = new HashMap<>();
   private final List<String> removed;
+  private final List<String> leftOut;
+  private final boolean listsTheSame;
 
-  InventoryChange(Current current, SortedMap<String, Member> listed) {
+  InventoryChange(Current current, TargetGroups groups) {
     this.current = current;
-    this.listed = listed;
     for (Zone zone : current.roster().zones()) {
       Map<String, Member> byId = zone.isOfUnenrolled() ? unenrolled : enrolled;
       zone.members().forEach(member -> byId.put(member.id(), member));
     }
+    this.listed =
+        groups.sources(
+            enrolled.values().stream()
+                .flatMap(member -> member.labels().keySet().stream())
+                .collect(Collectors.toSet()));
+    this.listsTheSame = listed.equals(current.inventory());
+    this.leftOut = groups.warnings();
     this.removed =
         current.inventory().keySet().stream()
             .filter(id -> !listed.containsKey(id))
             .sorted()
             .toList();
+  }
+
+  boolean listsTheSame() {
+    return listsTheSame;
+  }
+
+  /** The write sequence of the catalog with which it was compared. */
+  long comparedAt() {
+    return current.sequence();
   }
 
   /** Why it needs an operator's confirmation, or null if it does not. */
@@ -140,7 +162,7 @@ final class InventoryChange {
         }
       }
     }
-    return byLabel.values().stream().limit(MAX_WARNINGS).toList();
+    return Stream.concat(leftOut.stream(), byLabel.values().stream()).limit(MAX_WARNINGS).toList();
   }
 
   private static int mostAtOnce(int sources) {

@@ -5,7 +5,6 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.catalog.state.Command.BeginWrite;
-import io.leeway.model.roster.Member;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -14,8 +13,7 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.OptionalLong;
 
 /** The sources that are expected. A load that broke off can be repeated. */
 public final class InventoryEndpoints {
@@ -33,7 +31,7 @@ public final class InventoryEndpoints {
   public void addRoutes() {
     routes.add(GET, "/v1/inventory", this::list);
     routes.add(PUT, "/v1/inventory", this::load);
-    routes.add(DELETE, "/v1/inventory", request -> replace(request, new TreeMap<>(), true));
+    routes.add(DELETE, "/v1/inventory", request -> replace(request, new TargetGroups(), true));
   }
 
   private Future<Reply> list(ApiRequest request) {
@@ -50,25 +48,48 @@ public final class InventoryEndpoints {
     String idLabel = request.parameter("id_label");
     return request.stream(MAX_BODY_BYTES)
         .compose(
-            json -> routes.offLoop(request, () -> requireSome(TargetGroups.read(json, idLabel))))
+            json -> routes.offLoop(request, () -> requireSome(new TargetGroups(json, idLabel))))
         .compose(listed -> replace(request, listed, forced));
   }
 
   /** A load is judged before it begins, so that one that is refused overtakes no other. */
-  private Future<Reply> replace(
-      ApiRequest request, SortedMap<String, Member> listed, boolean forced) {
-    Future<?> plausible =
-        forced
-            ? Future.succeededFuture()
-            : compare(request, listed)
-                .compose(change -> routes.offLoop(request, () -> requirePlausible(change)));
-    return plausible
-        .compose(judged -> gateway.begin(request, BeginWrite.Scope.INVENTORY))
-        .compose(
-            begun -> compare(request, listed).compose(change -> apply(request, begun, change)));
+  private Future<Reply> replace(ApiRequest request, TargetGroups listed, boolean forced) {
+    return compare(request, listed)
+        .compose(change -> routes.offLoop(request, () -> judge(request, change, forced)))
+        .compose(seen -> begin(request, listed, seen));
   }
 
-  private Future<InventoryChange> compare(ApiRequest request, SortedMap<String, Member> listed) {
+  /**
+   * Returns the sequence that the load follows. One that repeats what is in force needs none from
+   * its client, and follows the catalog as it was compared.
+   */
+  private static OptionalLong judge(ApiRequest request, InventoryChange change, boolean forced) {
+    if (!forced) {
+      requirePlausible(change);
+    }
+    return request.sequenceSeen().isEmpty() && change.listsTheSame()
+        ? OptionalLong.of(change.comparedAt())
+        : request.sequenceSeen();
+  }
+
+  private Future<Reply> begin(ApiRequest request, TargetGroups listed, OptionalLong seen) {
+    return gateway
+        .begin(request, BeginWrite.Scope.INVENTORY, seen)
+        .compose(
+            begun ->
+                compare(request, listed)
+                    .compose(
+                        change -> {
+                          if (!seen.equals(request.sequenceSeen()) && !change.listsTheSame()) {
+                            throw new ApiException(
+                                ApiException.Code.SEQUENCE_REQUIRED,
+                                "this try changed nothing, since another load came first");
+                          }
+                          return apply(request, begun, change);
+                        }));
+  }
+
+  private Future<InventoryChange> compare(ApiRequest request, TargetGroups listed) {
     return gateway
         .readCostly(request, InventoryChange.Current::of)
         .compose(current -> routes.offLoop(request, () -> new InventoryChange(current, listed)));
@@ -88,7 +109,7 @@ public final class InventoryEndpoints {
                     .map(reply));
   }
 
-  private static SortedMap<String, Member> requireSome(SortedMap<String, Member> listed) {
+  private static TargetGroups requireSome(TargetGroups listed) {
     if (listed.isEmpty()) {
       throw ApiException.badRequest(
           "the inventory has no targets, so the last one stays; to expect nobody, clear it");
@@ -96,13 +117,12 @@ public final class InventoryEndpoints {
     return listed;
   }
 
-  private static InventoryChange requirePlausible(InventoryChange change) {
+  private static void requirePlausible(InventoryChange change) {
     String doubt = change.doubt();
     if (doubt != null) {
       throw new ApiException(
           ApiException.Code.CONFLICT,
           "the inventory was not loaded: " + doubt + ". If it is right, force it");
     }
-    return change;
   }
 }
