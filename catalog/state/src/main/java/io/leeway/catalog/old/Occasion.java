@@ -1,3 +1,5 @@
+package io.leeway.catalog.old;
+
 /**
  * The circumstances in which an old command was applied.
  *

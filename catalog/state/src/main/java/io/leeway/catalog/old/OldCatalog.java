@@ -1,3 +1,9 @@
+package io.leeway.catalog.old;
+
+import static io.leeway.catalog.old.Fields.NUMBER;
+import static io.leeway.catalog.old.Fields.BYTES;
+import io.leeway.protocol.wire.WireReader;
+import java.nio.ByteBuffer;
 /** What a catalog of an earlier version holds, after its snapshot and the entries read so far. */
 public final class OldCatalog {
   private static final int FIRST_VERSION = 1;
@@ -114,7 +120,8 @@ public final class OldCatalog {
       int written = in.octet();
       OldWrites.Key key = OldWrites.Key.read(id, in, written);
       OldCommand command = new OldCommandReader(this, in, written, key).read();
-      if (!writes.isRepeated(key, stampUs) && (command.isHarmless() || !writes.isStale(key, command.subjects()))) {
+      writes.ageKeys(stampUs);
+if (!writes.isRepeated(key) && (command.isHarmless() || !writes.isStale(key, command.subjects()))) {
         Occasion now = new Occasion(version, ++revision, stampUs, settings.leaseUs - GRACE_US);
         writes.record(key, command.subjects(), command.attempt().test(now), now);
         version = Math.max(version, cluster.versionOfAll());

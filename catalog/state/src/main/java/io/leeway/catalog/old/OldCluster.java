@@ -1,3 +1,15 @@
+package io.leeway.catalog.old;
+
+import static io.leeway.catalog.old.Fields.NUMBER;
+import static io.leeway.catalog.old.Fields.BYTES;
+import io.leeway.protocol.wire.WireReader;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
 /** The coordinators and relays that an old catalog knew. The owners of zones are chosen anew. */
 public final class OldCluster {
   private static final int RELAYS_OF_A_ZONE = 2;
@@ -17,7 +29,8 @@ public final class OldCluster {
   /** The revision of each active coordinator's last sign of life. */
   private final Map<String, Long> activeAt = new HashMap<>();
 
-  private final Set<String> draining = new HashSet<>();
+  private final Map<String, Integer> versionById = new HashMap<>();
+private final Set<String> draining = new HashSet<>();
   private final Map<String, List<String>> relaysByZone = new TreeMap<>();
   private final Map<Integer, Long> tenureByZone = new HashMap<>();
 

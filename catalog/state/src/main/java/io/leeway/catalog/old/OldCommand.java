@@ -1,3 +1,8 @@
+package io.leeway.catalog.old;
+
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.List;
 /**
  * A command of an old log, bound to the catalog that it changes.
  *

@@ -1,3 +1,16 @@
+package io.leeway.catalog.old;
+
+import static io.leeway.catalog.old.OldCommand.refusable;
+import static io.leeway.catalog.old.OldCommand.certain;
+import static io.leeway.catalog.old.Fields.NUMBER;
+import static io.leeway.catalog.old.Fields.BYTES;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.WireReader;
+import java.util.function.Consumer;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.List;
 /** Reads one command of an old log, which was written in this version and under this key. */
 record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrites.Key key) {
   private static final List<String> NO_SUBJECT = List.of();
@@ -32,7 +45,8 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 60 -> recordRelays(Fields.readMap(in, WireReader::texts));
       case 61 -> forgetRelay(in.text(), in.text());
       case 86 -> rescheduleRoster(in.signed(), in.texts());
-      case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now -> {});
+      case 87 -> rescheduleQueries(in.unsigned());
+case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now -> {});
       case 91 -> changeInventory(readSources(), catalog.fleet()::restoreRetired);
       case 93 -> restoreOutliers();
       case 100 -> markOutliers();
@@ -48,9 +62,8 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 21 -> ignore(() -> Fields.skip(in, BYTES, list -> Fields.skipList(list, NUMBER)));
       case 22 -> ignore(() -> Fields.skip(in, NUMBER, BYTES));
 
-      // These date a roster, some queries and a read.
+      // These date a roster and a read.
       case 85 -> ignore(() -> Fields.skip(in, NUMBER, NUMBER));
-      case 87 -> ignore(() -> Fields.skip(in, NUMBER));
       case 92 -> ignore(() -> Fields.skip(in, BYTES, NUMBER));
 
       // This gives stand-ins to the servers that a full zone has turned away.
@@ -174,7 +187,9 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
     return certain(NO_SUBJECT, now -> catalog.windows().reschedule(wrongStartUs, windows, now));
   }
 
-  private OldCommand configure(OldCatalog.Settings settings) {
+  private OldCommand rescheduleQueries(long revision) { return certain(NO_SUBJECT, now -> catalog.queries().redate(revision, now)); }
+
+private OldCommand configure(OldCatalog.Settings settings) {
     return certain(List.of("settings"), now -> catalog.configure(settings));
   }
 

@@ -1,3 +1,18 @@
+package io.leeway.catalog.old;
+
+import io.leeway.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.function.BiPredicate;
+import java.util.OptionalLong;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.SortedMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
 /** The episodes of an old catalog's alerts, which it kept from version 6 on. */
 public final class OldEpisodes {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;

@@ -1,3 +1,20 @@
+package io.leeway.catalog.old;
+
+import static java.util.Objects.requireNonNull;
+import io.leeway.model.query.Matcher;
+import io.leeway.protocol.wire.WireReader;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Collections;
+import java.util.Collection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.List;
 /** The latest roster of an old catalog, with its inventory and its automatic retirements. */
 public final class OldFleet {
   private static final String NOT_ENROLLED = "(not enrolled)";
@@ -15,7 +32,9 @@ public final class OldFleet {
   private final Map<String, Long> retiredUs = new HashMap<>();
   private final Map<OldSource, Long> enrolledUs = new HashMap<>();
 
-  OldFleet(OldMetrics metrics) {
+  private long changes;
+
+OldFleet(OldMetrics metrics) {
     this.metrics = metrics;
   }
 
@@ -77,7 +96,10 @@ public final class OldFleet {
     }
   }
 
-  int size() {
+  /** Returns a number that rises whenever the roster changes. */
+long changes() { return changes; }
+
+int size() {
     return zoneBySource.size();
   }
 
@@ -164,7 +186,7 @@ public final class OldFleet {
     return !leaving.isEmpty();
   }
 
-  boolean retireSilent(List<String> sources, long dateUs, Occasion now) {
+  void retireSilent(List<String> sources, long dateUs, Occasion now) {
     Map<String, List<String>> byZone = stillEnrolled(sources, dateUs, now).filter(id -> !inventory.containsKey(id)).collect(Collectors.groupingBy(this::zoneOf));
     Collection<String> earlier = zoneByUnconfirmedRetirement.values();
     List<String> permitted = new ArrayList<>();
@@ -173,11 +195,10 @@ public final class OldFleet {
         permitted.addAll(ids);
       }
     });
-    if (!mayRetire(permitted.size(), earlier.size(), size(), RETIRED_PERCENT_OF_FLEET)) {
-      return false;
+    if (!mayRetire(permitted.size(), earlier.size(), size(), RETIRED_PERCENT_OF_FLEET)) { return;
     }
     permitted.forEach(id -> zoneByUnconfirmedRetirement.put(id, zoneOf(id)));
-    return retire(permitted, dateUs, now);
+    retire(permitted, dateUs, now);
   }
 
   private static boolean mayRetire(int more, int earlier, int size, int percent) {
@@ -248,7 +269,8 @@ public final class OldFleet {
   }
 
   private void remove(String id) {
-    String zone = zoneBySource.remove(id);
+    changes++;
+String zone = zoneBySource.remove(id);
     if (zone != null) {
       open(zone).remove(id);
     }

@@ -1,3 +1,15 @@
+package io.leeway.catalog.old;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.wire.WireReader;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 /** The declared metrics of an old catalog, and its marks of sources outside their ranges. */
 public final class OldMetrics {
   /** A source has one bit for each of these in each place of {@link #byIndex}. */

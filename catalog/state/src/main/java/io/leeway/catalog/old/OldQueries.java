@@ -1,3 +1,15 @@
+package io.leeway.catalog.old;
+
+import static java.util.Objects.requireNonNull;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Matcher;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
 /** The standing queries of an old catalog, and the limits by which it refused a put. */
 public final class OldQueries {
   private static final int MAX_IN_ALL = 200_000;
@@ -18,6 +30,9 @@ public final class OldQueries {
   private final Map<List<Matcher>, Long> knownMembers = new HashMap<>();
   private long fleetChangesKnown;
 
+/** These were dated by a roster's start, which may have been later than their dates here. */
+private final Set<String> inexactlyDated = new HashSet<>();
+
   OldQueries(OldFleet fleet, OldMetrics metrics, OldEpisodes episodes) {
     this.fleet = fleet;
     this.metrics = metrics;
@@ -32,10 +47,24 @@ public final class OldQueries {
     return byId.containsKey(id);
   }
 
-  /** Returns whether the query has asked the same since exactly this time. */
-  boolean datesFrom(String id, long sinceUs) {
+  /** Returns whether a change of episodes for the query of this date is for the present one. */
+  boolean mayDateFrom(String id, long sinceUs) {
     OldQuery query = byId.get(id);
-    return query != null && query.sinceUs() == sinceUs;
+    return query != null && (query.sinceUs() == sinceUs || (inexactlyDated.contains(id) && query.sinceUs() <= sinceUs));
+  }
+
+  /** Brings back the queries up to a revision that a wrong clock has dated ahead. */
+  void redate(long revision, Occasion now) {
+    for (OldQuery query : List.copyOf(byId.values())) {
+      if (query.revision() <= revision && query.sinceUs() > now.stampUs()) {
+        addFromNow(query, now);
+      }
+    }
+  }
+
+  private void addFromNow(OldQuery query, Occasion now) {
+    add(new OldQuery(query.id(), query.text(), query.revision(), now.stampUs(), query.owner(), query.labels(), query.annotations()));
+    inexactlyDated.add(query.id());
   }
 
   boolean isUsers(String id) {
@@ -69,7 +98,7 @@ public final class OldQueries {
 
   void restore(OldQuery saved, Occasion now) {
     if (!has(saved.id()) || (now.version() >= 6 && !isUsers(saved.id()) && !saved.isRanking())) {
-      add(new OldQuery(saved.id(), saved.text(), saved.revision(), now.stampUs(), saved.owner(), saved.labels(), saved.annotations()));
+      addFromNow(saved, now);
     }
   }
 

@@ -1,3 +1,13 @@
+package io.leeway.catalog.old;
+
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Matcher;
+import io.leeway.protocol.wire.WireReader;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.List;
 /**
  * A standing query of an old catalog.
  *
@@ -36,7 +46,8 @@ public record OldQuery(String id, String text, long revision, long sinceUs, Stri
         .distinct().toList();
   }
 
-  boolean isRanking() {
+  /** Returns whether coordinators registered it, to find the servers behind an alert. */
+public boolean isRanking() {
     return owner.equals("(alerting)");
   }
 }

@@ -1,3 +1,12 @@
+package io.leeway.catalog.old;
+
+import io.leeway.protocol.wire.WireReader;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.List;
 /**
  * A member of an old roster, or an entry of its inventory.
  *

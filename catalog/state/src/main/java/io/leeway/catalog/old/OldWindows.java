@@ -1,3 +1,18 @@
+package io.leeway.catalog.old;
+
+import io.leeway.model.query.Selector;
+import io.leeway.protocol.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
 /** The maintenance windows of an old catalog. */
 public final class OldWindows {
   private static final int MAX_WINDOWS = 10_000;

@@ -1,3 +1,20 @@
+package io.leeway.catalog.old;
+
+import static io.leeway.catalog.old.Fields.OCTET;
+import static io.leeway.catalog.old.Fields.NUMBER;
+import static io.leeway.catalog.old.Fields.BYTES;
+import io.leeway.protocol.seal.Sha256;
+import io.leeway.protocol.wire.WireReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
+import java.util.List;
 /** Decides which of its clients' writes an old catalog passed over, as repeated or as too late. */
 final class OldWrites {
   /** The subject of the command that began a restore. */
@@ -5,6 +22,8 @@ final class OldWrites {
 
   private static final int OUTCOMES_KEPT = 100_000;
   private static final int NUMBERS_KEPT = 40_000;
+private static final int KEYS_KEPT_AT_ANY_AGE = 50_000;
+private static final long KEY_GENERATION_US = TimeUnit.DAYS.toMicros(1);
 
   /** How a write was checked against later ones. The order is part of the format. */
   enum Check { NONE, STRICT, OWN, PART }
@@ -14,15 +33,14 @@ final class OldWrites {
    *
    * @param id the same for each try, or empty for a coordinator's own command
    * @param after the number of a write that came before it was sent
-   */
-  record Key(String id, Check check, long after, String writer) {
+ * @param isUndated whether its client gave no such number, so that its key was kept for a day
+ */
+  record Key(String id, Check check, long after, String writer, boolean isUndated) {
     static Key read(String id, WireReader in, int version) {
       if (version < 6) {
-        return new Key(id, id.isEmpty() ? Check.NONE : Check.STRICT, 0, "");
+        return new Key(id, id.isEmpty() ? Check.NONE : Check.STRICT, 0, "", false);
       }
-      Key key = new Key(id, in.choice(Check.values()), in.unsigned(), in.text());
-      in.flag();
-      return key;
+      return new Key(id, in.choice(Check.values()), in.unsigned(), in.text(), in.flag());
     }
 
     private List<String> own(List<String> subjects) {
@@ -32,7 +50,10 @@ final class OldWrites {
 
   private final Set<String> decidedKeys = new LinkedHashSet<>();
   private final Map<Long, Long> lastWrites = new LinkedHashMap<>();
-  private long sequence;
+  private Set<Long> undatedKeys = new HashSet<>();
+private Set<Long> olderUndatedKeys = new HashSet<>();
+private long generationBeganUs;
+private long sequence;
   private long lastOfAny;
   private long lastOfAll;
 
@@ -54,14 +75,22 @@ final class OldWrites {
     for (int left = in.length(); left > 0; left--) {
       lastWrites.put(in.fixed64(), in.unsigned());
     }
-    // Two generations of hashes follow, of keys whose outcomes may be forgotten.
-    in.signed();
-    Fields.readMap(in, hashes -> hashes.list(WireReader::fixed64));
-    Fields.readMap(in, hashes -> hashes.list(WireReader::fixed64));
+    generationBeganUs = in.signed();
+    for (Set<Long> generation : List.of(undatedKeys, olderUndatedKeys)) {
+      Fields.readMap(in, hashes -> hashes.list(WireReader::fixed64)).values().forEach(generation::addAll);
+    }
+  }
+
+  void ageKeys(long stampUs) {
+    if (Math.abs(stampUs - generationBeganUs) >= KEY_GENERATION_US && undatedKeys.size() + olderUndatedKeys.size() > KEYS_KEPT_AT_ANY_AGE) {
+      olderUndatedKeys = undatedKeys;
+      undatedKeys = new HashSet<>();
+      generationBeganUs = stampUs;
+    }
   }
 
   boolean isRepeated(Key key) {
-    return decidedKeys.contains(key.id);
+    return decidedKeys.contains(key.id) || (key.isUndated && (undatedKeys.contains(hashOf(key.id)) || olderUndatedKeys.contains(hashOf(key.id))));
   }
 
   boolean isStale(Key key, List<String> subjects) {
@@ -86,6 +115,7 @@ final class OldWrites {
     }
     if (now.version() >= 6) {
       sequence++;
+if (key.isUndated) { undatedKeys.add(hashOf(key.id)); }
       if (isDone && key.check != Check.PART) {
         number(key, subjects);
       }

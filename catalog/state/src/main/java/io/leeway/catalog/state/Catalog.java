@@ -95,6 +95,14 @@ public final class Catalog {
     this.placement = placement;
   }
 
+  /** Returns an empty catalog that numbers its revisions and writes after those of an earlier one. */
+  static Catalog continuing(long revision, long writeSequence, RosterScanner scanner) {
+    Catalog catalog = new Catalog(scanner);
+    catalog.revision = revision;
+    catalog.writeOrder.startAfter(writeSequence);
+    return catalog;
+  }
+
   /** Rises with each command that is applied. */
   public long revision() {
     return revision;

@@ -72,7 +72,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final Compaction compaction = new Compaction();
   private final RosterScanner scanner;
   private final RoundTrip writeTime = new RoundTrip();
-  private Catalog catalog;
+  private final Conversion conversion;
+private Catalog catalog;
   private volatile long writeSequence;
   private long ticket;
   private int urgentInFlight;
@@ -95,7 +96,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
     this.random = random;
     this.observer = observer;
     this.scanner = new RosterScanner(observer::onProgress);
-    this.catalog = new Catalog(scanner);
+    this.conversion = new Conversion(scanner);
+this.catalog = new Catalog(scanner);
   }
 
   /**
@@ -219,7 +221,12 @@ public final class CatalogReplica implements CatalogLog.Listener {
    */
   public long poll(long stampUs) {
     long nowUs = clock.monotonicUs();
-    long nextUs = waits.poll(catalog, nowUs);
+    if (conversion.isPending() && confirmedToken > 0 && inFlight.isEmpty() && waiting.isEmpty()) {
+ conversion.rehearse(stampUs);
+ // Any entry makes the cut, and this one changes nothing.
+ propose(new Command.Refuse());
+}
+long nextUs = waits.poll(catalog, nowUs);
     return Math.min(nextUs, Math.min(pollWrites(nowUs, stampUs), pollReads(nowUs)));
   }
 
@@ -280,7 +287,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     if (reads.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (confirmedToken == lastToken || nowUs >= nextConfirmationAtUs()) {
+    if ((confirmedToken == lastToken && !conversion.isPending()) || nowUs >= nextConfirmationAtUs()) {
       askedAtUs = nowUs;
       if (confirmedToken >= timedToken) {
         timedToken = lastToken + 1;
@@ -303,7 +310,8 @@ public final class CatalogReplica implements CatalogLog.Listener {
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    catalog = Catalog.fromSnapshot(snapshot, scanner);
+    if (conversion.takeSnapshot(snapshot)) { return; }
+catalog = Catalog.fromSnapshot(snapshot, scanner);
     writeSequence = catalog.writeSequence();
     compaction.onSnapshot();
     observer.onReplaced();
@@ -313,7 +321,10 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onEntry(long index, byte[] bytes) {
     long beganAtUs = clock.monotonicUs();
-    LogEntry entry = LogEntry.decode(bytes);
+    if (conversion.takeEntry(bytes)) { return; }
+LogEntry entry = LogEntry.decode(bytes);
+boolean isCut = conversion.isPending();
+if (isCut) { catalog = conversion.finish(entry.stampUs()); observer.onReplaced(); }
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
       Outcome outcome = catalog.apply(request, entry.stampUs());
@@ -330,7 +341,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
       complete(outcomes);
     }
     waits.poll(catalog, clock.monotonicUs());
-    if (compaction.onEntry(entry.ticket(), bytes.length, catalog)) {
+    if (isCut || compaction.onEntry(entry.ticket(), bytes.length, catalog)) {
       log.compact(index, catalog.toSnapshot());
     }
   }
@@ -376,7 +387,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
       writeTime.onSample(lastConfirmationUs);
     }
     confirmedToken = Math.max(confirmedToken, token);
-    while (!reads.isEmpty() && reads.element().token() <= token) {
+    while (!conversion.isPending() && !reads.isEmpty() && reads.element().token() <= token) {
       reads.remove().done().accept(true);
     }
   }

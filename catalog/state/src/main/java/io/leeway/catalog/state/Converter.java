@@ -1,3 +1,27 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Member;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Metadata;
+import io.leeway.catalog.old.OldEpisodes;
+import io.leeway.catalog.old.OldWindows;
+import io.leeway.catalog.old.OldQuery;
+import io.leeway.catalog.old.OldSource;
+import io.leeway.catalog.old.OldFleet;
+import io.leeway.catalog.old.OldCluster;
+import io.leeway.catalog.old.OldCatalog;
+import io.leeway.protocol.datagram.Limits;
+import io.leeway.protocol.time.Timetable;
+import java.util.Collection;
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.List;
 /**
  * Turns what earlier versions stored into today's state. It restores an {@link OldCatalog} much as
  * a backup is restored, so that today's commands keep their own invariants. Every coordinator

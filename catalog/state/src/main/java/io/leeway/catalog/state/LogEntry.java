@@ -40,6 +40,19 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
         .toBytes();
   }
 
+  /** Returns the protocol version that wrote an entry. Every version has it in this place. */
+  static int versionOf(byte[] bytes) {
+    return WireReader.decode(ByteBuffer.wrap(bytes), in -> {
+      in.fixed64();
+      in.signed();
+      WireReader.require(in.length() > 0, "an entry has no request");
+      in.text();
+      int version = in.octet();
+      in.skipRest();
+      return version;
+    });
+  }
+
   static LogEntry decode(byte[] bytes) {
     return WireReader.decode(
         ByteBuffer.wrap(bytes),

@@ -297,7 +297,10 @@ public final class Placement {
     return coordinators.keySet().stream().filter(wanted).toList();
   }
 
-  private Outcome put(CoordinatorEntry entry, long revision) {
+  /** Takes over a coordinator that an earlier version of the catalog knew. */
+void restore(CoordinatorEntry entry) { coordinators.put(entry.id(), entry); }
+
+private Outcome put(CoordinatorEntry entry, long revision) {
     coordinators.put(entry.id(), entry);
     return Outcome.done(revision);
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RosterSchedule} says what happens if they do not.
  */
 public final class RosterHistory {
-  private final RosterSchedule schedule;
+  private RosterSchedule schedule;
   private final Map<String, Integer> zoneByName = new HashMap<>();
   private final Map<String, Integer> zoneBySource = new HashMap<>();
 
@@ -185,7 +185,10 @@ public final class RosterHistory {
     return done(effect);
   }
 
-  void settle(long revision, long seenUs, Timetable timetable) {
+  /** Settles the latest roster, and leaves the instants before its start without one. */
+void keepOnlyLatest() { schedule = new RosterSchedule(latestStartUs(), latest()); }
+
+void settle(long revision, long seenUs, Timetable timetable) {
     schedule.settle(revision, seenUs, timetable);
   }
 

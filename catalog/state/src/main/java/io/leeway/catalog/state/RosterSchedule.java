@@ -87,7 +87,7 @@ final class RosterSchedule {
   }
 
   /** Replaces every version that was to count from this start or later. */
-  void putSettled(long startUs, Roster roster) {
+  private void putSettled(long startUs, Roster roster) {
     settled.tailMap(startUs).clear();
     settled.put(startUs, roster);
     if (settled.size() > VERSIONS_KEPT) {
@@ -140,7 +140,7 @@ final class RosterSchedule {
     }
   }
 
-  /** Before version 6 only the latest roster was written, and there were no proposals. */
+  
   void write(WireWriter out, RosterScanner scanner) {
     Map.Entry<Long, Roster> first = settled.firstEntry();
     Roster previous = first.getValue();

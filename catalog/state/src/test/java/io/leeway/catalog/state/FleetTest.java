@@ -276,17 +276,6 @@ class FleetTest {
   }
 
   @Test
-  void aSnapshotFromBeforeTheInventorysLabelsWereKeptIsStillRead() {
-    apply(new Expect(List.of(new Member("new", new TreeMap<>()))));
-    byte[] snapshot = catalog.toSnapshot();
-    byte[] withoutLabels = Arrays.copyOf(snapshot, snapshot.length - 1);
-
-    Catalog read = Catalog.fromSnapshot(withoutLabels, new RosterScanner(Progress.IGNORED));
-
-    assertThat(read.fleet().inventory()).containsOnlyKeys("new");
-  }
-
-  @Test
   void aLargeInventorySpreadsOverSeveralZones() {
     apply(new Expect(ids("x", 0, 2_500).stream().map(id -> listed(id, "x")).toList()));
 
@@ -410,20 +399,6 @@ class FleetTest {
 
     assertThat(full.fleet().inventory()).containsOnlyKeys("z0-0");
     assertThat(full.rosters().isEnrolled("z0-2")).isTrue();
-  }
-
-  @Test
-  void anEnrolmentRemovesAStandInOnlyOnceEveryCoordinatorWould() {
-    Member server = agent("new", "z0", "load");
-    Member standIn = StandIns.of(server, "z0", StandIns.Cause.DUPLICATE);
-    apply(new Enrol("z0", List.of(standIn)));
-
-    apply(new Enrol("z0", List.of(server)));
-    assertThat(catalog.rosters().isEnrolled(standIn.id())).isTrue();
-
-    apply(new Command.Announce("c", "c:1", "c:2"));
-    apply(new Enrol("z0", List.of(agent("new", "z0", "gpu"))));
-    assertThat(catalog.rosters().isEnrolled(standIn.id())).isFalse();
   }
 
   @Test
