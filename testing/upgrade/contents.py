@@ -5,7 +5,7 @@ from pathlib import Path
 
 from cluster import Cluster, wait_until
 
-SERVERS = {"a1": ("ams", 10), "a2": ("ams", 20), "hot": ("ams", 950), "f1": ("fra", 30),
+SERVERS = {"a1": ("ams", 10), "a2": ("ams", 20), "hot": ("ams", 950), "f1": ("fra", 95),
            "resting": ("fra", 40), "retired": ("fra", 50), "gone": ("fra", 60)}
 LIVE = '{site=~"ams|fra"}'
 WRITES_UNTIL_A_SNAPSHOT = 520

@@ -45,6 +45,17 @@ public final class OldMetrics {
     marksBySource.putAll(Fields.readMap(in, WireReader::bits));
   }
 
+  /** Reads the marks of a backup, which go by the names of their metrics. */
+  BitSet readNamedMarks(WireReader in) {
+    BitSet marks = new BitSet();
+    Fields.readMap(in, each -> each.list(WireReader::octet)).forEach((name, ordinals) -> {
+      if (isDeclared(name)) {
+        ordinals.forEach(ordinal -> marks.set(indexOf(name) * MARKS.size() + ordinal));
+      }
+    });
+    return marks;
+  }
+
   boolean isDeclared(String name) {
     return indexOf(name) >= 0;
   }

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.catalog.old.OldCatalog;

@@ -1,5 +1,8 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.time.Dating;
+import io.leeway.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -30,12 +33,33 @@ class DatagramTest {
     assertThat(decode(Datagram.WIRE.encode(datagram))).isEqualTo(datagram);
   }
 
-  @Property
-  void cutShortItIsRefused(@ForAll(supplier = Datagrams.class) Datagram datagram, @ForAll int at) {
+  /** A datagram that ends where one of an older agent does is read as that. */
+@Property void cutShortWithinAFieldItIsRefused(@ForAll(supplier = Datagrams.class) Datagram datagram, @ForAll int at) {
     byte[] whole = Datagram.WIRE.encode(datagram);
     byte[] part = Arrays.copyOf(whole, Math.floorMod(at, whole.length));
 
-    assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decode(part));
+    if (endsOfEarlierVersions(datagram, whole.length).contains(part.length)) {
+  assertThat(Datagram.WIRE.encode(decode(part))).startsWith(part);
+} else {
+assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decode(part));
+}
+}
+
+private static List<Integer> endsOfEarlierVersions(Datagram datagram, int length) {
+  if (datagram instanceof Report report) {
+    return startsOf(report.dating(), report.held(), length);
+  } else if (datagram instanceof Fragment fragment) {
+    return startsOf(fragment.dating(), fragment.held(), length);
+  }
+  boolean hasOneMoreByte = datagram instanceof Hello || (datagram instanceof Order order && order.twinned());
+  return hasOneMoreByte ? List.of(length - 1) : List.of();
+}
+
+private static List<Integer> startsOf(@Nullable Dating dating, @Nullable HeldSeries held, int length) {
+  WireWriter dated = new WireWriter();
+  Dating.write(dating, dated);
+  int startOfHeld = length - HeldSeries.bytesInReport(held);
+  return List.of(startOfHeld - dated.size(), startOfHeld);
   }
 
   @Property
