@@ -45,7 +45,7 @@ final class InstantDigests {
     this.checker = session.checker();
     this.layout = checker.layout();
     this.isBeat = session.assignment().timetable().isBeat(reports.instantUs());
-    this.sources = session.roster().size();
+    this.sources = session.assignment().occupied().cardinality();
   }
 
   /** Has the next digest that can give the values of these subjects. */

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.relay.estimate.TrackedSource;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -224,7 +225,7 @@ public final class Relay implements StateMachine, Link.Listener {
                   .filter(source -> source.incarnation() != null && source.heardAtUs() >= sinceUs)
                   .count();
     }
-    return new RelayState(assignedOnThisLink, isActive(), roster.size(), reporting);
+    return new RelayState(assignedOnThisLink, isActive(), assignment == null ? 0 : assignment.occupied().cardinality(), reporting);
   }
 
   /** Hangs up on every coordinator. The relay must not be used afterwards. */
@@ -372,7 +373,12 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void onAssignment(Assignment next, long nowUs) {
+  /**
+ * Takes a roster.
+ *
+ * @param continued the session that goes on with this roster, or null if a new one begins
+ */
+private void onAssignment(Assignment next, @Nullable Session continued, long nowUs) {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
     if (!assignedOnThisLink) {
@@ -388,7 +394,7 @@ public final class Relay implements StateMachine, Link.Listener {
     rosterBatcher.onRoster(next, dropped, nowUs);
     session =
         next.active()
-            ? Session.of(next, sourceTable, slots(next), new DigestChecker(next, keys, budget))
+            ? Session.of(next, sourceTable, slots(next), checkerFor(next, continued))
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
@@ -396,10 +402,8 @@ public final class Relay implements StateMachine, Link.Listener {
         next.active()
             ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
             : null;
-    moves =
-        next.active()
-            ? new TrackedZone(next, roster.stream().map(SourceState::tracked).toList(), nowUs)
-            : null;
+    List<TrackedSource> tracked = roster.stream().map(SourceState::tracked).toList();
+if (continued != null) { requireNonNull(moves).reassign(next, tracked); } else { moves = next.active() ? new TrackedZone(next, tracked, nowUs) : null; }
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
@@ -413,7 +417,11 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void onSessionFrame(Session current, Frame frame) {
+  private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
+ return continued == null ? new DigestChecker(next, keys, budget) : continued.checker().reassigned(next);
+}
+
+private void onSessionFrame(Session current, Frame frame) {
     TimeFix now = time.read();
     if (frame instanceof Plan plan) {
       current.checker().follow(plan);
@@ -480,8 +488,9 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onAssignment(Assignment next) {
-      Relay.this.onAssignment(next, clock.monotonicUs());
-    }
+      Relay.this.onAssignment(next, null, clock.monotonicUs()); }
+
+@Override public void onReassignment(Assignment changed) { Relay.this.onAssignment(changed, session, clock.monotonicUs()); }
 
     @Override
     public void onOwnerFrame(Frame frame) {

@@ -135,8 +135,7 @@ final class ReportCollector {
    * @param lagUs the {@link #lagUs} of the previous beat
    */
   void expectAll(Session current, long lagUs, long nowUs) {
-    BitSet all = new BitSet();
-    all.set(0, current.roster().size());
+    BitSet all = current.assignment().occupied();
     long delayUs = current.slots().delayUs();
     slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);

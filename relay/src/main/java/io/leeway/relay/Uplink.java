@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.Reassignment;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -44,7 +45,10 @@ final class Uplink {
 
     void onAssignment(Assignment assignment);
 
-    /** Any other frame from the owner. */
+    /** The roster of the last assignment has changed, and its session goes on. */
+ void onReassignment(Assignment changed);
+
+/** Any other frame from the owner. */
     void onOwnerFrame(Frame frame);
 
     /** The coordinator that gave the last assignment has been left or lost. */
@@ -122,8 +126,7 @@ final class Uplink {
     } else if (frame instanceof Assignment whole) {
       onAssignment(link, whole);
     } else if (frame instanceof ShortAssignment brief) {
-      onShortAssignment(link, brief);
-    } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
+      onShortAssignment(link, brief); } else if (frame instanceof Reassignment change) { onReassignment(link, change); } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
       listener.onOwnerFrame(frame);
     }
   }
@@ -255,7 +258,18 @@ final class Uplink {
     listener.onAssignment(next);
   }
 
-  private void onFailure(CoordinatorLink failed, long nowUs) {
+  private void onReassignment(CoordinatorLink link, Reassignment change) {
+  if (assignment == null || link != assignedBy || !links.isToOwner(link)) {
+    abandoned.add(link);
+    leave(link);
+    return;
+  }
+  assignment = change.applyTo(assignment);
+  rosterHash = ShortAssignment.hashOf(assignment.sources());
+  listener.onReassignment(assignment);
+}
+
+private void onFailure(CoordinatorLink failed, long nowUs) {
     ownerFailedAtUs.remove(failed);
     if (!links.isToOwner(failed)) {
       return;

@@ -71,8 +71,9 @@ class UplinkTest {
     @Override
     public void onOwnerFrame(Frame frame) {}
 
-    @Override
-    public void onOwnerLost() {}
+    @Override public void onReassignment(Assignment changed) { onAssignment(changed); }
+
+@Override public void onOwnerLost() {}
   }
 
   private final List<Dialled> dialled = new ArrayList<>();

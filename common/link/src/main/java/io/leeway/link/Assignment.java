@@ -1,5 +1,6 @@
 package io.leeway.link;
 
+import java.util.BitSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
@@ -54,7 +55,10 @@ public record Assignment(
       List<String> series,
       long salt,
       long fingerprintOfLabels) {
-    /** Of a source that has lost no gauge, and has no series of a declared metric. */
+    /** Stands at each position that no source has. */
+public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
+
+/** Of a source that has lost no gauge, and has no series of a declared metric. */
     public Enrolled(String id, long fingerprint, Limits limits) {
       this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
     }
@@ -66,8 +70,9 @@ public record Assignment(
           && fingerprintOfLabels != stated.fingerprintOfLabels();
     }
 
-    void write(WireWriter out) {
-      limits.write(out.text(id).unsigned(fingerprint));
+    public boolean isVacant() { return id.isEmpty(); }
+
+ void write(WireWriter out) { limits.write(out.text(id).unsigned(fingerprint));
       if (out.version() >= Versions.V6) {
         out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
       }
@@ -85,7 +90,16 @@ public record Assignment(
     }
   }
 
-  public Assignment withSources(List<Enrolled> roster) {
+  /** Returns the positions that have sources. */
+public BitSet occupied() {
+  BitSet occupied = new BitSet();
+  for (int position = 0; position < sources.size(); position++) {
+    occupied.set(position, !sources.get(position).isVacant());
+  }
+  return occupied;
+}
+
+public Assignment withSources(List<Enrolled> roster) {
     return new Assignment(session, active, timetable, spreadUs, metrics, roster, recordsSalts);
   }
 

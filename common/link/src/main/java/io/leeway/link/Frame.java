@@ -24,7 +24,7 @@ public interface Frame extends MessageCodec.Message {
         .with(11, Poll.class, Poll::read)
         .with(12, Probe.class, Probe::read)
         .with(17, ShortAssignment.class, ShortAssignment::read)
-        .with(19, Moves.class, Moves::read)
+        .with(53, Reassignment.class, Reassignment::read).with(19, Moves.class, Moves::read)
         .with(45, RelayKeys.class, RelayKeys::read)
         .with(46, GaugeRequest.class, GaugeRequest::read)
         .with(47, GaugeStatistics.class, GaugeStatistics::read)

@@ -31,7 +31,7 @@ public final class ScriptedRelay {
 
   public ScriptedRelay(Roster roster, int zone) {
     this.session = new RelaySession(1, roster.zones().get(zone), roster.metrics(), new KeyPool());
-    this.layout = new Layout(session.zone().size(), new KeyPool());
+    this.layout = new Layout(session.zone().slots(), session.zone().size(), new KeyPool());
   }
 
   /** Returns an update that gives a subject's one value. */

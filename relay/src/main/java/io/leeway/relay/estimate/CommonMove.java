@@ -1,5 +1,6 @@
 package io.leeway.relay.estimate;
 
+import java.util.ArrayList;
 import io.leeway.link.Moves;
 import io.leeway.model.keyed.Combination;
 import java.util.Arrays;
@@ -29,7 +30,7 @@ final class CommonMove {
   private static final double SAMPLE_WEIGHT = 0.2;
 
   private final int metric;
-  private final List<TrackedValue> sample;
+  private final List<TrackedValue> sample = new ArrayList<>();
 
   /** The strictest bound of any sum, as a share of its total. Infinite if there is no sum. */
   private double tolerance = Double.POSITIVE_INFINITY;
@@ -40,14 +41,19 @@ final class CommonMove {
   private int beatsSeen;
   private double factor = 1;
 
-  CommonMove(int metric, List<TrackedValue> values) {
-    int size = values.size() < SMALLEST_SAMPLE ? 0 : Math.min(SAMPLE_SIZE, values.size());
-    this.metric = metric;
-    this.sample =
-        IntStream.range(0, size).mapToObj(i -> values.get(i * values.size() / size)).toList();
-  }
+  CommonMove(int metric) { this.metric = metric; }
 
-  void follow(Collection<GroupFilter> groups) {
+/** Keeps the sampled values that are still among these, and fills the sample up evenly. */
+void sampleFrom(List<TrackedValue> values) {
+  int size = values.size() < SMALLEST_SAMPLE ? 0 : Math.min(SAMPLE_SIZE, values.size());
+  sample.removeIf(value -> size == 0 || !values.contains(value));
+  for (int index = 0; sample.size() < size; index++) {
+    TrackedValue value = values.get(index * values.size() / size);
+    if (!isSampled(value)) { sample.add(value); }
+  }
+}
+
+void follow(Collection<GroupFilter> groups) {
     tolerance = Double.POSITIVE_INFINITY;
     for (GroupFilter group : groups) {
       if (group.kind() == Combination.SUM && group.metric() == metric) {

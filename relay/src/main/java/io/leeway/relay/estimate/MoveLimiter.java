@@ -18,14 +18,15 @@ final class MoveLimiter {
 
   private static final int SPARE_BURST = 30;
 
-  private final int sources;
+  private int sources;
   private double sharePerSecond = Double.NaN;
   private TokenBucket moves = new TokenBucket(0, 0, 0);
   private long pausedInBeatUs = Long.MIN_VALUE;
 
-  MoveLimiter(int sources) {
-    this.sources = sources;
-  }
+  MoveLimiter(int sources) { this.sources = sources; }
+
+/** Sets the size of the zone, which counts from the next change of its share. */
+ void setSources(int count) { sources = count; }
 
   /** Sets the zone's share of the budget, in messages a second. */
   void setShare(double perSecond, long nowUs) {

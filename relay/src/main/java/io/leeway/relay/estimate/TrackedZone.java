@@ -53,8 +53,7 @@ public final class TrackedZone {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Assignment assignment;
-  private final List<TrackedSource> sources;
+  private final Map<String, Integer> metricNumbers;
   private final List<CommonMove> commonMoves = new ArrayList<>();
   private final List<EncodedExpression> expressions;
 
@@ -63,10 +62,10 @@ public final class TrackedZone {
 
   private final List<Moves.OfSource> ofSources = new ArrayList<>();
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
-  private final MoveLimiter limiter;
+  private final MoveLimiter limiter = new MoveLimiter(0);
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
   private final TokenBucket batches;
-  private double noiseMultiple;
+  private Assignment assignment; private List<TrackedSource> sources = List.of(); private double noiseMultiple;
   private long beatUs = Long.MIN_VALUE / 2;
   private boolean isPlanned;
   private int movesHeard;
@@ -81,20 +80,31 @@ public final class TrackedZone {
   public TrackedZone(Assignment assignment, List<TrackedSource> sources, long nowUs) {
     this.batches = new TokenBucket(BATCHES_AT_ONCE, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
-    this.sources = sources;
+    
     List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
     this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
-    this.limiter = new MoveLimiter(sources.size());
-    Map<String, Integer> numbers = numbersByName(metrics);
-    for (int position = 0; position < sources.size(); position++) {
-      sources.get(position).place(position, numbers);
-    }
-    for (int metric = 0; metric < metrics.size(); metric++) {
-      commonMoves.add(new CommonMove(metric, values(metric, IntStream.range(0, sources.size()))));
+    this.metricNumbers = numbersByName(metrics);
+for (int metric = 0; metric < metrics.size(); metric++) { commonMoves.add(new CommonMove(metric)); }
+reassign(assignment, sources);
+}
+
+/** Takes the session's next roster. Nothing is lost of the sources that keep their positions. */
+public void reassign(Assignment next, List<TrackedSource> nextSources) {
+  for (int position = 0; position < nextSources.size(); position++) {
+    if (position >= sources.size() || sources.get(position) != nextSources.get(position)) {
+      nextSources.get(position).place(position, metricNumbers);
     }
   }
+  assignment = next;
+  sources = nextSources;
+  BitSet occupied = next.occupied();
+  limiter.setSources(occupied.cardinality());
+  for (int metric = 0; metric < commonMoves.size(); metric++) {
+    commonMoves.get(metric).sampleFrom(values(metric, occupied.stream()));
+  }
+}
 
-  public boolean isPlanned() {
+public boolean isPlanned() {
     return isPlanned;
   }
 
@@ -104,7 +114,7 @@ public final class TrackedZone {
    */
   public List<Integer> follow(Plan plan, Layout layout, long nowUs) {
     plan.removed().stream().forEach(number -> aim(number, null, layout));
-    MovePlan moves = plan.moves();
+    plan.regrouped().forEach(changed -> regroup(changed.number(), layout)); MovePlan moves = plan.moves();
     if (moves == null) {
       return List.of();
     }
@@ -296,7 +306,12 @@ public final class TrackedZone {
     }
   }
 
-  private GroupFilter groupOf(@Nullable Subject subject, Target target) {
+  private void regroup(int number, Layout layout) {
+  GroupFilter group = number < groups.size() ? groups.get(number) : null;
+  if (group != null) { group.close(); groups.set(number, groupOf(layout.subject(number), group.target())); }
+}
+
+private GroupFilter groupOf(@Nullable Subject subject, Target target) {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members = Objects.requireNonNull(subject).sources().stream();

@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -483,7 +484,7 @@ public final class Fleet {
     Map<String, Long> ofSources = maintenance.untilUsBySource();
     List<String> standIns =
         edit.drafts().stream()
-            .flatMap(draft -> draft.members().keySet().stream())
+            .flatMap(draft -> draft.changes().values().stream()).filter(Objects::nonNull).map(Member::id)
             .filter(id -> replacesItsServer(id) && ofSources.containsKey(StandIns.serverOf(id)))
             .toList();
     if (standIns.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.roster.Member;
@@ -17,7 +19,31 @@ final class RosterEdit {
   private static final int UNENROLLED_PER_ZONE = 1_000;
 
   /** A zone as it is going to be. */
-  record Draft(int number, String name, Map<String, Member> members) {}
+  static final class Draft {
+  private final Zone zone;
+  private final SortedMap<String, @Nullable Member> changes = new TreeMap<>();
+  private int size;
+
+  private Draft(Zone zone) { this.zone = zone; this.size = zone.size(); }
+
+  /** Returns the zone as it was before the edit. */
+  Zone zone() { return zone; }
+
+  /** Returns the new records by id, with null for each server that leaves. */
+  SortedMap<String, @Nullable Member> changes() { return changes; }
+
+  private int number() { return zone.number(); }
+
+  private String name() { return zone.name(); }
+
+  /** Returns whether the zone had a record of the server until now. */
+  private boolean set(String id, @Nullable Member member) {
+    boolean had = changes.containsKey(id) ? changes.get(id) != null : zone.positionOf(id) >= 0;
+    changes.put(id, member);
+    size += (member == null ? 0 : 1) - (had ? 1 : 0);
+    return had;
+  }
+}
 
   private final RosterHistory rosters;
   private final Map<String, Draft> drafts = new HashMap<>();
@@ -46,7 +72,7 @@ final class RosterEdit {
       if (zones >= Roster.MAX_ZONES) {
         return false;
       }
-      drafts.put(zone, new Draft(zones++, zone, new HashMap<>()));
+      drafts.put(zone, new Draft(Zone.empty(zones++, zone)));
     }
     return true;
   }
@@ -67,7 +93,7 @@ final class RosterEdit {
       return false;
     }
     remove(member.id());
-    draft(zone).members().put(member.id(), member);
+    draft(zone).set(member.id(), member);
     placed.put(member.id(), draft(zone));
     sources++;
     return true;
@@ -91,7 +117,7 @@ final class RosterEdit {
 
   void remove(String source) {
     Draft home = homeOf(source);
-    if (home != null && home.members().remove(source) != null) {
+    if (home != null && home.set(source, null)) {
       sources--;
     }
   }
@@ -108,7 +134,7 @@ final class RosterEdit {
   private int sizeOf(String name) {
     Draft draft = drafts.get(name);
     if (draft != null) {
-      return draft.members().size();
+      return draft.size;
     }
     Zone zone = rosters.zoneNamed(name);
     return zone == null ? 0 : zone.size();
@@ -123,13 +149,4 @@ final class RosterEdit {
   }
 
   private Draft draft(String name) {
-    return drafts.computeIfAbsent(name, this::copy);
-  }
-
-  private Draft copy(String name) {
-    Zone zone = requireNonNull(rosters.zoneNamed(name));
-    Map<String, Member> members = new HashMap<>();
-    zone.members().forEach(member -> members.put(member.id(), member));
-    return new Draft(zone.number(), name, members);
-  }
-}
+return drafts.computeIfAbsent(name, first -> new Draft(requireNonNull(rosters.zoneNamed(name)))); } }

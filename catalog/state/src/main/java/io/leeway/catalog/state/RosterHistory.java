@@ -168,26 +168,19 @@ public final class RosterHistory {
 
   /** Makes a new version of the roster, unless the edit changes nothing. */
   Outcome commit(RosterEdit edit, Map<String, Long> maintenanceUntilUs, Effect effect) {
-    Roster roster = latest();
-    for (RosterEdit.Draft draft : edit.drafts()) {
-      Zone old = latest().zone(draft.number());
-      if (old != null) {
-        old.members().forEach(member -> zoneBySource.remove(member.id(), draft.number()));
-      }
-      draft.members().keySet().forEach(id -> zoneBySource.put(id, draft.number()));
-      zoneByName.put(draft.name(), draft.number());
-      roster =
-          roster.withZone(
-              effect.revision(),
-              draft.number(),
-              draft.name(),
-              draft.members().values(),
-              maintenanceUntilUs);
-    }
-    if (roster != latest()) {
-      advance(roster, effect);
-    }
-    return done(effect);
+    List<Zone> zones = new ArrayList<>();
+for (RosterEdit.Draft draft : edit.drafts()) {
+  Zone old = draft.zone();
+  draft.changes().forEach((id, member) -> {
+    if (member == null) { zoneBySource.remove(id, old.number()); } else { zoneBySource.put(id, old.number()); }
+  });
+  zoneByName.put(old.name(), old.number());
+  zones.add(old.next(effect.revision(), draft.changes(), schedule.slotsInUse(old), maintenanceUntilUs));
+}
+if (!zones.isEmpty()) {
+  advance(latest().withZones(effect.revision(), zones), effect);
+}
+return done(effect);
   }
 
   void settle(long revision, long seenUs, Timetable timetable) {

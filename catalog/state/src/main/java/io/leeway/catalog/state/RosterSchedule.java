@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.time.Timetable;
@@ -70,7 +72,15 @@ final class RosterSchedule {
     return proposals.isEmpty() ? settled.lastEntry().getValue() : proposals.getLast().roster();
   }
 
-  long latestStartUs() {
+  /** Returns the slots of a zone that are occupied at any instant whose roster is still known. */
+BitSet slotsInUse(Zone zone) {
+  BitSet slots = new BitSet();
+  settled.values().forEach(roster -> slots.or(roster.versionOf(zone).occupied()));
+  proposals.forEach(proposal -> slots.or(proposal.roster().versionOf(zone).occupied()));
+  return slots;
+}
+
+long latestStartUs() {
     return proposals.isEmpty() ? settled.lastKey() : proposals.getLast().startUs();
   }
 

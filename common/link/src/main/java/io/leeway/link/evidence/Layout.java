@@ -1,5 +1,8 @@
 package io.leeway.link.evidence;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -46,7 +49,7 @@ public final class Layout {
   }
 
   private static final class Entry {
-    final Subject subject;
+    Subject subject;
     final long sinceUs;
     final int token;
     Rule rule = Rule.exact(Listing.ALL);
@@ -71,21 +74,22 @@ public final class Layout {
   /** Passing over so many subjects takes about as long as working on one cell. */
   private static final int SUBJECTS_PER_STEP = 16;
 
-  private final int sources;
+  
   private final KeyPool keys;
   private final List<@Nullable Entry> entries = new ArrayList<>();
-  private final Object2IntMap<Subject> numbers = new Object2IntLinkedOpenHashMap<>();
+  private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>(); private final IntSet oldestFirst = new IntLinkedOpenHashSet();
   private final Map<Question, Question> questions = new HashMap<>();
-  private long plans;
+  private int slots; private int sources; private long plans;
   private int cells;
   private long steps;
 
-  public Layout(int sources, KeyPool keys) {
+  /** Starts empty, for a zone that has so many slots and sources in them. */
+public Layout(int slots, int sources, KeyPool keys) { this.slots = slots;
     this.sources = sources;
     this.keys = keys;
   }
 
-  /** Returns how many plans it has applied. */
+  /** Returns how many plans and reassignments it has applied. */
   public long plans() {
     return plans;
   }
@@ -105,7 +109,7 @@ public final class Layout {
 
   /** Returns the numbers of the subjects, the oldest first. */
   public int[] numbers() {
-    return numbers.values().toIntArray();
+    return oldestFirst.toIntArray();
   }
 
   /** Returns a negative number if it has no such subject. */
@@ -152,10 +156,13 @@ public final class Layout {
     return entry.filter;
   }
 
-  public void apply(Plan plan) {
+  /** Follows a change of the roster, after which the zone has so many slots and sources. */
+ public void reassign(int newSlots, int newSources) { plans++; slots = newSlots; sources = newSources; }
+
+public void apply(Plan plan) {
     require(plan.serial() == plans, "a plan was lost");
     plans++;
-    plan.removed().stream().forEach(this::remove);
+    plan.removed().stream().forEach(this::remove); plan.regrouped().forEach(changed -> regroup(changed.number(), intern(changed.subject())));
     plan.added()
         .forEach(
             added ->
@@ -277,16 +284,36 @@ public final class Layout {
 
   private void add(int number, Entry entry) {
     require(number < MAX_SUBJECTS && subject(number) == null, "a subject's number is taken");
-    require(entry.subject.sources().allBelow(sources), "a group of unknown sources");
-    require(numberOf(entry.subject) < 0, "a subject has two numbers");
+    checkNew(entry.subject);
     while (entries.size() <= number) {
       entries.add(null);
     }
     entries.set(number, entry);
-    numbers.put(entry.subject, number);
+    numbers.put(entry.subject, number); oldestFirst.add(number);
   }
 
-  private void remove(int number) {
+  /** Keeps only a centre that has no key, since a key may name a server that has left the group. */
+private void regroup(int number, Subject subject) {
+  Entry entry = entry(number);
+  require(entry.subject.question().equals(subject.question()), "a subject changes its question");
+  checkNew(subject);
+  numbers.removeInt(entry.subject);
+  numbers.put(subject, number);
+  entry.subject = subject;
+  if (!entry.centres.stream().allMatch(centre -> centre.key().equals(Key.NONE))) {
+    cells -= Tally.sizeOf(entry.centres);
+    entry.centres = List.of();
+  }
+  entry.unknown = List.of();
+  entry.filter = null;
+}
+
+private void checkNew(Subject subject) {
+  require(subject.sources().allBelow(slots), "a group of unknown sources");
+  require(numberOf(subject) < 0, "a subject has two numbers");
+}
+
+private void remove(int number) { oldestFirst.remove(number);
     cells -= Tally.sizeOf(entry(number).centres);
     numbers.removeInt(entry(number).subject);
     entries.set(number, null);

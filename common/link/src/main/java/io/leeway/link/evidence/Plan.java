@@ -13,18 +13,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serial how many plans came before it in its session. A gap ends the session
  * @param removed the numbers of the subjects that are no longer wanted
+ * @param regrouped the subjects that now have other sources
  * @param added the oldest first. A source that is asked too many questions is given the oldest
  * @param sinceUs the first instant for which the added subjects are wanted
  * @param moves what to follow between beats, if that has been planned again
  */
 public record Plan(
     long serial,
-    BitSet removed,
-    List<Addition> added,
+    BitSet removed, List<Regrouping> regrouped, List<Addition> added,
     long sinceUs,
     List<NewRule> rules,
     @Nullable MovePlan moves)
     implements Frame {
+/** Creates a plan that regroups no subject. */
+public Plan(long serial, BitSet removed, List<Addition> added, long sinceUs, List<NewRule> rules, @Nullable MovePlan moves) {
+ this(serial, removed, List.of(), added, sinceUs, rules, moves);
+}
+
+/** The subject with this number asks its question of other sources, and keeps its rule. */
+public record Regrouping(int number, Subject subject) {
+  private void write(WireWriter out) { subject.write(out.unsigned(number)); }
+
+  private static Regrouping read(WireReader in) { return new Regrouping(in.index(), Subject.read(in)); }
+}
   /**
    * A subject, and a number that no other subject has.
    *
@@ -60,19 +71,19 @@ public record Plan(
   }
 
   public boolean changesSubjects() {
-    return !removed.isEmpty() || !added.isEmpty();
+    return !removed.isEmpty() || !regrouped.isEmpty() || !added.isEmpty();
   }
 
   @Override
   public void write(WireWriter out) {
-    out.unsigned(serial).bits(removed).list(added, Addition::write).signed(sinceUs);
+    out.unsigned(serial).bits(removed).list(regrouped, Regrouping::write); out.list(added, Addition::write).signed(sinceUs);
     out.list(rules, NewRule::write).optional(moves, MovePlan::write);
   }
 
   public static Plan read(WireReader in) {
     return new Plan(
         in.unsigned(),
-        in.bits(),
+        in.bits(), in.list(Regrouping::read),
         in.list(Addition::read),
         in.signed(),
         in.list(NewRule::read),

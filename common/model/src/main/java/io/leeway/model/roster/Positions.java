@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Arrays;
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * order, so that a hash table stays quick when a relay makes up groups whose hash codes collide.
  */
 public final class Positions implements Comparable<Positions> {
-  private final int[] positions;
+  public static final Positions NONE = new Positions(new int[0]);
+
+private final int[] positions;
   private final int hash;
 
   private Positions(int[] positions) {
@@ -32,11 +36,6 @@ public final class Positions implements Comparable<Positions> {
 
   public static Positions only(int position) {
     return new Positions(new int[] {position});
-  }
-
-  /** All that are below a limit. */
-  static Positions upTo(int limit) {
-    return new Positions(IntStream.range(0, limit).toArray());
   }
 
   public int size() {
@@ -87,7 +86,18 @@ public final class Positions implements Comparable<Positions> {
     return size() <= other.size() ? where(other::contains) : other.where(this::contains);
   }
 
-  /** Those that pass a test. It is this same object if all do. */
+  /** Returns those that are not among some others. */
+public Positions without(Positions others) {
+  IntList rest = new IntArrayList();
+  int next = 0;
+  for (int position : positions) {
+    while (next < others.size() && others.get(next) < position) { next++; }
+    if (next == others.size() || others.get(next) != position) { rest.add(position); }
+  }
+  return new Positions(rest.toIntArray());
+}
+
+/** Those that pass a test. It is this same object if all do. */
   public Positions where(IntPredicate test) {
     int[] passed = new int[positions.length];
     int count = 0;

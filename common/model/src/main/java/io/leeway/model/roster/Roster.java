@@ -128,7 +128,7 @@ public final class Roster {
   /** The zone as it is here: empty, if it was opened after this version. */
   public Zone versionOf(Zone zone) {
     Zone here = zone(zone.number());
-    return here != null ? here : new Zone(zone.number(), zone.name(), 0, List.of(), Map.of());
+    return here != null ? here : Zone.empty(zone.number(), zone.name());
   }
 
   /**
@@ -175,8 +175,14 @@ public final class Roster {
       String name,
       Collection<Member> members,
       Map<String, Long> maintenanceUntilUs) {
-    Zone[] changed = Arrays.copyOf(byNumber, Math.max(byNumber.length, number + 1));
-    changed[number] = new Zone(number, name, newVersion, members, maintenanceUntilUs);
+    return withZones(newVersion, List.of(new Zone(number, name, newVersion, members, maintenanceUntilUs)));
+}
+
+/** Replaces some zones, and adds those whose numbers are the next. */
+public Roster withZones(long newVersion, List<Zone> others) {
+int count = others.stream().mapToInt(zone -> zone.number() + 1).reduce(byNumber.length, Math::max);
+Zone[] changed = Arrays.copyOf(byNumber, count);
+others.forEach(zone -> changed[zone.number()] = zone);
     return new Roster(newVersion, metrics, changed);
   }
 

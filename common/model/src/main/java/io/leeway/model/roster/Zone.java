@@ -1,5 +1,15 @@
 package io.leeway.model.roster;
 
+import static java.util.Objects.requireNonNull;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.AbstractList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import io.leeway.model.query.Term;
+import java.util.ArrayList;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;
@@ -27,7 +37,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One version of what a pair of relays serves: a site, or several small ones. It is the unit that
- * coordinators own. It builds its indexes on demand. Any thread may select members, since an answer
+ * coordinators own.
+ *
+ * <p>Each member has a <i>position</i>, or slot, by which frames name it. A server keeps its slot from
+ * one version to the next, so a slot may be vacant.
+ *
+ * <p>A zone builds its indexes on demand. Any thread may select members, since an answer
  * lists its missing ones only when asked; the rest is for one thread.
  */
 public final class Zone {
@@ -53,7 +68,12 @@ public final class Zone {
   private final int number;
   private final String name;
   private final long version;
-  private final List<Member> members;
+  private final @Nullable Member[] bySlot;
+
+/** The occupied slots, in the order of their members' ids. */
+private final int[] slotsById;
+
+private final BitSet occupied = new BitSet();
 
   /** For each member that is in maintenance, by id: the instant from which it counts again. */
   private final SortedMap<String, Long> maintenance = new TreeMap<>();
@@ -73,7 +93,7 @@ public final class Zone {
   private @Nullable CommonNames commonNames;
 
   /**
-   * Sorts the members.
+   * Gives the members the first slots, in order of id.
    *
    * @param maintenanceUntilUs by source id; those of other zones are ignored
    */
@@ -83,19 +103,59 @@ public final class Zone {
       long version,
       Collection<Member> members,
       Map<String, Long> maintenanceUntilUs) {
-    this.number = number;
-    this.name = name;
-    this.version = version;
-    this.members = members.stream().sorted(Comparator.comparing(Member::id)).toList();
-    for (Member member : members) {
-      Long untilUs = maintenanceUntilUs.get(member.id());
-      if (untilUs != null) {
-        maintenance.put(member.id(), untilUs);
-      }
+  this(number, name, version, members.stream().sorted(Comparator.comparing(Member::id)).toArray(Member[]::new), IntStream.range(0, members.size()).toArray(), maintenanceUntilUs);
+}
+
+private Zone(int number, String name, long version, @Nullable Member[] bySlot, int[] slotsById, Map<String, Long> maintenanceUntilUs) {
+  this.number = number;
+  this.name = name;
+  this.version = version;
+  this.bySlot = bySlot;
+  this.slotsById = slotsById;
+  for (int slot : slotsById) {
+    occupied.set(slot);
+    Long untilUs = maintenanceUntilUs.isEmpty() ? null : maintenanceUntilUs.get(member(slot).id());
+    if (untilUs != null) {
+      maintenance.put(member(slot).id(), untilUs);
     }
   }
+}
 
-  /** Its index in every roster that has it. */
+/** Returns a zone as it is before it is opened. */
+public static Zone empty(int number, String name) { return new Zone(number, name, 0, List.of(), Map.of()); }
+
+/**
+ * Returns the next version, in which every server that stays has the slot that it has here.
+ *
+ * @param changes by id, the record of each server that joins or changes, and null for each that leaves
+ * @param held the vacant slots that no newcomer may have yet
+ */
+public Zone next(long nextVersion, SortedMap<String, @Nullable Member> changes, BitSet held, Map<String, Long> maintenanceUntilUs) {
+  List<@Nullable Member> slots = new ArrayList<>(Arrays.asList(bySlot));
+  IntList order = new IntArrayList(size() + changes.size());
+  BitSet taken = occupied();
+  taken.or(held);
+  int copied = 0;
+  for (Map.Entry<String, @Nullable Member> change : changes.entrySet()) {
+    int rank = rankOf(change.getKey());
+    int before = rank < 0 ? -rank - 1 : rank;
+    order.addElements(order.size(), slotsById, copied, before - copied);
+    copied = rank < 0 ? before : rank + 1;
+    int slot = rank < 0 ? taken.nextClearBit(0) : slotsById[rank];
+    if (change.getValue() != null) {
+      taken.set(slot);
+      order.add(slot);
+    }
+    if (slot < slots.size()) {
+      slots.set(slot, change.getValue());
+    } else if (change.getValue() != null) {
+      slots.add(slot, change.getValue());
+    }
+  }
+  order.addElements(order.size(), slotsById, copied, size() - copied); return new Zone(number, name, nextVersion, slots.toArray(Member[]::new), order.toIntArray(), maintenanceUntilUs);
+}
+
+/** Its index in every roster that has it. */
   public int number() {
     return number;
   }
@@ -110,34 +170,76 @@ public final class Zone {
 
   /** Returns the members in order of id, which is not the order of their positions. */
   public Collection<Member> members() {
-    return members;
-  }
+  return new AbstractList<>() {
+    @Override public Member get(int rank) { return member(slotsById[rank]); }
 
-  /** Returns the member at a position, which must not be vacant. */
-  public Member member(int position) {
-    return members.get(position);
-  }
+    @Override public int size() { return slotsById.length; }
+  };
+}
 
-  /** Returns how many positions the zone has, including the vacant ones. */
-  public int slots() {
-    return members.size();
-  }
+/** Returns the member at a position, which must not be vacant. */
+public Member member(int position) {
+  return requireNonNull(bySlot[position], "the slot is vacant");
+}
 
-  /** Returns the positions that have members, as a new set. */
-  public BitSet occupied() {
-    BitSet occupied = new BitSet();
-    occupied.set(0, slots());
-    return occupied;
-  }
+/** Returns the member at a position, or null if the zone has none there. */
+public @Nullable Member occupant(int position) {
+  return position < bySlot.length ? bySlot[position] : null;
+}
 
-  /** Returns how many members the zone has. */
+/** Returns how many positions the zone has, including the vacant ones. */
+public int slots() { return bySlot.length; }
+
+/** Returns the positions that have members, as a new set. */
+public BitSet occupied() { return BitSet.valueOf(occupied.toLongArray()); }
+
+/** Returns whether each of these positions has a member. */
+public boolean hasAll(BitSet positions) {
+  BitSet vacant = new BitSet(); vacant.or(positions); vacant.andNot(occupied); return vacant.isEmpty();
+}
+
+/** Returns those of a slice's members that this version of their zone has just the same. */
+public Positions unchangedOf(Slice slice) {
+  Zone other = slice.zone();
+  return other.version == version
+      ? slice.positions()
+      : slice.positions().where(position -> other.member(position).equals(occupant(position)));
+}
+
+/** Returns the positions at which another version differs, in its member or in maintenance. */
+public BitSet positionsUnlike(Zone other) {
+  BitSet unlike = new BitSet();
+  for (int position = 0; position < Math.max(slots(), other.slots()); position++) {
+    if (!Objects.equals(occupant(position), other.occupant(position))) {
+      unlike.set(position);
+    }
+  }
+  BitSet resting = inMaintenance();
+  resting.xor(other.inMaintenance());
+  unlike.or(resting);
+  return unlike;
+}
+
+private BitSet inMaintenance() {
+  BitSet positions = new BitSet();
+  maintenance.keySet().forEach(id -> positions.set(positionOf(id)));
+  return positions;
+}
+
+/** Searches for a term's members. A {@link MemberSet} of this version already knows them. */
+public Positions membersOf(Term term) {
+  Positions selected = select(term.selector());
+  return selected == null ? Positions.NONE : selected.within(countingFor(MemberSet.metricOf(term)));
+}
+
+/** Returns how many members the zone has. */
   public int size() {
-    return members.size();
+    return slotsById.length;
   }
 
   /** Returns null unless the member at a position {@linkplain StandIns stands in} for a server. */
   public StandIns.@Nullable Cause causeOfRefusal(int position) {
-    return StandIns.causeOf(members.get(position).id());
+    return StandIns.causeOf(member(position).id());
   }
 
   /** Whether its members are known only from the inventory. Such a zone has no relays. */
@@ -157,8 +259,8 @@ public final class Zone {
 
   private BitSet findCounting(String metric) {
     BitSet counting = new BitSet();
-    for (int position = 0; position < size(); position++) {
-      Member member = members.get(position);
+    for (int position : slotsById) {
+      Member member = member(position);
       counting.set(
           position,
           member.metrics().hasGaugeOrSeries(metric) && !maintenance.containsKey(member.id()));
@@ -179,33 +281,31 @@ public final class Zone {
   /** Members with the same limit share one interval. */
   private AssumedRanges findAssumedRanges(Metric metric) {
     Map<Range, Range> distinct = new HashMap<>();
-    List<Range> ranges =
-        members.stream()
-            .map(
-                member -> StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric))
-            .map(range -> distinct.computeIfAbsent(range, first -> first))
-            .toList();
-    return distinct.size() == 1
-        ? new AssumedRanges(Collections.nCopies(size(), ranges.get(0)), ranges.get(0))
-        : new AssumedRanges(ranges, null);
-  }
+    List<Range> ranges = new ArrayList<>(Collections.nCopies(slots(), Range.ALL));
+for (int position : slotsById) {
+  Member member = member(position);
+  Range range = StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric);
+  ranges.set(position, distinct.computeIfAbsent(range, first -> first));
+}
+Range common = distinct.size() == 1 ? ranges.get(slotsById[0]) : null;
+return new AssumedRanges(common == null ? ranges : Collections.nCopies(slots(), common), common);
+}
 
-  /** Negative if the source is not here. */
-  public int positionOf(String id) {
-    int low = 0;
-    int high = members.size() - 1;
+/** Negative if the source is not here. */
+  public int positionOf(String id) { int rank = rankOf(id); return rank < 0 ? -1 : slotsById[rank]; }
+
+/** Finds an id in {@link #slotsById}, and answers as {@link Arrays#binarySearch} does. */
+private int rankOf(String id) { int low = 0; int high = size() - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
-      int order = members.get(middle).id().compareTo(id);
+      int order = member(slotsById[middle]).id().compareTo(id);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
         low = middle + 1;
       } else {
         high = middle - 1;
-      }
-    }
-    return -1;
+      } } return -low - 1;
   }
 
   /** The members that have each value of a label. */
@@ -220,8 +320,7 @@ public final class Zone {
   synchronized Set<String> labelNames() {
     if (labelNames == null) {
       labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
-      for (Member member : members) {
-        labelNames.addAll(member.labels().keySet());
+      for (Member member : members()) { labelNames.addAll(member.labels().keySet());
       }
     }
     return labelNames;
@@ -229,7 +328,7 @@ public final class Zone {
 
   synchronized CommonNames commonNames() {
     if (commonNames == null) {
-      commonNames = CommonNames.ofAll(members.stream().map(CommonNames::of));
+      commonNames = CommonNames.ofAll(members().stream().map(CommonNames::of));
     }
     return commonNames;
   }
@@ -260,7 +359,7 @@ public final class Zone {
         chosen = chosen == null ? having : chosen.alsoIn(having);
       }
     }
-    chosen = chosen == null ? Positions.upTo(size()) : chosen;
+    chosen = chosen == null ? Positions.of(occupied) : chosen;
     for (Matcher matcher : selector.matchers()) {
       if (matcher.onlyValue() == null && chosen.size() > 0) {
         chosen = passingAmong(chosen, matcher);
@@ -276,7 +375,7 @@ public final class Zone {
     } else if (chosen.size() > size() / SHARE_THAT_IS_FEW) {
       return chosen.within(match(matcher));
     }
-    return chosen.where(position -> matcher.accepts(members.get(position).label(matcher.label())));
+    return chosen.where(position -> matcher.accepts(member(position).label(matcher.label())));
   }
 
   private BitSet passingPattern(Matcher matcher) {
@@ -301,8 +400,8 @@ public final class Zone {
 
   private Map<String, Positions> index(String label) {
     Map<String, BitSet> sets = new HashMap<>();
-    for (int position = 0; position < size(); position++) {
-      sets.computeIfAbsent(members.get(position).label(label), value -> new BitSet()).set(position);
+    for (int position : slotsById) {
+      sets.computeIfAbsent(member(position).label(label), value -> new BitSet()).set(position);
     }
     Map<String, Positions> index = new HashMap<>();
     sets.forEach((value, set) -> index.put(value, Positions.of(set)));
@@ -310,13 +409,27 @@ public final class Zone {
   }
 
   void write(WireWriter out) {
-    out.unsigned(number).text(name).unsigned(version).list(members, Member::write);
+    out.unsigned(number).text(name).unsigned(version).list(members(), Member::write);
+ out.unsigned(slots()).list(IntList.of(slotsById), (slot, o) -> o.unsigned(slot));
     out.list(maintenance.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
   }
 
   static Zone read(WireReader in) {
-    return new Zone(
-        in.index(), in.text(), in.unsigned(), in.list(Member::read), readMaintenance(in));
+    int number = in.index();
+String name = in.text();
+long version = in.unsigned();
+List<Member> members = in.list(Member::read);
+int slots = in.index();
+int[] slotsById = in.list(WireReader::index).stream().mapToInt(slot -> slot).toArray();
+WireReader.require(slots <= MAX_SLOTS && slotsById.length == members.size(), "a zone miscounts its slots");
+@Nullable Member[] bySlot = new Member[slots];
+for (int rank = 0; rank < slotsById.length; rank++) {
+  int slot = slotsById[rank];
+  WireReader.require(slot < slots && bySlot[slot] == null, "a member has no slot of its own");
+  bySlot[slot] = members.get(rank);
+}
+IntArrays.stableSort(slotsById, (one, other) -> requireNonNull(bySlot[one]).id().compareTo(requireNonNull(bySlot[other]).id()));
+return new Zone(number, name, version, bySlot, slotsById, readMaintenance(in));
   }
 
   private static Map<String, Long> readMaintenance(WireReader in) {

@@ -31,10 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class PlannedSubject {
   private final ZonePlan zone;
   private final int number;
-  private final Subject subject;
+  
   private final int metric;
   private final Map<LiveTerm, Rule> rules = new LinkedHashMap<>(2);
-  private Map<Key, Cell> cells = Map.of();
+  private Subject subject; private Map<Key, Cell> cells = Map.of();
   private Rule sent = Rule.exact(Listing.ALL);
   private @Nullable Target sentTarget;
 
@@ -118,7 +118,7 @@ public final class PlannedSubject {
     }
   }
 
-  /** Takes over a term's rule, and the noise of its cells, from the zone's last session. */
+  /** Takes over a term's rule, and the noise of its cells, from its subject until now. */
   void inherit(LiveTerm term, PlannedSubject earlier) {
     require(term, requireNonNull(earlier.rules.get(term)));
     if (cells.isEmpty()) {
@@ -126,7 +126,11 @@ public final class PlannedSubject {
     }
   }
 
-  /** Forgets the terms that no query needs any more, and returns whether any is left. */
+  void regroup(Subject next) { subject = next; }
+
+void release(LiveTerm term) { rules.remove(term); zone.onRuleChanged(this); }
+
+/** Forgets the terms that no query needs any more, and returns whether any is left. */
   boolean dropUnusedTerms() {
     if (rules.keySet().removeIf(term -> term.groups().isEmpty())) {
       zone.onRuleChanged(this);

@@ -73,7 +73,7 @@ final class TermEstimate {
   }
 
   /** Works out its own part again, after its zones' extremes have changed. */
-  void findOwnExtreme() {
+  void findOwnExtreme() { byZone.keySet().removeIf(zone -> !zone.has(term));
     double extreme = Double.NEGATIVE_INFINITY;
     for (double ofZone : byZone.values()) {
       extreme = Math.max(extreme, ofZone);

@@ -94,7 +94,7 @@ public final class LocalEvidence {
   public LocalEvidence movedTo(Roster other) {
     LocalEvidence moved = new LocalEvidence(instantUs, other);
     heardZones.stream()
-        .filter(zone -> heard(zone).relaySession().matches(other))
+        .filter(zone -> heard(zone).relaySession().canSpeakOf(other)).filter(zone -> other.zones().get(zone).version() == heard(zone).zone().version())
         .forEach(zone -> moved.put(zone, heard(zone)));
 
     return moved;
@@ -113,7 +113,7 @@ public final class LocalEvidence {
     }
     int zone = relaySession.zone().number();
     ZoneEvidence known = byZone[zone];
-    if (!digest.first() && (known == null || known.relaySession() != relaySession)) {
+    if (!digest.first() && (known == null || known.relaySession() != relaySession || known.zone() != claims.zone())) {
       return false;
     }
     try {
@@ -223,20 +223,18 @@ public final class LocalEvidence {
     int keys = 0;
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
-      if (!term.term().isOfGauge() && zone.relaySession().altersAny(slice)) {
-        // The relay has checked the agents against the next roster, and not this one.
-        Absence all =
-            new Absence(slice.zone().number(), slice.positions(), Reason.WARMING_UP, false);
-        sum.add(TermSummary.ofAbsent(List.of(all)));
-        continue;
-      }
-      Positions sources = zone.relaySession().positionsOf(slice);
-      TermSummary part = sources.size() == 0 ? TermSummary.NOTHING : zone.summarise(term, sources);
+      Positions sources = zone.zone().unchangedOf(slice);
+if (sources.size() < slice.positions().size()) {
+  // Between beats, the relay may have checked the agents against the next roster.
+  Positions changed = slice.positions().where(position -> !sources.contains(position));
+  sum.add(TermSummary.ofAbsent(List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false))));
+}
+TermSummary part = sources.size() == 0 ? TermSummary.NOTHING : zone.summarise(term, sources);
       keys += part.values().listed().size();
       if (keys > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS) {
         return giveUp(term, Reason.OVER_LIMIT);
       }
-      sum.add(inRoster(part, zone.relaySession().zone(), slice.zone()));
+      sum.add(part);
     }
     if (request.isCoarse()) {
       sum.markCoarse();
@@ -244,24 +242,6 @@ public final class LocalEvidence {
     TermSummary summary = sum.build(term.term(), request.listing());
     extraKeys += TermSummary.extraKeysOf(summary.values());
     return summary;
-  }
-
-  /** Between beats, a session may have another version of its zone than the roster has. */
-  private static TermSummary inRoster(TermSummary part, Zone inSession, Zone inRoster) {
-    if (part.absences().isEmpty() || inSession.version() == inRoster.version()) {
-      return part;
-    }
-    List<Absence> moved =
-        part.absences().stream().map(absence -> inRoster(absence, inSession, inRoster)).toList();
-    return part.withAbsences(moved);
-  }
-
-  private static Absence inRoster(Absence absence, Zone inSession, Zone inRoster) {
-    BitSet sources = new BitSet();
-    for (int i = 0; i < absence.sources().size(); i++) {
-      sources.set(inRoster.positionOf(inSession.member(absence.sources().get(i)).id()));
-    }
-    return new Absence(absence.zone(), Positions.of(sources), absence.reason(), absence.awaited());
   }
 
   private void put(int zone, @Nullable ZoneEvidence evidence) {

@@ -93,7 +93,7 @@ public final class OutlierRegistry {
    * @param zone the version to give positions in, which need not be that of the session
    */
   List<Outliers> describe(ZoneEvidence evidence, Zone zone) {
-    Zone inSession = evidence.relaySession().zone();
+    Zone inSession = evidence.zone();
     List<Metric> metrics = evidence.relaySession().metrics();
     RangeCheck[] checks = new RangeCheck[metrics.size()];
     Arrays.setAll(checks, metric -> new RangeCheck(new BitSet(), Outliers.none(metric)));
@@ -168,7 +168,7 @@ public final class OutlierRegistry {
       return zone.assumedRanges(metric);
     }
     List<Range> ranges = new ArrayList<>(zone.assumedRanges(metric));
-    for (int source = 0; source < zone.size(); source++) {
+    for (int source : zone.occupied().stream().toArray()) {
       Member member = zone.member(source);
       int position = later.positionOf(member.id());
       if (position >= 0) {
@@ -193,7 +193,7 @@ public final class OutlierRegistry {
    * is asked of one that is in maintenance, so its report shows nothing.
    */
   private static BitSet heard(ZoneEvidence evidence, Metric metric, RangeCheck check) {
-    Zone zone = evidence.relaySession().zone();
+    Zone zone = evidence.zone();
 
     BitSet heard = new BitSet();
     evidence.fullyKnownIn(metric.name()).stream()
@@ -231,7 +231,7 @@ public final class OutlierRegistry {
 
   /** Returns whether a later instant of the zone has been described. */
   private boolean isLate(ZoneEvidence evidence) {
-    Entry known = entries.get(evidence.relaySession().zone().number());
+    Entry known = entries.get(evidence.zone().number());
     return known != null && evidence.instantUs() < known.instantUs();
   }
 
@@ -297,7 +297,7 @@ public final class OutlierRegistry {
   private Map<Metric, Outliers> byMetric(Zone zone, List<Outliers> latest, List<Metric> metrics) {
     Map<Metric, Outliers> byMetric = new HashMap<>();
     for (Outliers outliers : latest) {
-      WireReader.require(outliers.areAmong(metrics.size(), zone.size()), "an unknown outlier");
+      WireReader.require(outliers.areAmong(metrics.size(), zone.slots()) && zone.hasAll(outliers.all()), "an unknown outlier");
       Metric metric = metrics.get(outliers.metric());
       byMetric.put(metric, outliers);
       if (logged.add(metric)) {

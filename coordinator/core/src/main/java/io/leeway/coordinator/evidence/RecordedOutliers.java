@@ -202,7 +202,7 @@ public final class RecordedOutliers {
 
   private static Map<Integer, BitSet> index(Zone zone, OutlierMarks marks) {
     Map<Integer, BitSet> byBit = new HashMap<>();
-    for (int position = 0; position < zone.size(); position++) {
+    for (int position : zone.occupied().stream().toArray()) {
       BitSet ofSource = marks.of(zone.member(position).id());
       for (int bit : ofSource == null ? new int[0] : ofSource.stream().toArray()) {
         byBit.computeIfAbsent(bit, first -> new BitSet()).set(position);

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new
  * coordinator or relay can vouch for nothing until the sources have been heard again.
+ *
+ * <p>A session outlasts changes of its zone. Each takes its turn among the plans, so every digest is read
+ * by the version of the zone, and by the groups, that its relay had.
  */
 public final class RelaySession {
 
@@ -34,17 +37,21 @@ public final class RelaySession {
   private static final int MAX_PLANS_IN_FLIGHT = 512;
 
   private final long session;
-  private final Zone zone;
+  
   private final List<Metric> metrics;
 
   private final LongSupplier relayHeapBytes;
   private final Layout layout;
-  private final Deque<Plan> inFlight = new ArrayDeque<>();
+  /** What has been sent to change the layout, and no digest has shown to be applied. */
+private final Deque<Runnable> inFlight = new ArrayDeque<>();
   private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
   private long instantUs;
 
-  private @Nullable PositionMap translation;
+  private Zone zone;
+
+/** The version of the zone that the layout is of. */
+private Zone digestedZone;
 
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys) {
@@ -58,14 +65,15 @@ public final class RelaySession {
     this.zone = zone;
     this.metrics = metrics;
 
-    this.layout = new Layout(zone.size(), keys);
+    this.digestedZone = zone; this.layout = new Layout(zone.slots(), zone.size(), keys);
   }
 
   public long id() {
     return session;
   }
 
-  public Zone zone() {
+  /** Returns the version of the zone that the relay was last sent. */
+ public Zone zone() {
     return zone;
   }
 
@@ -91,36 +99,28 @@ public final class RelaySession {
     return roster.zone(zone.number()) != null && roster.metrics().equals(metrics);
   }
 
-  /** Where a slice's members are in this session. Those that it does not have are left out. */
+  /** Returns those of a slice's members that the relay was last sent, just as they are there. */
   public Positions positionsOf(Slice slice) {
-    return slice.zone().version() == zone.version()
-        ? slice.positions()
-        : translationFrom(slice.zone()).apply(slice.positions());
-  }
+    return zone.unchangedOf(slice); }
 
-  /** Whether this session has other labels, or fewer gauges, for any of a slice's members. */
-  boolean altersAny(Slice slice) {
-    return slice.zone().version() != zone.version()
-        && translationFrom(slice.zone()).altersAny(slice.positions());
-  }
-
-  private PositionMap translationFrom(Zone version) {
-    if (translation == null || !translation.isFrom(version)) {
-      translation = new PositionMap(version, zone);
-    }
-    return translation;
-  }
-
-  /** Returns the serial that the next plan must have. */
+/** Returns the serial that the next plan must have. */
   public long nextPlan() {
     return layout.plans() + inFlight.size();
   }
 
   /** Keeps a plan that is about to be sent, until a digest shows that the relay has applied it. */
   public void record(Plan plan) {
-    inFlight.add(plan);
+    enqueue(() -> layout.apply(plan)); }
+
+/** Keeps, in the same way, a version of the zone that the relay is about to be sent. */
+public void reassign(Zone next) {
+  zone = next;
+  enqueue(() -> { digestedZone = next; layout.reassign(next.slots(), next.size()); });
+}
+
+private void enqueue(Runnable change) { inFlight.add(change);
     if (inFlight.size() > MAX_PLANS_IN_FLIGHT) {
-      layout.apply(inFlight.remove());
+      inFlight.remove().run();
     }
   }
 
@@ -158,14 +158,13 @@ public final class RelaySession {
    * this throws, the session must end.
    */
   public Claims apply(Digest digest) {
-    check(digest);
     while (layout.plans() < digest.changes().plans() && !inFlight.isEmpty()) {
-      layout.apply(inFlight.remove());
+      inFlight.remove().run();
     }
     require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
-    instantUs = digest.instantUs();
+    check(digest); instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
-    return new Claims(this, digest, layout.apply(digest.changes(), digest.covered(), listener));
+    return new Claims(this, digestedZone, digest, layout.apply(digest.changes(), digest.covered(), listener));
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
@@ -181,10 +180,10 @@ public final class RelaySession {
   private void check(Digest digest) {
     Presence presence = digest.presence();
     require(
-        Math.max(presence.present().length(), presence.twins().length()) <= zone.size(),
+        digestedZone.hasAll(presence.present()) && digestedZone.hasAll(presence.twins()),
         "an unknown source");
     require(
-        presence.newSeries().stream().allMatch(some -> some.areAmong(metrics.size(), zone.size())),
+        presence.newSeries().stream().allMatch(some -> some.areAmong(metrics.size(), digestedZone.slots())),
         "series of an unknown source or metric");
     int lastMetric = -1;
     for (RangeCheck check : digest.ranges()) {
@@ -193,7 +192,7 @@ public final class RelaySession {
           lastMetric < outliers.metric() && outliers.metric() < metrics.size(),
           "an unknown metric");
       require(
-          outliers.and(check.inSeries()).and(check.inMoves()).all().length() <= zone.size(),
+          digestedZone.hasAll(check.measured()) && digestedZone.hasAll(check.remembered()) && digestedZone.hasAll(outliers.and(check.inSeries()).and(check.inMoves()).all()),
           "an unknown outlier");
       lastMetric = outliers.metric();
     }

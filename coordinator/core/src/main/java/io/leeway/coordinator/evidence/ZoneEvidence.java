@@ -42,7 +42,7 @@ public final class ZoneEvidence {
 
   private static final int ORDINARY_KEY_LENGTH = 200;
 
-  private final RelaySession relaySession;
+  private final RelaySession relaySession; private final Zone zone;
 
   /* By subject: its latest tally, and the sources that were present when that was claimed. */
   private @Nullable Tally[] tallies = {};
@@ -51,7 +51,10 @@ public final class ZoneEvidence {
   /** In an outage many terms lack the same members, and they share one list of them. */
   private final Map<Positions, List<Absence>> absentOfGroup = new HashMap<>();
 
-  private Digest latest;
+  /** The numbers of the tallies' subjects, which are listed only if the session cannot tell. */
+private final Map<Subject, Integer> numbers = new HashMap<>();
+
+private Digest latest;
   private int cells;
   private int keyLength;
   private boolean isOverLimit;
@@ -59,11 +62,14 @@ public final class ZoneEvidence {
   /** Starts with an instant's first digest. */
   ZoneEvidence(Claims first) {
     this.relaySession = first.session();
-    this.latest = first.digest();
+    this.zone = first.zone(); this.latest = first.digest();
     add(first);
   }
 
-  public RelaySession relaySession() {
+  /** Returns the version of the zone whose positions the digests use. */
+ public Zone zone() { return zone; }
+
+ public RelaySession relaySession() {
     return relaySession;
   }
 
@@ -81,7 +87,7 @@ public final class ZoneEvidence {
 
   /** Returns null unless a digest has covered exactly this question of exactly these sources. */
   public @Nullable Tally tallyOf(Subject subject) {
-    return tallyOf(subject, relaySession.numberOf(subject));
+    return tallyOf(subject, numberOf(subject));
   }
 
   /**
@@ -92,7 +98,7 @@ public final class ZoneEvidence {
     Presence presence = latest.presence();
     BitSet silent = new BitSet();
     if (presence.complete()) {
-      silent.set(0, relaySession.zone().size());
+      silent.or(zone.occupied());
       silent.andNot(presence.present());
       Arrays.stream(silent.stream().toArray())
           .filter(source -> !isSilent(source))
@@ -103,7 +109,7 @@ public final class ZoneEvidence {
 
   void add(Claims claims) {
     latest = claims.digest();
-    absentOfGroup.clear();
+    absentOfGroup.clear(); numbers.clear();
     int subjects = Math.max(tallies.length, claims.bySubject().length);
     tallies = Arrays.copyOf(tallies, subjects);
     presentAtClaim = Arrays.copyOf(presentAtClaim, subjects);
@@ -121,7 +127,7 @@ public final class ZoneEvidence {
     for (NewSeries some : latest.presence().newSeries()) {
       BitSet sources = new BitSet();
       some.sources().stream()
-          .map(source -> inRoster.positionOf(relaySession.zone().member(source).id()))
+          .map(source -> inRoster.positionOf(zone().member(source).id()))
           .filter(position -> position >= 0)
           .forEach(sources::set);
       all.add(new NewSeries(some.metric(), sources));
@@ -167,14 +173,14 @@ public final class ZoneEvidence {
    */
   TermSummary summarise(ResolvedTerm term, Positions sources) {
     Subject subject = new Subject(term.question(), sources);
-    int number = relaySession.numberOf(subject);
+    int number = numberOf(subject);
     Tally tally = tallyOf(subject, number);
     if (tally == null) {
       // Unless it is over the limit, the relay awaits a member, or a plan or a poll is on its way.
       return isOverLimit || relaySession.hasNoRoomFor(subject)
           ? allMissing(sources, Reason.OVER_LIMIT, false)
           : awaited(sources);
-    } else if (!term.accepts(tally.summary(), relaySession.zone(), sources)) {
+    } else if (!term.accepts(tally.summary(), zone(), sources)) {
       return allMissing(sources, Reason.of(Unknown.INVALID_KEY), false);
     }
     List<Absence> absences = absencesOf(tally, requireNonNull(presentAtClaim[number]));
@@ -220,7 +226,19 @@ public final class ZoneEvidence {
     return length > ORDINARY_KEY_LENGTH ? length : 0;
   }
 
-  /** A number may have gone to another subject since the instant. */
+  /** Once the session has turned to another version of the zone, its groups are no guide. */
+private int numberOf(Subject subject) {
+  if (relaySession.zone() == zone) { return relaySession.numberOf(subject); }
+  if (numbers.isEmpty()) {
+    for (int number = 0; number < tallies.length; number++) {
+      Tally tally = tallies[number];
+      if (tally != null) { numbers.put(tally.subject(), number); }
+    }
+  }
+  return numbers.getOrDefault(subject, -1);
+}
+
+/** A number may have gone to another subject since the instant. */
   private @Nullable Tally tallyOf(Subject subject, int number) {
     Tally tally = number >= 0 && number < tallies.length ? tallies[number] : null;
     return tally != null && tally.subject().equals(subject) ? tally : null;
@@ -235,7 +253,7 @@ public final class ZoneEvidence {
     for (Tally.UnknownSources some : tally.unknown()) {
       absences.add(
           new Absence(
-              relaySession.zone().number(), some.sources(), Reason.of(some.reason()), false));
+              zone().number(), some.sources(), Reason.of(some.reason()), false));
     }
     return absences;
   }
@@ -261,16 +279,15 @@ public final class ZoneEvidence {
    */
   private List<Absence> explain(Positions absent) {
     Presence presence = latest.presence();
-    int zone = relaySession.zone().number();
+    int number = zone.number();
     Positions silent = absent.where(this::isSilent);
     boolean awaited = !presence.complete() || silent.anyIn(presence.unasked());
     List<Absence> absences =
         new ArrayList<>(
             List.of(
-                new Absence(zone, silent, Reason.SOURCE_SILENT, awaited),
-                new Absence(zone, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
-                new Absence(
-                    zone, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
+                new Absence(number, silent, Reason.SOURCE_SILENT, awaited),
+                new Absence(number, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
+                new Absence(number, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
     return absences;
   }
@@ -280,17 +297,17 @@ public final class ZoneEvidence {
   }
 
   private boolean hasRefusedLabels(int source) {
-    Cause cause = relaySession.zone().causeOfRefusal(source);
+    Cause cause = zone().causeOfRefusal(source);
     return !isDuplicate(source) && (cause == Cause.LABELS || cause == Cause.NEW_LABELS);
   }
 
   private boolean isDuplicate(int source) {
     return latest.presence().twins().get(source)
-        || relaySession.zone().causeOfRefusal(source) == Cause.DUPLICATE;
+        || zone().causeOfRefusal(source) == Cause.DUPLICATE;
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {
     return TermSummary.ofAbsent(
-        List.of(new Absence(relaySession.zone().number(), sources, reason, awaited)));
+        List.of(new Absence(zone().number(), sources, reason, awaited)));
   }
 }

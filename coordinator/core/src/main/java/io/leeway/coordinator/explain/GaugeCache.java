@@ -1,5 +1,8 @@
 package io.leeway.coordinator.explain;
 
+import io.leeway.model.roster.Zone;
+import java.util.stream.Collectors;
+import io.leeway.model.metric.Metric;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.coordinator.evidence.RelaySession;
@@ -20,17 +23,16 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Keeps what relays have said of their sources' gauges when they were asked, for the sessions that
- * stand. Asking is rationed, so a client that asks too often is given older statistics.
+ * Keeps what relays have said of their sources' gauges when they were asked, for the versions of zones that are in session. Asking is rationed, so a client that asks too often is given older statistics.
  */
 final class GaugeCache {
   /** Some of one zone's sources, and the session's number for a gauge, which is -1 for series. */
   record ZoneMembers(RelaySession session, int metric, Positions sources) {}
 
-  private record Gauge(int metric, int position) {}
+  private record Gauge(Metric metric, int position) {}
 
   private final RoundContext context;
-  private final Map<RelaySession, Map<Gauge, OfSource>> bySession = new HashMap<>();
+  private final Map<Zone, Map<Gauge, OfSource>> byZone = new HashMap<>();
 
   GaugeCache(RoundContext context) {
     this.context = context;
@@ -57,21 +59,17 @@ final class GaugeCache {
 
   void put(RelaySession session, GaugeStatistics statistics) {
     require(statistics.metric() < session.metrics().size(), "an unknown metric");
-    if (!bySession.containsKey(session)) {
-      bySession.keySet().removeIf(old -> context.relaySessions().get(old.zone().number()) != old);
-    }
-    Map<Gauge, OfSource> gauges = bySession.computeIfAbsent(session, first -> new HashMap<>());
-    for (OfSource source : statistics.sources()) {
-      require(source.position() < session.zone().size(), "an unknown source");
-      gauges.put(new Gauge(statistics.metric(), source.position()), source);
+    if (!byZone.containsKey(session.zone())) { byZone.keySet().retainAll(context.relaySessions().values().stream().map(RelaySession::zone).collect(Collectors.toSet())); }
+Map<Gauge, OfSource> gauges = byZone.computeIfAbsent(session.zone(), first -> new HashMap<>());for (OfSource source : statistics.sources()) {
+      require(source.position() < session.zone().slots(), "an unknown source");
+      gauges.put(new Gauge(session.metrics().get(statistics.metric()), source.position()), source);
     }
   }
 
   /** Leaves out the members that have not been measured. */
   Stream<OfSource> get(ZoneMembers members) {
-    Map<Gauge, OfSource> gauges = bySession.getOrDefault(members.session(), Map.of());
-    return members.sources().stream()
-        .mapToObj(position -> gauges.get(new Gauge(members.metric(), position)))
+    Map<Gauge, OfSource> gauges = byZone.getOrDefault(members.session().zone(), Map.of());
+    return members.metric() < 0 ? Stream.empty() : members.sources().stream().mapToObj(position -> gauges.get(new Gauge(members.session().metrics().get(members.metric()), position)))
         .filter(Objects::nonNull)
         .filter(OfSource::isMeasured);
   }

@@ -82,7 +82,7 @@ public final class SpikeNotifier {
     }
     Zone zone = roster.versionOf(home);
     int position = zone.positionOf(spike.source());
-    if (position < 0 || later.versionOf(home) != zone) {
+    if (position < 0 || later.versionOf(home).positionsUnlike(zone).get(position)) {
       return false;
     }
     Slice members = term.resolveMembers(roster).slice(zone.number());

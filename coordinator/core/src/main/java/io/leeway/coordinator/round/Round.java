@@ -117,7 +117,7 @@ final class Round {
   }
 
   /**
-   * A zone has a new session. If no partial covers it yet, its relay may still have the reports.
+   * A zone has a new session or roster. If no partial covers it yet, its relay may still have the reports.
    */
   void onSession(RelaySession relaySession, long nowUs) {
     int zone = relaySession.zone().number();
@@ -125,8 +125,7 @@ final class Round {
       return;
     }
     if (isBeat()) {
-      BitSet all = new BitSet();
-      all.set(0, relaySession.zone().size());
+      BitSet all = relaySession.zone().occupied();
       context.sendToRelay(relaySession, new Poll(all, new Probe(instantUs, List.of())));
       await(relaySession, nowUs, nowUs);
     } else {
@@ -139,7 +138,8 @@ final class Round {
     int zone = relaySession.zone().number();
     // If another coordinator's partial covers the zone, covering it too would get one of the two
     // partials ignored.
-    if (accepts(relaySession) && (own.evidence(zone) != null || !merger.covers(zone))) {
+    boolean isOfRoster = isBeat() ? claims.matches(roster()) : relaySession.canSpeakOf(roster());
+if (isOfRoster && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(claims, nowUs);
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {

@@ -21,8 +21,7 @@ public record SilentSources(long beatUs, Roster roster, Map<Integer, BitSet> sil
    * in maintenance are left out.
    */
   public BitSet silentIn(Zone zone) {
-    BitSet everyone = new BitSet();
-    everyone.set(0, zone.size());
+    BitSet everyone = zone.occupied();
     everyone.and(silentByZone.getOrDefault(zone.number(), everyone));
     zone.maintenance().keySet().forEach(id -> everyone.clear(zone.positionOf(id)));
     return everyone;

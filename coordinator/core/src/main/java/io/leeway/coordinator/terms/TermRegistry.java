@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -71,7 +72,10 @@ public final class TermRegistry {
     return byKey.get(key);
   }
 
-  /** Those of all the queries. Not to be changed. */
+  /** Returns the terms whose members may differ between two versions of a zone. */
+public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { return terms(); }
+
+/** Those of all the queries. Not to be changed. */
   public BitSet numbers() {
     return numbers;
   }

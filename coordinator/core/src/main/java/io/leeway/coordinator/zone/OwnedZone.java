@@ -1,5 +1,8 @@
 package io.leeway.coordinator.zone;
 
+import java.util.stream.IntStream;
+import io.leeway.model.roster.Member;
+import io.leeway.link.Reassignment;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -85,7 +88,7 @@ public final class OwnedZone {
 
   private long servingSinceUs;
 
-  private long sessionBeganAtUs;
+  private long assignedAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 
   /** When the active relay last found an agent while the zone had no members. */
@@ -263,7 +266,7 @@ public final class OwnedZone {
 
   void onDeadline(long beatAtUs, long nowUs) {
     if (relaySession != null
-        && sessionBeganAtUs < beatAtUs
+        && assignedAtUs < beatAtUs
         && (hasAgents(relaySession.zone()) || doesOnlyAStandbyHearAgents(nowUs))) {
       choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
     }
@@ -294,7 +297,7 @@ public final class OwnedZone {
   /**
    * Makes sure that a relay is active and that each has the roster.
    *
-   * @return whether a new session has begun
+   * @return whether the active relay has been given a new session or a new roster
    */
   boolean assign(
       Zone zone, List<Metric> metrics, Timetable newTimetable, int catalogVersion, long nowUs) {
@@ -312,7 +315,7 @@ public final class OwnedZone {
     }
     boolean begins =
         relaySession == null
-            || relaySession.zone().version() != zone.version()
+            || relaySession.zone().slots() > zone.slots()
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable)
             || recordsSalts != (catalogVersion >= Versions.V6);
@@ -321,10 +324,9 @@ public final class OwnedZone {
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
       recordsSalts = catalogVersion >= Versions.V6;
-      sessionBeganAtUs = nowUs;
-      doubted.clear();
-      assigned.clear();
-    }
+      assigned.clear(); }
+boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
+if (isNews) { assignedAtUs = nowUs; doubted.clear(); }
     for (RelayConnection relay : relays()) {
       if (assigned.add(relay)) {
         Assignment assignment = assignment(zone, metrics, relay == active);
@@ -332,8 +334,19 @@ public final class OwnedZone {
       }
     }
 
-    return begins;
-  }
+    return isNews; }
+
+/** Sends the relays what has changed in the zone, and returns whether it has a new version. */
+private boolean reassign(RelaySession session, Zone zone) {
+  if (session.zone().version() == zone.version()) { return false; }
+  List<Reassignment.Slot> changed =
+      zone.positionsUnlike(session.zone()).stream()
+          .mapToObj(position -> new Reassignment.Slot(position, enrolled(zone.occupant(position), session.metrics())))
+          .toList();
+  session.reassign(zone);
+  relays().stream().filter(assigned::contains).forEach(relay -> relay.link().send(new Reassignment(zone.slots(), changed)));
+  return true;
+}
 
   void forget(List<String> sources) {
     sources.forEach(directory::remove);
@@ -371,22 +384,16 @@ public final class OwnedZone {
     return nowUs - atUs <= timetable.leaseUs() + relay.timeouts().lateRelayUs();
   }
 
-  private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
-    Set<String> declared = metrics.stream().map(Metric::name).collect(toSet());
-    List<Enrolled> sources =
-        zone.members().stream()
-            .map(
-                member ->
-                    new Enrolled(
-                        member.id(),
-                        member.fingerprint(),
-                        member.limits(),
-                        member.metrics().former().stream().filter(declared::contains).toList(),
-                        member.metrics().series(),
-                        member.salt(),
-                        member.fingerprintOfLabels()))
-            .toList();
-    return new Assignment(
+  private static Enrolled enrolled(@Nullable Member member, List<Metric> metrics) {
+ if (member == null) { return Enrolled.VACANT; }
+ return new Enrolled(member.id(), member.fingerprint(), member.limits(),
+   member.metrics().former().stream().filter(name -> metrics.stream().anyMatch(metric -> metric.name().equals(name))).toList(),
+   member.metrics().series(), member.salt(), member.fingerprintOfLabels());
+}
+
+private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
+ List<Enrolled> sources = IntStream.range(0, zone.slots()).mapToObj(position -> enrolled(zone.occupant(position), metrics)).toList();
+return new Assignment(
         requireNonNull(relaySession).id(),
         isActive,
         timetable,

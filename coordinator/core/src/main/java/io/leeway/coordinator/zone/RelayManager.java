@@ -54,7 +54,8 @@ public final class RelayManager {
 
   /** The rest of the coordinator, which is told what the active relays say. */
   public interface Listener extends FailureListener {
-    void onSession(RelaySession relaySession);
+    /** A session has begun, or has turned to another version of its zone. */
+ void onSession(RelaySession relaySession);
 
     void onDigest(Claims claims);
 
@@ -382,10 +383,10 @@ public final class RelayManager {
     } else if (frame instanceof Moves moves) {
       RelaySession relaySession = ownedZone.sessionOf(connection, moves.session());
       if (relaySession != null) {
-        Moves checked = moves.checked(relaySession.zone().size(), relaySession.metrics().size());
+        Moves checked = moves.checked(relaySession.zone().slots(), relaySession.metrics().size());
         List<Moves.OfSource> spikes =
             checked.sources().stream()
-                .filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
+                .filter(move -> relaySession.zone().occupant(move.position()) != null).filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
                 .toList();
         listener.onMoves(relaySession, checked, spikes);
       }
@@ -447,13 +448,13 @@ public final class RelayManager {
     assignedRoster = roster;
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
-      boolean began =
+      boolean isNews =
           ownedZone.assign(
               zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
         relaySessions.remove(ownedZone.number());
-      } else if (began) {
+      } else if (isNews) {
         relaySessions.put(ownedZone.number(), relaySession);
         listener.onSession(relaySession);
       }
