@@ -98,7 +98,7 @@ for (Moves.OfSource move : moves.sources()) {
  boolean has(LiveTerm term) { return plan.subjectOf(term) != null; }
 
 /** Gives a max or a min that has just begun to have estimates what was passed on before. */
-  void catchUp(TermEstimate term) {
+  void catchUp(TermEstimate term) { followRoster();
     PlannedSubject subject = plan.subjectOf(term.term());
     if (subject != null && subject.metric() >= 0) {
       term.setExtreme(this, extremeOf(subject));
