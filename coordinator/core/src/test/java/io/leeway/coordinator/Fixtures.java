@@ -5,7 +5,7 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
-import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;

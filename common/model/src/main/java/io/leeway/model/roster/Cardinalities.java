@@ -8,8 +8,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * How many members, slices and groups a selection has in one roster. It keeps only a count for each
- * zone, so it can measure a query whose groups would not fit in memory.
+ * How many members, slices and groups a selection has in one roster. It needs only a count for each zone, so it can measure a query whose groups would not fit in memory.
  */
 public final class Cardinalities {
   /** A selector's members, divided into groups by some labels or by none. */
@@ -21,7 +20,15 @@ public final class Cardinalities {
    * @param slices one for each group in each zone where it has members
    */
   public record Size(long members, long slices, long groups) {
-    public Size max(Size other) {
+    /** Returns the size rounded up by at most a sixteenth, which few changes of the roster move. */
+public Size rounded() { return new Size(roundUp(members), roundUp(slices), groups); }
+
+private static long roundUp(long count) {
+  long unit = Math.max(1, Long.highestOneBit(count) / 16);
+  return (count + unit - 1) / unit * unit;
+}
+
+public Size max(Size other) {
       return new Size(
           Math.max(members, other.members),
           Math.max(slices, other.slices),
@@ -31,7 +38,7 @@ public final class Cardinalities {
 
   private final Roster roster;
   private final RosterScanner scanner;
-  private final Map<Selection, MemberSet> members = new HashMap<>();
+  
   private final Map<String, Integer> valuesByLabel = new HashMap<>();
 
   public Cardinalities(Roster roster, RosterScanner scanner) {
@@ -39,20 +46,8 @@ public final class Cardinalities {
     this.roster = roster;
   }
 
-  /** The same selections in another roster, with the same counts as if they were made afresh. */
-  public Cardinalities movedTo(Roster other) {
-    Cardinalities moved = new Cardinalities(other, scanner);
-    members.forEach(
-        (selection, known) ->
-            moved.members.put(selection, scanner.findMembers(selection.selector(), other, known)));
-    return moved;
-  }
-
-  /** The count is kept until {@link #forget}. */
-  public Size measure(Selection selection) {
-    MemberSet found =
-        members.computeIfAbsent(selection, s -> scanner.findMembers(s.selector(), roster));
-    if (selection.by().isEmpty()) {
+  /** Takes the members that the selection's selector has in the roster. */
+public Size measure(Selection selection, MemberSet found) {if (selection.by().isEmpty()) {
       return new Size(found.members(), found.zoneNumbers().size(), 1);
     }
     long groups = 1;
@@ -67,8 +62,10 @@ public final class Cardinalities {
     return new Size(found.members(), slices, Math.min(groups, slices));
   }
 
-  public void forget(Selection selection) {
-    members.remove(selection);
+  public Roster roster() { return roster; }
+
+public void forget(Selection selection) {
+    
     selection.by().forEach(valuesByLabel::remove);
   }
 

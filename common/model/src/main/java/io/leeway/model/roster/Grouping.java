@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import org.jspecify.annotations.Nullable;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
@@ -19,7 +20,7 @@ import java.util.TreeMap;
 
 /**
  * Finds the groups that an expression's {@code by} makes of a roster. It remembers the last roster,
- * so that only the zones that have changed since are searched.
+ * so that only the members that have changed since are looked at.
  */
 public final class Grouping {
   /** Each group is a term at every coordinator, and a line in every answer. */
@@ -31,43 +32,60 @@ public final class Grouping {
 
   private final Expression expression;
   private final RosterScanner scanner;
-  private final Map<Selector, MemberSet> membersBySelector = new HashMap<>();
-  private Map<Slice, Set<SortedMap<String, String>>> bySlice = Map.of();
+  /** By group, how many members its terms have together. It is null if there were too many groups. */
+private @Nullable Map<SortedMap<String, String>, Integer> counts;
 
-  public Grouping(Expression expression, RosterScanner scanner) {
+private Roster counted = Roster.EMPTY;
+
+public Grouping(Expression expression, RosterScanner scanner) {
     this.scanner = scanner;
     this.expression = expression;
   }
 
   /** Each group's labels, in the order of their values; nothing if there are too many. */
   public Optional<List<SortedMap<String, String>>> findGroups(Roster roster) {
-    Map<Slice, Set<SortedMap<String, String>>> known = bySlice;
-    bySlice = new HashMap<>();
-    Set<SortedMap<String, String>> groups = new HashSet<>();
-    for (Term term : expression.terms()) {
-      MemberSet selected =
-          scanner.findMembers(
-              term.selector(),
-              roster,
-              membersBySelector.getOrDefault(term.selector(), MemberSet.NONE));
-      membersBySelector.put(term.selector(), selected);
-      for (Slice slice : scanner.scan(selected.countingFor(term).slices())) {
-        groups.addAll(
-            bySlice.computeIfAbsent(
-                slice,
-                first ->
-                    Objects.requireNonNullElseGet(
-                        known.get(slice), () -> groupsIn(slice, expression))));
+    Map<SortedMap<String, String>, Integer> found = counts == null ? count(roster) : update(counts, roster);
+counts = found.size() > MAX_GROUPS ? null : found;
+counted = roster;
+return Optional.ofNullable(counts).map(all -> all.keySet().stream().sorted(BY_VALUES).toList());
+}
 
-        if (groups.size() > MAX_GROUPS) {
-          return Optional.empty();
-        }
-      }
+/** Stops once there are too many groups. */
+private Map<SortedMap<String, String>, Integer> count(Roster roster) {
+  Map<SortedMap<String, String>, Integer> found = new HashMap<>();
+  for (Term term : termsToCount()) {
+    for (Slice slice : scanner.scan(scanner.findMembers(term, roster).slices())) {
+      slice.positions().stream().forEach(position -> found.merge(groupOf(slice.zone().member(position), expression), 1, Integer::sum));
+      if (found.size() > MAX_GROUPS) { return found; }
     }
-    return Optional.of(groups.stream().sorted(BY_VALUES).toList());
   }
+  return found;
+}
 
-  static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
+private Map<SortedMap<String, String>, Integer> update(Map<SortedMap<String, String>, Integer> known, Roster roster) {
+  RosterDifference difference = scanner.differenceBetween(counted, roster);
+  for (Term term : termsToCount()) {
+    for (SlotChange change : scanner.scan(difference.changesOf(term.selector()))) {
+      if (change.countsFor(MemberSet.metricOf(term))) { known.merge(groupOf(change.member(), expression), change.gain(), Integer::sum); }
+    }
+  }
+  known.values().removeIf(members -> members == 0);
+  return known;
+}
+
+/** Terms that have the same members need to be counted only once. */
+private List<Term> termsToCount() {
+  Set<List<Object>> seen = new HashSet<>();
+  return expression.terms().stream().filter(term -> seen.add(List.of(term.selector(), MemberSet.metricOf(term)))).toList();
+}
+
+private static SortedMap<String, String> groupOf(Member member, Expression expression) {
+      SortedMap<String, String> labels = new TreeMap<>();
+      expression.by().forEach(name -> labels.put(name, member.label(name)));
+      return Collections.unmodifiableSortedMap(labels);
+}
+
+static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {
       Member member = slice.zone().member(slice.positions().get(i));

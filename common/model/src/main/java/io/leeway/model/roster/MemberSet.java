@@ -24,37 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemberSet {
   public static final MemberSet NONE =
-      new MemberSet(new Selector(List.of()), Roster.EMPTY, new int[0], new int[0]);
+      new MemberSet(new Census(new Selector(List.of()), null, 0), Roster.EMPTY);
 
   /** The members in one zone. */
   public record Slice(Zone zone, Positions positions) {}
 
-  private final Selector selector;
-  private final Roster roster;
-  private final int members;
+  private final Census census;
+private final Roster roster;
 
-  /** Of the zones that have members, rising. */
-  private final int[] zoneNumbers;
+MemberSet(Census census, Roster roster) { this.census = census; this.roster = roster; }
 
-  /** By index in {@link #zoneNumbers}, like the next. */
-  private final int[] sizes;
-
-  /** Null where none has been asked for. Two threads that race make equal ones. */
-  private final @Nullable Slice[] slices;
-
-  /** The results of {@link #countingFor} that differ from this set. Most sets have none. */
-  private @Nullable Map<String, MemberSet> byMetric;
-
-  private MemberSet(Selector selector, Roster roster, int[] zoneNumbers, int[] sizes) {
-    this.selector = selector;
-    this.roster = roster;
-    this.zoneNumbers = zoneNumbers;
-    this.sizes = sizes;
-    this.slices = new Slice[sizes.length];
-    this.members = Arrays.stream(sizes).sum();
-  }
-
-  public Roster roster() {
+public Roster roster() {
     return roster;
   }
 
@@ -68,23 +48,22 @@ public final class MemberSet {
 
       @Override
       public int size() {
-        return sizes.length;
+        return census.zones();
       }
     };
   }
 
   /** The numbers, rising, of the zones that have members. */
   public IntList zoneNumbers() {
-    return IntList.of(zoneNumbers);
+    return census.zoneNumbers();
   }
 
   public int members() {
-    return members;
-  }
+    return census.members(); }
 
   int membersInZone(int zoneNumber) {
-    int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
-    return index < 0 ? 0 : sizes[index];
+    int index = census.indexOf(zoneNumber);
+    return index < 0 ? 0 : census.sizeAt(index);
   }
 
   /** Those that are members of a term. */
@@ -98,31 +77,15 @@ public final class MemberSet {
 
   /** Those that have a metric, and are not in maintenance. */
   public MemberSet countingFor(String metric) {
-    if (!touches(roster.zonesExcluding(metric))) {
-      return this;
-    }
-    if (byMetric == null) {
-      byMetric = new HashMap<>();
-    }
-    return byMetric.computeIfAbsent(metric, this::findCounting);
-  }
+    BitSet excluding = roster.zonesExcluding(metric);
+return !excluding.isEmpty() && touches(excluding) ? new MemberSet(census.countingFor(metric, roster), roster) : this; }
 
-  /** Its slices in the zones that exclude anyone are made here, and so never from the selector. */
-  private MemberSet findCounting(String metric) {
-    Update update = new Update();
-    for (Slice slice : slicesIn(roster.zonesExcluding(metric))) {
-      Zone zone = slice.zone();
-      update.set(zone.sliceOf(slice.positions().within(zone.countingFor(metric))));
-    }
-    return update.build(selector, roster);
-  }
-
-  public boolean touches(BitSet zones) {
+public boolean touches(BitSet zones) {
     int end = zones.length();
     for (int index = firstIndexIn(zones);
-        index < sizes.length && zoneNumbers[index] < end;
+        index < census.zones() && census.numberAt(index) < end;
         index++) {
-      if (zones.get(zoneNumbers[index])) {
+      if (zones.get(census.numberAt(index))) {
         return true;
       }
     }
@@ -132,8 +95,8 @@ public final class MemberSet {
   /** How many are members of any of these sets of one roster. */
   public static int countInAny(List<MemberSet> sets) {
     MemberSet first = sets.get(0);
-    if (sets.stream().allMatch(set -> set == first)) {
-      return first.members;
+    if (sets.stream().allMatch(set -> set.census == first.census)) {
+      return first.members();
     }
     Map<Zone, BitSet> byZone = new IdentityHashMap<>();
     for (MemberSet set : sets) {
@@ -147,16 +110,16 @@ public final class MemberSet {
   /** How many of the members are in these zones. */
   public int membersIn(BitSet zones) {
     int inside = 0;
-    for (int index = 0; index < zoneNumbers.length; index++) {
-      inside += zones.get(zoneNumbers[index]) ? sizes[index] : 0;
+    for (int index = 0; index < census.zones(); index++) {
+      inside += zones.get(census.numberAt(index)) ? census.sizeAt(index) : 0;
     }
     return inside;
   }
 
   public List<Slice> slicesOutside(BitSet zones) {
     List<Slice> found = new ArrayList<>();
-    for (int index = 0; index < zoneNumbers.length; index++) {
-      if (!zones.get(zoneNumbers[index])) {
+    for (int index = 0; index < census.zones(); index++) {
+      if (!zones.get(census.numberAt(index))) {
         found.add(sliceAt(index));
       }
     }
@@ -167,9 +130,9 @@ public final class MemberSet {
     List<Slice> found = new ArrayList<>();
     int end = zones.length();
     for (int index = firstIndexIn(zones);
-        index < zoneNumbers.length && zoneNumbers[index] < end;
+        index < census.zones() && census.numberAt(index) < end;
         index++) {
-      if (zones.get(zoneNumbers[index])) {
+      if (zones.get(census.numberAt(index))) {
         found.add(sliceAt(index));
       }
     }
@@ -177,90 +140,19 @@ public final class MemberSet {
   }
 
   public @Nullable Slice slice(int zoneNumber) {
-    int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
+    int index = census.indexOf(zoneNumber);
     return index < 0 ? null : sliceAt(index);
   }
 
   boolean isOf(Selector other) {
-    return this != NONE && selector.equals(other);
+    return this != NONE && census.selector().equals(other);
   }
 
-  Update newUpdate() {
-    return new Update();
-  }
+  Census census() { return census; }
 
   private int firstIndexIn(BitSet zones) {
-    int first = Arrays.binarySearch(zoneNumbers, zones.nextSetBit(0));
+    int first = census.indexOf(zones.nextSetBit(0));
     return first < 0 ? -first - 1 : first;
   }
 
-  private Slice sliceAt(int index) {
-    Slice slice = slices[index];
-    if (slice == null) {
-      Zone zone = requireNonNull(roster.zone(zoneNumbers[index]));
-      slice = zone.sliceOf(requireNonNull(zone.select(selector)));
-      slices[index] = slice;
-    }
-    return slice;
-  }
-
-  /** Takes a slice that is already made, if it is of this roster's version of its zone. */
-  private void keep(@Nullable Slice slice) {
-    if (slice != null && slice.zone() == roster.zone(slice.zone().number())) {
-      int index = Arrays.binarySearch(zoneNumbers, slice.zone().number());
-      if (index >= 0) {
-        slices[index] = slice;
-      }
-    }
-  }
-
-  /** Makes a copy of this set in which some zones have other numbers of members. */
-  final class Update {
-    private final IntList newNumbers = new IntArrayList();
-    private final IntList newSizes = new IntArrayList();
-    private final List<Slice> newSlices = new ArrayList<>();
-
-    /** The zones before this index have been copied or replaced. */
-    private int done;
-
-    /** Like {@link #setSize}, with the members themselves. They may be none. */
-    void set(Slice slice) {
-      setSize(slice.zone().number(), slice.positions().size());
-      newSlices.add(slice);
-    }
-
-    /** Call it in order of zone number. */
-    void setSize(int zoneNumber, int size) {
-      int index = Arrays.binarySearch(zoneNumbers, zoneNumber);
-      if (size != (index < 0 ? 0 : sizes[index])) {
-        copyUpTo(index >= 0 ? index : -index - 1);
-        done += index >= 0 ? 1 : 0;
-        if (size > 0) {
-          newNumbers.add(zoneNumber);
-          newSizes.add(size);
-        }
-      }
-    }
-
-    MemberSet build(Selector same, Roster other) {
-      MemberSet built;
-      if (done == 0 && newSizes.isEmpty()) {
-        built = new MemberSet(same, other, zoneNumbers, sizes);
-      } else {
-        copyUpTo(sizes.length);
-        built = new MemberSet(same, other, newNumbers.toIntArray(), newSizes.toIntArray());
-      }
-      for (Slice slice : slices) {
-        built.keep(slice);
-      }
-      newSlices.forEach(built::keep);
-      return built;
-    }
-
-    private void copyUpTo(int end) {
-      newNumbers.addElements(newNumbers.size(), zoneNumbers, done, end - done);
-      newSizes.addElements(newSizes.size(), sizes, done, end - done);
-      done = end;
-    }
-  }
-}
+private Slice sliceAt(int index) { Zone zone = requireNonNull(roster.zone(census.numberAt(index))); return new Slice(zone, census.positionsAt(index, zone)); } }

@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.leeway.protocol.wire.WireReader;
@@ -95,6 +96,14 @@ public Positions without(Positions others) {
     if (next == others.size() || others.get(next) != position) { rest.add(position); }
   }
   return new Positions(rest.toIntArray());
+}
+
+/** Returns the positions after some members of the group have come or gone. */
+Positions after(List<SlotChange> changes) {
+  BitSet all = new BitSet();
+  addTo(all);
+  changes.forEach(change -> all.set(change.position(), change.joins()));
+  return of(all);
 }
 
 /** Those that pass a test. It is this same object if all do. */

@@ -45,7 +45,7 @@ public final class Roster {
   /** Built on demand. Two threads that race build equal sets. */
   private volatile @Nullable Set<String> labelNames;
 
-  private volatile @Nullable CommonNames commonNames;
+  private volatile @Nullable CommonNames commonNames; private volatile int sources = -1;
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
@@ -117,7 +117,7 @@ public final class Roster {
   }
 
   public int sources() {
-    return zones.stream().mapToInt(Zone::size).sum();
+    if (sources < 0) { sources = zones.stream().mapToInt(Zone::size).sum(); } return sources;
   }
 
   /** Null if the zone was opened after this version. */

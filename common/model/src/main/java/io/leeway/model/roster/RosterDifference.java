@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import static java.util.Objects.requireNonNullElseGet;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
@@ -17,23 +18,21 @@ import org.jspecify.annotations.Nullable;
  * selector picks than to search the zones that have changed.
  */
 final class RosterDifference {
-  /** A source that comes to a zone, with a count of 1, or leaves it, with -1. */
-  private record Change(int zone, Member member, int count) {}
-
   private final Roster before;
   private final Roster after;
   private final RosterScanner scanner;
-  private final int[] zones;
-  private final List<Change> changes = new ArrayList<>();
-  private final Map<String, Map<String, List<Change>>> byLabel = new HashMap<>();
+  
+  private final List<SlotChange> changes = new ArrayList<>();
+  private final Map<String, Map<String, List<SlotChange>>> byLabel = new HashMap<>();
 
   RosterDifference(Roster before, Roster after, RosterScanner scanner) {
     this.before = before;
     this.after = after;
     this.scanner = scanner;
-    this.zones = after.zonesUnlike(before);
-    for (int number : scanner.scan(IntList.of(zones))) {
-      compare(number, membersOf(before.zone(number)), membersOf(after.zone(number)));
+    
+    for (int number : scanner.scan(IntList.of(after.zonesUnlike(before)))) {
+ Zone either = requireNonNullElseGet(after.zone(number), () -> before.zones().get(number));
+ changes.addAll(SlotChange.between(before.versionOf(either), after.versionOf(either)));
     }
   }
 
@@ -41,48 +40,17 @@ final class RosterDifference {
     return first == before && second == after;
   }
 
-  /** The numbers, rising, of the zones that are not the same version in both. */
-  int[] zones() {
-    return zones;
-  }
+  List<SlotChange> changes() { return changes; }
 
-  /** How many members a selector gains, by zone number. A loss is negative. */
-  Int2IntSortedMap gainsOf(Selector selector) {
-    Int2IntSortedMap gains = new Int2IntRBTreeMap();
-    for (Change change : scanner.scan(candidatesFor(selector))) {
-      if (picks(selector, change.member())) {
-        gains.mergeInt(change.zone(), change.count(), Integer::sum);
-      }
-    }
-    return gains;
-  }
+/** Returns the changes of the members that a selector picks. */
+List<SlotChange> changesOf(Selector selector) { return scanner.passing(selector.matchers(), candidatesFor(selector)); }
 
-  /** Both lists are in order of id. */
-  private void compare(int zone, List<Member> old, List<Member> present) {
-    int oldIndex = 0;
-    for (Member member : present) {
-      while (oldIndex < old.size() && isBefore(old.get(oldIndex), member)) {
-        changes.add(new Change(zone, old.get(oldIndex++), -1));
-      }
-      if (oldIndex < old.size() && old.get(oldIndex).equals(member)) {
-        oldIndex++;
-      } else {
-        changes.add(new Change(zone, member, 1));
-      }
-    }
-    old.subList(oldIndex, old.size()).forEach(gone -> changes.add(new Change(zone, gone, -1)));
-  }
-
-  private static boolean isBefore(Member one, Member other) {
-    return one != other && one.id().compareTo(other.id()) < 0;
-  }
-
-  private List<Change> candidatesFor(Selector selector) {
-    List<Change> fewest = changes;
+private List<SlotChange> candidatesFor(Selector selector) {
+    List<SlotChange> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
       if (value != null && !value.isEmpty()) {
-        List<Change> having =
+        List<SlotChange> having =
             byLabel.computeIfAbsent(matcher.label(), this::index).getOrDefault(value, List.of());
         fewest = having.size() < fewest.size() ? having : fewest;
       }
@@ -91,9 +59,9 @@ final class RosterDifference {
   }
 
   /** Without the empty value, so that a name that a client has made up takes no room. */
-  private Map<String, List<Change>> index(String label) {
-    Map<String, List<Change>> byValue = new HashMap<>();
-    for (Change change : scanner.scan(changes)) {
+  private Map<String, List<SlotChange>> index(String label) {
+    Map<String, List<SlotChange>> byValue = new HashMap<>();
+    for (SlotChange change : scanner.scan(changes)) {
       String value = change.member().label(label);
       if (!value.isEmpty()) {
         byValue.computeIfAbsent(value, first -> new ArrayList<>()).add(change);
@@ -102,16 +70,4 @@ final class RosterDifference {
     return byValue;
   }
 
-  private static boolean picks(Selector selector, Member member) {
-    for (Matcher matcher : selector.matchers()) {
-      if (!matcher.accepts(member.label(matcher.label()))) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static List<Member> membersOf(@Nullable Zone zone) {
-    return zone == null ? List.of() : List.copyOf(zone.members());
-  }
 }

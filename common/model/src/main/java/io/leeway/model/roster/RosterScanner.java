@@ -1,5 +1,7 @@
 package io.leeway.model.roster;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.Collection;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
@@ -31,7 +33,7 @@ public final class RosterScanner {
 
   private final Map<String, ZoneIndex> indexByLabel = new HashMap<>();
   private final Deque<RosterDifference> newestDifferences = new ArrayDeque<>();
-  private final Progress progress;
+  private final Map<Selector, MemberSetCache> retained = new HashMap<>(); private final StandingSelectors standing; private final Progress progress;
 
   /** The newest roster that has been searched. The indexes are of it, or are brought up to it. */
   private Roster searched = Roster.EMPTY;
@@ -40,8 +42,30 @@ public final class RosterScanner {
   private MemberSet lastFound = MemberSet.NONE;
 
   public RosterScanner(Progress progress) {
-    this.progress = progress;
-  }
+    this.progress = progress; this.standing = new StandingSelectors(this, progress); }
+
+/** Returns the cache that all users of a standing selector share. Each must {@link #release} it. */
+public MemberSetCache retain(Selector selector) {
+  MemberSetCache cache = retained.computeIfAbsent(selector, first -> new MemberSetCache(first, this));
+  cache.retain();
+  return cache;
+}
+
+public void release(MemberSetCache cache) {
+  if (cache.release()) { retained.remove(cache.selector()); }
+}
+
+/** Returns the retained selectors whose members may differ between two rosters. Some may repeat. */
+public Collection<MemberSetCache> touchedBetween(Roster before, Roster after) {
+  return requireNonNullElse(standing.touchedBetween(before, after), retained.values());
+}
+
+/** Returns the retained selectors whose members may differ between two versions of a zone. */
+public List<MemberSetCache> touchedBetween(Zone before, Zone after) {
+  List<MemberSetCache> touched = new ArrayList<>();
+  standing.index().route(SlotChange.between(before, after), (cache, changes) -> touched.add(cache));
+  return touched;
+}
 
   public MemberSet findMembers(Term term, Roster roster) {
     return findMembers(term.selector(), roster).countingFor(term);
@@ -175,47 +199,47 @@ public final class RosterScanner {
   /** In this roster or a newer one, so that the indexes never move back. */
   private MemberSet search(Selector selector, Roster roster) {
     searched = roster.version() >= searched.version() ? roster : searched;
-    return recount(selector, MemberSet.NONE, searched, findCandidateZones(selector, searched));
-  }
+    int[] zones = findCandidateZones(selector, searched);
+Census census = new Census(selector, null, zones.length);
+// The members of a regular expression are kept, or it would run again during a beat.
+boolean keepsMembers = hasPattern(selector);
+for (int number : zones) {
+  Zone zone = searched.zones().get(number);
+  Positions members = zone.select(selector);
+  if (members != null) { census.append(number, members.size(), keepsMembers ? zone.intern(members) : null); }
+  progress.onStep();
+}
+return new MemberSet(census.trimmed(), searched);
+}
 
-  /** A regular expression is run by zone, on each value once, which is what a put is charged. */
-  private MemberSet move(Selector selector, MemberSet known, Roster roster) {
-    if (known.roster() == roster) {
-      return known;
-    }
-    RosterDifference difference = differenceBetween(known.roster(), roster);
-    if (hasPattern(selector)) {
-      return recount(selector, known, roster, difference.zones());
-    }
-    MemberSet.Update update = known.newUpdate();
-    difference
-        .gainsOf(selector)
-        .forEach((zone, gain) -> update.setSize(zone, known.membersInZone(zone) + gain));
-    return update.build(selector, roster);
-  }
+private MemberSet move(Selector selector, MemberSet known, Roster roster) {
+ if (known.roster() == roster) { return known; }
+ List<SlotChange> changes = differenceBetween(known.roster(), roster).changesOf(selector);
+ return new MemberSet(known.census().after(changes, roster), roster);
+}
 
-  /** The slices of a regular expression are made at once, or it would run again during a beat. */
-  private MemberSet recount(Selector selector, MemberSet known, Roster roster, int[] zones) {
-    MemberSet.Update update = known.newUpdate();
-    boolean makesSlices = hasPattern(selector);
-    for (int number : zones) {
-      Zone zone = roster.zone(number);
-      Positions members = zone == null ? null : zone.select(selector);
-      if (zone != null && members != null && makesSlices) {
-        update.set(zone.sliceOf(members));
-      } else {
-        update.setSize(number, members == null ? 0 : members.size());
-      }
-      progress.onStep();
-    }
-    return update.build(selector, roster);
-  }
+StandingSelectors standing() { return standing; }
 
-  private static boolean hasPattern(Selector selector) {
+/** A regular expression is run on each value once, which is no more than a put is charged. */
+List<SlotChange> passing(List<Matcher> matchers, List<SlotChange> changes) {
+  List<SlotChange> left = changes;
+  for (Matcher matcher : matchers) {
+    Map<String, Boolean> verdicts = new HashMap<>();
+    List<SlotChange> passed = new ArrayList<>();
+    for (SlotChange change : scan(left)) {
+      String value = change.member().label(matcher.label());
+      if (verdicts.computeIfAbsent(value, matcher::accepts)) { passed.add(change); }
+    }
+    left = passed;
+  }
+  return left;
+}
+
+private static boolean hasPattern(Selector selector) {
     return selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0);
   }
 
-  private RosterDifference differenceBetween(Roster before, Roster after) {
+  RosterDifference differenceBetween(Roster before, Roster after) {
     for (RosterDifference known : newestDifferences) {
       if (known.isBetween(before, after)) {
         return known;

@@ -63,9 +63,24 @@ public final class Zone {
   /** Up to an eighth of the members are tested one by one, and more by the index of values. */
   private static final int SHARE_THAT_IS_FEW = 8;
 
-  private record AssumedRanges(List<Range> byPosition, @Nullable Range common) {}
+  /** So many members are searched for one that has the same names as a server that has changed. */
+private static final int PEERS_TRIED = 32;
 
-  private final int number;
+private record AssumedRanges(List<Range> byPosition, @Nullable Range common) {}
+
+  /** The groups that are in use. They are held weakly, since clients can select any number. */
+private static final class Groups {
+  private final Map<Positions, WeakReference<Positions>> known = new WeakHashMap<>();
+
+  synchronized Positions intern(Positions positions) {
+    WeakReference<Positions> reference = known.get(positions);
+    Positions equal = reference == null ? null : reference.get();
+    if (equal == null) { known.put(positions, new WeakReference<>(positions)); }
+    return equal == null ? positions : equal;
+  }
+}
+
+private final int number;
   private final String name;
   private final long version;
   private final @Nullable Member[] bySlot;
@@ -81,10 +96,10 @@ private final BitSet occupied = new BitSet();
   private final Map<String, BitSet> countingByMetric = new HashMap<>();
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
 
-  /** Weak, because clients can select any number of sets. A slice stays while it is in use. */
-  private final Map<Positions, WeakReference<Slice>> slices = new WeakHashMap<>();
+  /** All versions of the zone share one. */
+private Groups groups = new Groups();
 
-  /** Who passes the latest regular expressions, oldest first. */
+/** Who passes the latest regular expressions, oldest first. */
   private final Map<Matcher, BitSet> byPattern = new LinkedHashMap<>();
 
   private final Map<Metric, AssumedRanges> assumedRanges = new WeakHashMap<>();
@@ -152,7 +167,31 @@ public Zone next(long nextVersion, SortedMap<String, @Nullable Member> changes, 
       slots.add(slot, change.getValue());
     }
   }
-  order.addElements(order.size(), slotsById, copied, size() - copied); return new Zone(number, name, nextVersion, slots.toArray(Member[]::new), order.toIntArray(), maintenanceUntilUs);
+  order.addElements(order.size(), slotsById, copied, size() - copied); Zone next = new Zone(number, name, nextVersion, slots.toArray(Member[]::new), order.toIntArray(), maintenanceUntilUs);
+handOverTo(next);
+return next; }
+
+/** Gives the next version what this one has worked out, so that it need not look at every member. */
+private synchronized void handOverTo(Zone next) {
+  next.groups = groups;
+  List<SlotChange> changes = SlotChange.between(this, next);
+  countingByMetric.forEach((metric, known) -> {
+    BitSet counting = BitSet.valueOf(known.toLongArray());
+    changes.forEach(change -> counting.set(change.position(), change.joins() && change.countsFor(metric)));
+    next.countingByMetric.put(metric, counting);
+  });
+  BitSet staying = occupied();
+  changes.forEach(change -> staying.clear(change.position()));
+  if (changes.stream().allMatch(change -> staying.stream().limit(PEERS_TRIED).anyMatch(peer -> hasSameNames(member(peer), change.member())))) {
+    next.labelNames = labelNames;
+    next.commonNames = commonNames;
+  }
+}
+
+private static boolean hasSameNames(Member one, Member other) {
+  return one.metrics().equals(other.metrics())
+      && one.labels().keySet().equals(other.labels().keySet())
+      && !one.labels().containsValue("") && !other.labels().containsValue("");
 }
 
 /** Its index in every roster that has it. */
@@ -253,7 +292,7 @@ public Positions membersOf(Term term) {
   }
 
   /** The positions of those that have a metric and are not in maintenance. Not to be changed. */
-  BitSet countingFor(String metric) {
+  synchronized BitSet countingFor(String metric) {
     return countingByMetric.computeIfAbsent(metric, this::findCounting);
   }
 
@@ -333,20 +372,10 @@ private int rankOf(String id) { int low = 0; int high = size() - 1;
     return commonNames;
   }
 
-  /** Selectors that pick the same members here share one slice, and so the work done on it. */
-  synchronized Slice sliceOf(Positions positions) {
-    WeakReference<Slice> known = slices.get(positions);
-    Slice slice = known == null ? null : known.get();
-    if (slice == null) {
-      slice = new Slice(this, positions);
-      // A put alone would keep the old key, which this slice does not keep alive.
-      slices.remove(positions);
-      slices.put(positions, new WeakReference<>(slice));
-    }
-    return slice;
-  }
+  /** Selectors that pick the same slots share one list of them, which is then quick to compare. */
+Positions intern(Positions positions) { return groups.intern(positions); }
 
-  /** Null if it picks nobody. */
+/** Null if it picks nobody. */
   synchronized @Nullable Positions select(Selector selector) {
     Positions chosen = null;
     for (Matcher matcher : selector.matchers()) {

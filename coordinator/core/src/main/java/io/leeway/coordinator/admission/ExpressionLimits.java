@@ -1,5 +1,6 @@
 package io.leeway.coordinator.admission;
 
+import java.util.Comparator;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -147,7 +148,7 @@ final class ExpressionLimits {
     List<Slice> slices = scanner.findMembers(term, roster).slices();
     List<Member> some = new ArrayList<>();
     for (int i = 0; i < slices.size(); i += 1 + slices.size() / SERVERS_CHECKED) {
-      some.add(slices.get(i).zone().member(slices.get(i).positions().get(0)));
+      Slice slice = slices.get(i); slice.positions().stream().mapToObj(slice.zone()::member).min(Comparator.comparing(Member::id)).ifPresent(some::add);
     }
     return some;
   }

@@ -105,7 +105,7 @@ public final class MissingMembers {
   public List<String> names() {
     return count == 0
         ? List.of()
-        : parts.get().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
+        : parts.get().flatMap(part -> part.ids().sorted()).distinct().limit(MAX_NAMES).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
@@ -105,9 +106,9 @@ public class ResolvedTerm {
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
     if (in != roster) {
-      roster = in;
       members = membership.resolve(in).countingFor(term);
-      declared = findDeclared(in);
+if (roster == null || roster.metrics() != in.metrics()) { declared = findDeclared(in); }
+roster = in;
       readAsGauges.clear();
     }
     return members;

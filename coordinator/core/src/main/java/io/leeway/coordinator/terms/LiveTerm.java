@@ -2,7 +2,7 @@ package io.leeway.coordinator.terms;
 
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;

@@ -1,12 +1,13 @@
 package io.leeway.coordinator.terms;
 
+import java.util.IdentityHashMap;
 import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
-import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -40,7 +41,8 @@ public final class TermRegistry {
   private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
-  private final Map<Selector, MemberSetCache> memberships = new HashMap<>();
+  private final Map<MemberSetCache, List<LiveTerm>> byMembership = new IdentityHashMap<>();
+ private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
   /** By version, with the least recently admitted first. */
@@ -73,7 +75,7 @@ public final class TermRegistry {
   }
 
   /** Returns the terms whose members may differ between two versions of a zone. */
-public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { return terms(); }
+public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { return scanner.touchedBetween(before, after).stream().flatMap(membership -> byMembership.getOrDefault(membership, List.of()).stream()).sorted(Comparator.comparingLong(LiveTerm::serial)).toList(); }
 
 /** Those of all the queries. Not to be changed. */
   public BitSet numbers() {
@@ -133,7 +135,7 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
         rosters.remove(rosters.keySet().iterator().next());
       }
       review();
-      queries.values().forEach(query -> query.regroup(rosters.values()));
+      grouped.forEach(query -> query.regroup(rosters.values()));
     }
   }
 
@@ -144,7 +146,7 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
   public void keepOnly(Collection<Roster> inUse) {
     long oldest = inUse.stream().mapToLong(Roster::version).min().orElseThrow();
     if (rosters.keySet().removeIf(admitted -> admitted < oldest)) {
-      queries.values().forEach(query -> query.regroup(rosters.values()));
+      grouped.forEach(query -> query.regroup(rosters.values()));
     }
     review();
   }
@@ -169,10 +171,10 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
       query = new LiveQuery(standing, old == null ? takeNumber() : old.number(), this);
       followBudget(query);
       queries.put(standing.id(), query);
-      byNumber.set(query.number(), query);
+      byNumber.set(query.number(), query); if (standing.query().expression().isGrouped()) { grouped.add(query); }
       // The old query is released last, so that a term that both need keeps its statistics.
       if (old != null) {
-        old.suspend();
+        grouped.remove(old); old.suspend();
       }
     }
     return query;
@@ -184,7 +186,7 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
     if (query == null) {
       return false;
     }
-    budget.remove(id);
+    budget.remove(id); grouped.remove(query);
     query.suspend();
     byNumber.set(query.number(), null);
     numbers.clear(query.number());
@@ -211,10 +213,8 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
     if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
-      if (term.membership().release()) {
-        memberships.remove(term.term().selector());
-      }
-      version++;
+      byMembership.computeIfPresent(term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
+scanner.release(term.membership());version++;
     }
   }
 
@@ -255,12 +255,8 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
   }
 
   private LiveTerm create(Term term) {
-    MemberSetCache membership =
-        memberships.computeIfAbsent(
-            term.selector(), selector -> new MemberSetCache(selector, scanner));
-    membership.retain();
-    LiveTerm live = new LiveTerm(term, ++version, membership);
-    byKey.put(live.key(), live);
+    MemberSetCache membership = scanner.retain(term.selector());LiveTerm live = new LiveTerm(term, ++version, membership);
+    byKey.put(live.key(), live); byMembership.computeIfAbsent(membership, first -> new ArrayList<>(1)).add(live);
     return live;
   }
 }

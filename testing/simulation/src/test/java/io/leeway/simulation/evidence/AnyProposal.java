@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.LocalEvidence;
-import io.leeway.coordinator.evidence.MemberSetCache;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;

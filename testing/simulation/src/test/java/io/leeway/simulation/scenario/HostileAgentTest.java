@@ -55,7 +55,7 @@ class HostileAgentTest {
 
     assertNeighboursAreAnswered();
     Zone zone = requireNonNull(scene.catalog().rosters().zoneNamed("a"));
-    assertThat(zone.member(0).label("run")).isIn("r" + runs, "r" + (runs - 1));
+    assertThat(zone.members().iterator().next().label("run")).isIn("r" + runs, "r" + (runs - 1));
   }
 
   @Test
