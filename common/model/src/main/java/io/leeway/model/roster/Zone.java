@@ -16,7 +16,6 @@ import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.number.Range;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.lang.ref.WeakReference;
@@ -463,10 +462,8 @@ return new Zone(number, name, version, bySlot, slotsById, readMaintenance(in));
 
   private static Map<String, Long> readMaintenance(WireReader in) {
     Map<String, Long> untilUs = new HashMap<>();
-    if (in.version() >= Versions.BASELINE) {
-      for (int left = in.length(); left > 0; left--) {
-        untilUs.put(in.text(), in.signed());
-      }
+    for (int left = in.length(); left > 0; left--) {
+      untilUs.put(in.text(), in.signed());
     }
     return untilUs;
   }

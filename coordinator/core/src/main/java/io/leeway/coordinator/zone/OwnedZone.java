@@ -31,7 +31,6 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
-import io.leeway.protocol.wire.Versions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,7 +80,6 @@ public final class OwnedZone {
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
   private Timetable timetable = Timetable.DEFAULT;
-  private boolean recordsSalts;
 
   /** The id of the relay that was last made active. No other has been active since the time. */
   private String servingRelay = "";
@@ -299,8 +297,7 @@ public final class OwnedZone {
    *
    * @return whether the active relay has been given a new session or a new roster
    */
-  boolean assign(
-      Zone zone, List<Metric> metrics, Timetable newTimetable, int catalogVersion, long nowUs) {
+  boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
     choice.choose(nowUs);
     if (choice.active() != active) {
       active = choice.active();
@@ -317,13 +314,12 @@ public final class OwnedZone {
         relaySession == null
             || relaySession.zone().slots() > zone.slots()
             || !relaySession.metrics().equals(metrics)
-            || !timetable.equals(newTimetable)
-            || recordsSalts != (catalogVersion >= Versions.V6);
+            || !timetable.equals(newTimetable);
     if (begins) {
       relaySession =
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
-      recordsSalts = catalogVersion >= Versions.V6;
+      
       assigned.clear(); }
 boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
 if (isNews) { assignedAtUs = nowUs; doubted.clear(); }
@@ -399,7 +395,6 @@ return new Assignment(
         timetable,
         spreadUs,
         metrics,
-        sources,
-        recordsSalts);
+        sources);
   }
 }
