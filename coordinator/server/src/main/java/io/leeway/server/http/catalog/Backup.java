@@ -121,11 +121,12 @@ final class Backup {
       long revision,
       String owner,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> labels,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> annotations,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String changedBy) {
     private static final List<String> FIELDS =
-        List.of("id", "query", "revision", "owner", "labels", "annotations");
+        List.of("id", "query", "revision", "owner", "labels", "annotations", "changed_by");
 
-    /** The labels and the annotations are left out if there are none. */
+    /** The fields after the owner are left out if they are empty. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static SavedQuery read(JsonNode json) {
       Body body = new Body(json.toString(), FIELDS);
@@ -135,7 +136,8 @@ final class Backup {
           body.whole("revision"),
           body.text("owner"),
           body.textsByName("labels"),
-          body.textsByName("annotations"));
+          body.textsByName("annotations"),
+          body.has("changed_by") ? body.text("changed_by") : "");
     }
 
     static SavedQuery of(StandingQuery standing) {
@@ -145,7 +147,8 @@ final class Backup {
           standing.revision(),
           standing.owner(),
           standing.metadata().labels(),
-          standing.metadata().annotations());
+          standing.metadata().annotations(),
+          standing.changedBy());
     }
 
     StandingQuery standing() {
@@ -154,7 +157,8 @@ final class Backup {
       parsed.expression().terms().stream()
           .flatMap(term -> term.selector().matchers().stream())
           .forEach(Matcher::instructions);
-      return new StandingQuery(id, parsed, revision, 0, owner, Metadata.of(labels, annotations));
+      return new StandingQuery(
+          id, parsed, revision, 0, owner, Metadata.of(labels, annotations), changedBy);
     }
   }
 
