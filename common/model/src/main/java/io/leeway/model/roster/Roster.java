@@ -32,7 +32,10 @@ public final class Roster {
   /** Holds a deleted metric's index until another takes it, so that no other metric's changes. */
   public static final Metric DELETED = new Metric("__deleted", "", 0, 1, 1);
 
-  private final long version;
+  /** What is known of so many metrics is handed on, though some may have been deleted since. */
+static final int METRICS_KEPT = 2 * MAX_METRICS;
+
+private final long version;
   private final List<Metric> metrics;
   private final Zone[] byNumber;
   private final List<Zone> zones;
@@ -183,7 +186,13 @@ public Roster withZones(long newVersion, List<Zone> others) {
 int count = others.stream().mapToInt(zone -> zone.number() + 1).reduce(byNumber.length, Math::max);
 Zone[] changed = Arrays.copyOf(byNumber, count);
 others.forEach(zone -> changed[zone.number()] = zone);
-    return new Roster(newVersion, metrics, changed);
+    Roster next = new Roster(newVersion, metrics, changed);
+zonesExcludingByMetric.forEach((metric, known) -> {
+  BitSet numbers = (BitSet) known.clone();
+  others.forEach(zone -> numbers.set(zone.number(), excludesAny(zone, metric)));
+  next.zonesExcludingByMetric.put(metric, numbers);
+});
+return next;
   }
 
   /**
@@ -205,13 +214,16 @@ others.forEach(zone -> changed[zone.number()] = zone);
       // EMPTY is shared by all threads, so it must cache nothing.
       return new BitSet();
     }
-    return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
+    if (zonesExcludingByMetric.size() > METRICS_KEPT) { zonesExcludingByMetric.clear(); }
+return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
   }
 
-  private BitSet findZonesExcluding(String metric) {
+  private static boolean excludesAny(Zone zone, String metric) { return zone.countingFor(metric).cardinality() < zone.size(); }
+
+private BitSet findZonesExcluding(String metric) {
     BitSet numbers = new BitSet();
     zones.stream()
-        .filter(zone -> zone.countingFor(metric).cardinality() < zone.size())
+        .filter(zone -> excludesAny(zone, metric))
         .forEach(zone -> numbers.set(zone.number()));
     return numbers;
   }

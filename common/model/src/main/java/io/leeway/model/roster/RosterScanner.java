@@ -222,17 +222,17 @@ StandingSelectors standing() { return standing; }
 
 /** A regular expression is run on each value once, which is no more than a put is charged. */
 List<SlotChange> passing(List<Matcher> matchers, List<SlotChange> changes) {
-  List<SlotChange> left = changes;
-  for (Matcher matcher : matchers) {
-    Map<String, Boolean> verdicts = new HashMap<>();
-    List<SlotChange> passed = new ArrayList<>();
-    for (SlotChange change : scan(left)) {
-      String value = change.member().label(matcher.label());
-      if (verdicts.computeIfAbsent(value, matcher::accepts)) { passed.add(change); }
-    }
-    left = passed;
-  }
-  return left;
+  if (matchers.isEmpty()) { return changes; }
+Map<List<Object>, Boolean> verdicts = new HashMap<>();
+List<SlotChange> passed = new ArrayList<>();
+for (SlotChange change : scan(changes)) {
+ if (matchers.stream().allMatch(matcher -> passes(change.member(), matcher, verdicts))) { passed.add(change); }
+}
+return passed; }
+
+private static boolean passes(Member member, Matcher matcher, Map<List<Object>, Boolean> verdicts) {
+ String value = member.label(matcher.label());
+ return value.isEmpty() || matcher.instructions() == 0 ? matcher.accepts(value) : verdicts.computeIfAbsent(List.of(matcher, value), first -> matcher.accepts(value));
 }
 
 private static boolean hasPattern(Selector selector) {

@@ -292,7 +292,8 @@ public Positions membersOf(Term term) {
 
   /** The positions of those that have a metric and are not in maintenance. Not to be changed. */
   synchronized BitSet countingFor(String metric) {
-    return countingByMetric.computeIfAbsent(metric, this::findCounting);
+    if (countingByMetric.size() > Roster.METRICS_KEPT) { countingByMetric.clear(); }
+return countingByMetric.computeIfAbsent(metric, this::findCounting);
   }
 
   private BitSet findCounting(String metric) {
