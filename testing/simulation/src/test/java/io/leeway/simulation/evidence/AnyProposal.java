@@ -63,7 +63,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a relay's trusted code to a coordinator's over the real wire, and lets chance do all that
- * is not trusted. Plans lag and reuse numbers, reports come late, two instants are open at once,
+ * is not trusted. Plans lag, reuse numbers and change groups, reports come late, two instants are open at once,
  * and proposals are wild. Whatever the coordinator then takes to be true is checked by brute force.
  */
 public final class AnyProposal implements Runnable {
@@ -145,7 +145,7 @@ public final class AnyProposal implements Runnable {
     BitSet removed = new BitSet();
     planned.keySet().stream().filter(number -> random.nextInt(8) == 0).forEach(removed::set);
     planned.keySet().removeIf(removed::get);
-    List<Plan.Addition> added = new ArrayList<>();
+    List<Plan.Regrouping> regrouped = regroup(); List<Plan.Addition> added = new ArrayList<>();
     List<Plan.NewRule> rules = new ArrayList<>();
     for (int number = 0; number < MOST_SUBJECTS; number++) {
       Subject subject = oneOf(List.copyOf(terms.keySet()));
@@ -156,12 +156,24 @@ public final class AnyProposal implements Runnable {
         rules.add(new Plan.NewRule(number, anyRule(planned.get(number))));
       }
     }
-    Plan plan = new Plan(coordinator.nextPlan(), removed, added, 0, rules, null);
+    Plan plan = new Plan(coordinator.nextPlan(), removed, regrouped, added, 0, rules, null);
     coordinator.record(plan);
     toRelay.add(plan);
   }
 
-  private void deliverPlan() {
+  private List<Plan.Regrouping> regroup() {
+ List<Plan.Regrouping> regrouped = new ArrayList<>();
+ for (Map.Entry<Integer, Subject> entry : planned.entrySet()) {
+   Subject other = oneOf(List.copyOf(terms.keySet()));
+   if (other.question().equals(entry.getValue().question()) && !planned.containsValue(other)) {
+     entry.setValue(other);
+     regrouped.add(new Plan.Regrouping(entry.getKey(), other));
+   }
+ }
+ return regrouped;
+}
+
+private void deliverPlan() {
     if (!toRelay.isEmpty()) {
       relay.follow((Plan) overWire(toRelay.remove()));
     }
