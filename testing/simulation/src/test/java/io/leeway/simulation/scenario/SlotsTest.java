@@ -1,5 +1,10 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.wire.WireReader;
+import java.nio.ByteBuffer;
+import io.leeway.model.roster.Progress;
 import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
 import org.junit.jupiter.api.Test;
@@ -80,10 +85,11 @@ class SlotsTest {
     scene.startRun("a0", "a", 1);
     assertSettlesAt(8);
 
-    Catalog read = Catalog.fromSnapshot(scene.catalog().toSnapshot(), new RosterScanner(Progress.IGNORED));
+    RosterScanner scanner = new RosterScanner(Progress.IGNORED); WireWriter out = new WireWriter();
+scanner.write(scene.catalog().rosters().latest(), out);
+Roster read = WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, scanner::read);
 
-    Zone copy = requireNonNull(read.rosters().zoneNamed("a"));
-    assertThat(copy.slots()).isEqualTo(3);
+Zone copy = read.versionOf(zone());assertThat(copy.slots()).isEqualTo(3);
     assertThat(copy.positionsUnlike(zone()).cardinality()).isZero();
   }
 
