@@ -124,7 +124,7 @@ public final class JoinServer {
     if (!(joining ? joins : renewals).tryTake(request.source(), clock.monotonicUs())) {
       return new JoinReply(tag, Verdict.BUSY, "", null);
     }
-    KeyRing ring = keys.forSource(request.source(), saltToGrant(request, status));
+    KeyRing ring = keys.forSource(request.source(), saltToGrant(request));
     EncryptedKeys granted = EncryptedKeys.encrypt(ring, publicKey, tag);
     if (joining) {
       LOG.log(Level.INFO, "Gave {0} at {1} its key, for a join token", request.source(), from);
@@ -136,7 +136,7 @@ public final class JoinServer {
    * No two requests with a token for any id get the same key, so a thief cannot fetch the one that
    * a server will get later. A renewed key keeps its salt.
    */
-  private static long saltToGrant(JoinRequest request, SourceStatus status) {
+  private static long saltToGrant(JoinRequest request) {
     JoinToken.Claims token = request.token();
     if (token == null) {
       return request.salt();
