@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.relay.estimate.TrackedSource;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -36,6 +35,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
@@ -223,7 +223,11 @@ public final class Relay implements StateMachine, Link.Listener {
                   .filter(source -> source.incarnation() != null && source.heardAtUs() >= sinceUs)
                   .count();
     }
-    return new RelayState(assignedOnThisLink, isActive(), assignment == null ? 0 : assignment.occupied().cardinality(), reporting);
+    return new RelayState(
+        assignedOnThisLink,
+        isActive(),
+        assignment == null ? 0 : assignment.occupied().cardinality(),
+        reporting);
   }
 
   /** Hangs up on every coordinator. The relay must not be used afterwards. */
@@ -372,11 +376,11 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   /**
- * Takes a roster.
- *
- * @param continued the session that goes on with this roster, or null if a new one begins
- */
-private void onAssignment(Assignment next, @Nullable Session continued, long nowUs) {
+   * Takes a roster.
+   *
+   * @param continued the session that goes on with this roster, or null if a new one begins
+   */
+  private void onAssignment(Assignment next, @Nullable Session continued, long nowUs) {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
     if (!assignedOnThisLink) {
@@ -401,7 +405,11 @@ private void onAssignment(Assignment next, @Nullable Session continued, long now
             ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
             : null;
     List<TrackedSource> tracked = roster.stream().map(SourceState::tracked).toList();
-if (continued != null) { requireNonNull(moves).reassign(next, tracked); } else { moves = next.active() ? new TrackedZone(next, tracked, nowUs) : null; }
+    if (continued != null) {
+      requireNonNull(moves).reassign(next, tracked);
+    } else {
+      moves = next.active() ? new TrackedZone(next, tracked, nowUs) : null;
+    }
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
@@ -416,10 +424,12 @@ if (continued != null) { requireNonNull(moves).reassign(next, tracked); } else {
   }
 
   private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
- return continued == null ? new DigestChecker(next, keys, budget) : continued.checker().reassigned(next);
-}
+    return continued == null
+        ? new DigestChecker(next, keys, budget)
+        : continued.checker().reassigned(next);
+  }
 
-private void onSessionFrame(Session current, Frame frame) {
+  private void onSessionFrame(Session current, Frame frame) {
     TimeFix now = time.read();
     if (frame instanceof Plan plan) {
       current.checker().follow(plan);
@@ -486,9 +496,13 @@ private void onSessionFrame(Session current, Frame frame) {
 
     @Override
     public void onAssignment(Assignment next) {
-      Relay.this.onAssignment(next, null, clock.monotonicUs()); }
+      Relay.this.onAssignment(next, null, clock.monotonicUs());
+    }
 
-@Override public void onReassignment(Assignment changed) { Relay.this.onAssignment(changed, session, clock.monotonicUs()); }
+    @Override
+    public void onReassignment(Assignment changed) {
+      Relay.this.onAssignment(changed, session, clock.monotonicUs());
+    }
 
     @Override
     public void onOwnerFrame(Frame frame) {

@@ -89,12 +89,19 @@ final class SourceTable {
   List<SourceState> assign(List<Enrolled> sources, long nowUs) {
     List<SourceState> before = roster;
     roster.forEach(source -> source.place(-1));
-    roster = sources.stream().map(source -> source.isVacant() ? new SourceState("", nowUs) : findOrAdd(source.id(), nowUs)).toList();
+    roster =
+        sources.stream()
+            .map(
+                source ->
+                    source.isVacant() ? new SourceState("", nowUs) : findOrAdd(source.id(), nowUs))
+            .toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
       roster.get(position).bind(sources.get(position), ownerChangedAtUs);
     }
-    return before.stream().filter(source -> source.position() < 0 && !source.id().isEmpty()).toList();
+    return before.stream()
+        .filter(source -> source.position() < 0 && !source.id().isEmpty())
+        .toList();
   }
 
   /**
@@ -129,7 +136,8 @@ final class SourceTable {
 
   /** Whether it holds only enrolled sources, and the coordinator has been told where each is. */
   boolean isSettled() {
-    return byId.size() == roster.stream().filter(source -> !source.id().isEmpty()).count() && unsentAddresses.isEmpty();
+    return byId.size() == roster.stream().filter(source -> !source.id().isEmpty()).count()
+        && unsentAddresses.isEmpty();
   }
 
   /** A new coordinator knows no addresses. */

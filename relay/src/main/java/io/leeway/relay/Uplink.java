@@ -1,11 +1,11 @@
 package io.leeway.relay;
 
-import io.leeway.link.Reassignment;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
@@ -46,9 +46,9 @@ final class Uplink {
     void onAssignment(Assignment assignment);
 
     /** The roster of the last assignment has changed, and its session goes on. */
- void onReassignment(Assignment changed);
+    void onReassignment(Assignment changed);
 
-/** Any other frame from the owner. */
+    /** Any other frame from the owner. */
     void onOwnerFrame(Frame frame);
 
     /** The coordinator that gave the last assignment has been left or lost. */
@@ -126,7 +126,10 @@ final class Uplink {
     } else if (frame instanceof Assignment whole) {
       onAssignment(link, whole);
     } else if (frame instanceof ShortAssignment brief) {
-      onShortAssignment(link, brief); } else if (frame instanceof Reassignment change) { onReassignment(link, change); } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
+      onShortAssignment(link, brief);
+    } else if (frame instanceof Reassignment change) {
+      onReassignment(link, change);
+    } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
       listener.onOwnerFrame(frame);
     }
   }
@@ -259,17 +262,17 @@ final class Uplink {
   }
 
   private void onReassignment(CoordinatorLink link, Reassignment change) {
-  if (assignment == null || link != assignedBy || !links.isToOwner(link)) {
-    abandoned.add(link);
-    leave(link);
-    return;
+    if (assignment == null || link != assignedBy || !links.isToOwner(link)) {
+      abandoned.add(link);
+      leave(link);
+      return;
+    }
+    assignment = change.applyTo(assignment);
+    rosterHash = ShortAssignment.hashOf(assignment.sources());
+    listener.onReassignment(assignment);
   }
-  assignment = change.applyTo(assignment);
-  rosterHash = ShortAssignment.hashOf(assignment.sources());
-  listener.onReassignment(assignment);
-}
 
-private void onFailure(CoordinatorLink failed, long nowUs) {
+  private void onFailure(CoordinatorLink failed, long nowUs) {
     ownerFailedAtUs.remove(failed);
     if (!links.isToOwner(failed)) {
       return;

@@ -71,9 +71,13 @@ class UplinkTest {
     @Override
     public void onOwnerFrame(Frame frame) {}
 
-    @Override public void onReassignment(Assignment changed) { onAssignment(changed); }
+    @Override
+    public void onReassignment(Assignment changed) {
+      onAssignment(changed);
+    }
 
-@Override public void onOwnerLost() {}
+    @Override
+    public void onOwnerLost() {}
   }
 
   private final List<Dialled> dialled = new ArrayList<>();

@@ -1,6 +1,5 @@
 package io.leeway.link;
 
-import java.util.BitSet;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Limits;
@@ -8,6 +7,7 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -43,9 +43,9 @@ public record Assignment(
       long salt,
       long fingerprintOfLabels) {
     /** Stands at each position that no source has. */
-public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
+    public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
 
-/** Of a source that has lost no gauge, and has no series of a declared metric. */
+    /** Of a source that has lost no gauge, and has no series of a declared metric. */
     public Enrolled(String id, long fingerprint, Limits limits) {
       this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
     }
@@ -57,11 +57,14 @@ public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
           && fingerprintOfLabels != stated.fingerprintOfLabels();
     }
 
-    public boolean isVacant() { return id.isEmpty(); }
+    public boolean isVacant() {
+      return id.isEmpty();
+    }
 
- void write(WireWriter out) { limits.write(out.text(id).unsigned(fingerprint));
-      
-        out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
+    void write(WireWriter out) {
+      limits.write(out.text(id).unsigned(fingerprint));
+
+      out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
     static Enrolled read(WireReader in) {
@@ -77,15 +80,15 @@ public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
   }
 
   /** Returns the positions that have sources. */
-public BitSet occupied() {
-  BitSet occupied = new BitSet();
-  for (int position = 0; position < sources.size(); position++) {
-    occupied.set(position, !sources.get(position).isVacant());
+  public BitSet occupied() {
+    BitSet occupied = new BitSet();
+    for (int position = 0; position < sources.size(); position++) {
+      occupied.set(position, !sources.get(position).isVacant());
+    }
+    return occupied;
   }
-  return occupied;
-}
 
-public Assignment withSources(List<Enrolled> roster) {
+  public Assignment withSources(List<Enrolled> roster) {
     return new Assignment(session, active, timetable, spreadUs, metrics, roster);
   }
 

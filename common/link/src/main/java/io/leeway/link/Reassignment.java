@@ -1,14 +1,14 @@
 package io.leeway.link;
 
-import io.leeway.protocol.wire.WireWriter;
-import io.leeway.model.roster.Zone;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.leeway.protocol.wire.WireReader;
-import java.util.List;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Changes some positions in the roster that a relay was last given on this link. The session goes

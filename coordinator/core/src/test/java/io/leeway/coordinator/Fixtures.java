@@ -5,12 +5,12 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.Capacity;
 import io.leeway.coordinator.admission.QueryBudget;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
 

@@ -1,13 +1,12 @@
 package io.leeway.relay.estimate;
 
-import java.util.ArrayList;
 import io.leeway.link.Moves;
 import io.leeway.model.keyed.Combination;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,19 +40,23 @@ final class CommonMove {
   private int beatsSeen;
   private double factor = 1;
 
-  CommonMove(int metric) { this.metric = metric; }
-
-/** Keeps the sampled values that are still among these, and fills the sample up evenly. */
-void sampleFrom(List<TrackedValue> values) {
-  int size = values.size() < SMALLEST_SAMPLE ? 0 : Math.min(SAMPLE_SIZE, values.size());
-  sample.removeIf(value -> size == 0 || !values.contains(value));
-  for (int index = 0; sample.size() < size; index++) {
-    TrackedValue value = values.get(index * values.size() / size);
-    if (!isSampled(value)) { sample.add(value); }
+  CommonMove(int metric) {
+    this.metric = metric;
   }
-}
 
-void follow(Collection<GroupFilter> groups) {
+  /** Keeps the sampled values that are still among these, and fills the sample up evenly. */
+  void sampleFrom(List<TrackedValue> values) {
+    int size = values.size() < SMALLEST_SAMPLE ? 0 : Math.min(SAMPLE_SIZE, values.size());
+    sample.removeIf(value -> size == 0 || !values.contains(value));
+    for (int index = 0; sample.size() < size; index++) {
+      TrackedValue value = values.get(index * values.size() / size);
+      if (!isSampled(value)) {
+        sample.add(value);
+      }
+    }
+  }
+
+  void follow(Collection<GroupFilter> groups) {
     tolerance = Double.POSITIVE_INFINITY;
     for (GroupFilter group : groups) {
       if (group.kind() == Combination.SUM && group.metric() == metric) {

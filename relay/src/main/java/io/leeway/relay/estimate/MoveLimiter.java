@@ -23,10 +23,14 @@ final class MoveLimiter {
   private TokenBucket moves = new TokenBucket(0, 0, 0);
   private long pausedInBeatUs = Long.MIN_VALUE;
 
-  MoveLimiter(int sources) { this.sources = sources; }
+  MoveLimiter(int sources) {
+    this.sources = sources;
+  }
 
-/** Sets the size of the zone, which counts from the next change of its share. */
- void setSources(int count) { sources = count; }
+  /** Sets the size of the zone, which counts from the next change of its share. */
+  void setSources(int count) {
+    sources = count;
+  }
 
   /** Sets the zone's share of the budget, in messages a second. */
   void setShare(double perSecond, long nowUs) {

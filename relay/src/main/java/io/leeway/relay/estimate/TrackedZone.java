@@ -65,7 +65,9 @@ public final class TrackedZone {
   private final MoveLimiter limiter = new MoveLimiter(0);
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
   private final TokenBucket batches;
-  private Assignment assignment; private List<TrackedSource> sources = List.of(); private double noiseMultiple;
+  private Assignment assignment;
+  private List<TrackedSource> sources = List.of();
+  private double noiseMultiple;
   private long beatUs = Long.MIN_VALUE / 2;
   private boolean isPlanned;
   private int movesHeard;
@@ -80,31 +82,33 @@ public final class TrackedZone {
   public TrackedZone(Assignment assignment, List<TrackedSource> sources, long nowUs) {
     this.batches = new TokenBucket(BATCHES_AT_ONCE, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
-    
+
     List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
     this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
     this.metricNumbers = numbersByName(metrics);
-for (int metric = 0; metric < metrics.size(); metric++) { commonMoves.add(new CommonMove(metric)); }
-reassign(assignment, sources);
-}
+    for (int metric = 0; metric < metrics.size(); metric++) {
+      commonMoves.add(new CommonMove(metric));
+    }
+    reassign(assignment, sources);
+  }
 
-/** Takes the session's next roster. Nothing is lost of the sources that keep their positions. */
-public void reassign(Assignment next, List<TrackedSource> nextSources) {
-  for (int position = 0; position < nextSources.size(); position++) {
-    if (position >= sources.size() || sources.get(position) != nextSources.get(position)) {
-      nextSources.get(position).place(position, metricNumbers);
+  /** Takes the session's next roster. Nothing is lost of the sources that keep their positions. */
+  public void reassign(Assignment next, List<TrackedSource> nextSources) {
+    for (int position = 0; position < nextSources.size(); position++) {
+      if (position >= sources.size() || sources.get(position) != nextSources.get(position)) {
+        nextSources.get(position).place(position, metricNumbers);
+      }
+    }
+    assignment = next;
+    sources = nextSources;
+    BitSet occupied = next.occupied();
+    limiter.setSources(occupied.cardinality());
+    for (int metric = 0; metric < commonMoves.size(); metric++) {
+      commonMoves.get(metric).sampleFrom(values(metric, occupied.stream()));
     }
   }
-  assignment = next;
-  sources = nextSources;
-  BitSet occupied = next.occupied();
-  limiter.setSources(occupied.cardinality());
-  for (int metric = 0; metric < commonMoves.size(); metric++) {
-    commonMoves.get(metric).sampleFrom(values(metric, occupied.stream()));
-  }
-}
 
-public boolean isPlanned() {
+  public boolean isPlanned() {
     return isPlanned;
   }
 
@@ -114,7 +118,8 @@ public boolean isPlanned() {
    */
   public List<Integer> follow(Plan plan, Layout layout, long nowUs) {
     plan.removed().stream().forEach(number -> aim(number, null, layout));
-    plan.regrouped().forEach(changed -> regroup(changed.number(), layout)); MovePlan moves = plan.moves();
+    plan.regrouped().forEach(changed -> regroup(changed.number(), layout));
+    MovePlan moves = plan.moves();
     if (moves == null) {
       return List.of();
     }
@@ -307,11 +312,14 @@ public boolean isPlanned() {
   }
 
   private void regroup(int number, Layout layout) {
-  GroupFilter group = number < groups.size() ? groups.get(number) : null;
-  if (group != null) { group.close(); groups.set(number, groupOf(layout.subject(number), group.target())); }
-}
+    GroupFilter group = number < groups.size() ? groups.get(number) : null;
+    if (group != null) {
+      group.close();
+      groups.set(number, groupOf(layout.subject(number), group.target()));
+    }
+  }
 
-private GroupFilter groupOf(@Nullable Subject subject, Target target) {
+  private GroupFilter groupOf(@Nullable Subject subject, Target target) {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members = Objects.requireNonNull(subject).sources().stream();

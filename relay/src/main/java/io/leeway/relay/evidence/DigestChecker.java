@@ -45,22 +45,29 @@ public final class DigestChecker {
   }
 
   public DigestChecker(Assignment assignment, KeyPool keys, ZoneBudget budget) {
- this(assignment, new Layout(assignment.sources().size(), assignment.occupied().cardinality(), keys), budget, null);
-}
+    this(
+        assignment,
+        new Layout(assignment.sources().size(), assignment.occupied().cardinality(), keys),
+        budget,
+        null);
+  }
 
-private DigestChecker(Assignment assignment, Layout layout, ZoneBudget budget, @Nullable Columns earlier) {
+  private DigestChecker(
+      Assignment assignment, Layout layout, ZoneBudget budget, @Nullable Columns earlier) {
     this.budget = budget;
     this.assignment = assignment;
     this.moved = new MovedOutliers(assignment);
     this.layout = layout;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
-    this.columns = new Columns(layout, assignment.sources().size(), earlier); outliers.watch(columns.all()); }
+    this.columns = new Columns(layout, assignment.sources().size(), earlier);
+    outliers.watch(columns.all());
+  }
 
-/** Returns the checker that carries the session on, with the same layout and another roster. */
-public DigestChecker reassigned(Assignment next) {
-  layout.reassign(next.sources().size(), next.occupied().cardinality());
-  return new DigestChecker(next, layout, budget, columns);
-}
+  /** Returns the checker that carries the session on, with the same layout and another roster. */
+  public DigestChecker reassigned(Assignment next) {
+    layout.reassign(next.sources().size(), next.occupied().cardinality());
+    return new DigestChecker(next, layout, budget, columns);
+  }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */
   public Layout layout() {

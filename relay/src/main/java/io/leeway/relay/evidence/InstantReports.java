@@ -70,7 +70,11 @@ public final class InstantReports {
   /** Returns who has reported so far. */
   public Presence presence(BitSet twins, boolean complete) {
     BitSet unasked = new BitSet();
-for (int source = expected.nextClearBit(0); source < sources.size(); source = expected.nextClearBit(source + 1)) { unasked.set(source, !sources.get(source).isVacant()); }
+    for (int source = expected.nextClearBit(0);
+        source < sources.size();
+        source = expected.nextClearBit(source + 1)) {
+      unasked.set(source, !sources.get(source).isVacant());
+    }
     return new Presence(present(), twins, unasked, complete);
   }
 

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -478,7 +478,9 @@ public final class Fleet {
     Map<String, Long> ofSources = maintenance.untilUsBySource();
     List<String> standIns =
         edit.drafts().stream()
-            .flatMap(draft -> draft.changes().values().stream()).filter(Objects::nonNull).map(Member::id)
+            .flatMap(draft -> draft.changes().values().stream())
+            .filter(Objects::nonNull)
+            .map(Member::id)
             .filter(id -> replacesItsServer(id) && ofSources.containsKey(StandIns.serverOf(id)))
             .toList();
     if (standIns.isEmpty()) {

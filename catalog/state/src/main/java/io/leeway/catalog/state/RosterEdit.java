@@ -1,7 +1,5 @@
 package io.leeway.catalog.state;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.roster.Member;
@@ -11,6 +9,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that one command makes to the latest roster, collected zone by zone. */
@@ -20,30 +20,41 @@ final class RosterEdit {
 
   /** A zone as it is going to be. */
   static final class Draft {
-  private final Zone zone;
-  private final SortedMap<String, @Nullable Member> changes = new TreeMap<>();
-  private int size;
+    private final Zone zone;
+    private final SortedMap<String, @Nullable Member> changes = new TreeMap<>();
+    private int size;
 
-  private Draft(Zone zone) { this.zone = zone; this.size = zone.size(); }
+    private Draft(Zone zone) {
+      this.zone = zone;
+      this.size = zone.size();
+    }
 
-  /** Returns the zone as it was before the edit. */
-  Zone zone() { return zone; }
+    /** Returns the zone as it was before the edit. */
+    Zone zone() {
+      return zone;
+    }
 
-  /** Returns the new records by id, with null for each server that leaves. */
-  SortedMap<String, @Nullable Member> changes() { return changes; }
+    /** Returns the new records by id, with null for each server that leaves. */
+    SortedMap<String, @Nullable Member> changes() {
+      return changes;
+    }
 
-  private int number() { return zone.number(); }
+    private int number() {
+      return zone.number();
+    }
 
-  private String name() { return zone.name(); }
+    private String name() {
+      return zone.name();
+    }
 
-  /** Returns whether the zone had a record of the server until now. */
-  private boolean set(String id, @Nullable Member member) {
-    boolean had = changes.containsKey(id) ? changes.get(id) != null : zone.positionOf(id) >= 0;
-    changes.put(id, member);
-    size += (member == null ? 0 : 1) - (had ? 1 : 0);
-    return had;
+    /** Returns whether the zone had a record of the server until now. */
+    private boolean set(String id, @Nullable Member member) {
+      boolean had = changes.containsKey(id) ? changes.get(id) != null : zone.positionOf(id) >= 0;
+      changes.put(id, member);
+      size += (member == null ? 0 : 1) - (had ? 1 : 0);
+      return had;
+    }
   }
-}
 
   private final RosterHistory rosters;
   private final Map<String, Draft> drafts = new HashMap<>();
@@ -149,4 +160,7 @@ final class RosterEdit {
   }
 
   private Draft draft(String name) {
-return drafts.computeIfAbsent(name, first -> new Draft(requireNonNull(rosters.zoneNamed(name)))); } }
+    return drafts.computeIfAbsent(
+        name, first -> new Draft(requireNonNull(rosters.zoneNamed(name))));
+  }
+}

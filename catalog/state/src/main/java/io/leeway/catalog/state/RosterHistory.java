@@ -164,18 +164,27 @@ public final class RosterHistory {
   /** Makes a new version of the roster, unless the edit changes nothing. */
   Outcome commit(RosterEdit edit, Map<String, Long> maintenanceUntilUs, Effect effect) {
     List<Zone> zones = new ArrayList<>();
-for (RosterEdit.Draft draft : edit.drafts()) {
-  Zone old = draft.zone();
-  draft.changes().forEach((id, member) -> {
-    if (member == null) { zoneBySource.remove(id, old.number()); } else { zoneBySource.put(id, old.number()); }
-  });
-  zoneByName.put(old.name(), old.number());
-  zones.add(old.next(effect.revision(), draft.changes(), schedule.slotsInUse(old), maintenanceUntilUs));
-}
-if (!zones.isEmpty()) {
-  advance(latest().withZones(effect.revision(), zones), effect);
-}
-return done(effect);
+    for (RosterEdit.Draft draft : edit.drafts()) {
+      Zone old = draft.zone();
+      draft
+          .changes()
+          .forEach(
+              (id, member) -> {
+                if (member == null) {
+                  zoneBySource.remove(id, old.number());
+                } else {
+                  zoneBySource.put(id, old.number());
+                }
+              });
+      zoneByName.put(old.name(), old.number());
+      zones.add(
+          old.next(
+              effect.revision(), draft.changes(), schedule.slotsInUse(old), maintenanceUntilUs));
+    }
+    if (!zones.isEmpty()) {
+      advance(latest().withZones(effect.revision(), zones), effect);
+    }
+    return done(effect);
   }
 
   void settle(long revision, long seenUs, Timetable timetable) {

@@ -1,13 +1,13 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.roster.Zone;
-import java.util.BitSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -72,14 +72,14 @@ final class RosterSchedule {
   }
 
   /** Returns the slots of a zone that are occupied at any instant whose roster is still known. */
-BitSet slotsInUse(Zone zone) {
-  BitSet slots = new BitSet();
-  settled.values().forEach(roster -> slots.or(roster.versionOf(zone).occupied()));
-  proposals.forEach(proposal -> slots.or(proposal.roster().versionOf(zone).occupied()));
-  return slots;
-}
+  BitSet slotsInUse(Zone zone) {
+    BitSet slots = new BitSet();
+    settled.values().forEach(roster -> slots.or(roster.versionOf(zone).occupied()));
+    proposals.forEach(proposal -> slots.or(proposal.roster().versionOf(zone).occupied()));
+    return slots;
+  }
 
-long latestStartUs() {
+  long latestStartUs() {
     return proposals.isEmpty() ? settled.lastKey() : proposals.getLast().startUs();
   }
 

@@ -1,8 +1,5 @@
 package io.leeway.link.evidence;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -13,8 +10,10 @@ import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.KeyedValue;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -74,17 +73,20 @@ public final class Layout {
   /** Passing over so many subjects takes about as long as working on one cell. */
   private static final int SUBJECTS_PER_STEP = 16;
 
-  
   private final KeyPool keys;
   private final List<@Nullable Entry> entries = new ArrayList<>();
-  private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>(); private final IntSet oldestFirst = new IntLinkedOpenHashSet();
+  private final Object2IntMap<Subject> numbers = new Object2IntOpenHashMap<>();
+  private final IntSet oldestFirst = new IntLinkedOpenHashSet();
   private final Map<Question, Question> questions = new HashMap<>();
-  private int slots; private int sources; private long plans;
+  private int slots;
+  private int sources;
+  private long plans;
   private int cells;
   private long steps;
 
   /** Starts empty, for a zone that has so many slots and sources in them. */
-public Layout(int slots, int sources, KeyPool keys) { this.slots = slots;
+  public Layout(int slots, int sources, KeyPool keys) {
+    this.slots = slots;
     this.sources = sources;
     this.keys = keys;
   }
@@ -157,12 +159,17 @@ public Layout(int slots, int sources, KeyPool keys) { this.slots = slots;
   }
 
   /** Follows a change of the roster, after which the zone has so many slots and sources. */
- public void reassign(int newSlots, int newSources) { plans++; slots = newSlots; sources = newSources; }
+  public void reassign(int newSlots, int newSources) {
+    plans++;
+    slots = newSlots;
+    sources = newSources;
+  }
 
-public void apply(Plan plan) {
+  public void apply(Plan plan) {
     require(plan.serial() == plans, "a plan was lost");
     plans++;
-    plan.removed().stream().forEach(this::remove); plan.regrouped().forEach(changed -> regroup(changed.number(), intern(changed.subject())));
+    plan.removed().stream().forEach(this::remove);
+    plan.regrouped().forEach(changed -> regroup(changed.number(), intern(changed.subject())));
     plan.added()
         .forEach(
             added ->
@@ -289,31 +296,33 @@ public void apply(Plan plan) {
       entries.add(null);
     }
     entries.set(number, entry);
-    numbers.put(entry.subject, number); oldestFirst.add(number);
+    numbers.put(entry.subject, number);
+    oldestFirst.add(number);
   }
 
   /** Keeps only a centre that has no key, since a key may name a server that has left the group. */
-private void regroup(int number, Subject subject) {
-  Entry entry = entry(number);
-  require(entry.subject.question().equals(subject.question()), "a subject changes its question");
-  checkNew(subject);
-  numbers.removeInt(entry.subject);
-  numbers.put(subject, number);
-  entry.subject = subject;
-  if (!entry.centres.stream().allMatch(centre -> centre.key().equals(Key.NONE))) {
-    cells -= Tally.sizeOf(entry.centres);
-    entry.centres = List.of();
+  private void regroup(int number, Subject subject) {
+    Entry entry = entry(number);
+    require(entry.subject.question().equals(subject.question()), "a subject changes its question");
+    checkNew(subject);
+    numbers.removeInt(entry.subject);
+    numbers.put(subject, number);
+    entry.subject = subject;
+    if (!entry.centres.stream().allMatch(centre -> centre.key().equals(Key.NONE))) {
+      cells -= Tally.sizeOf(entry.centres);
+      entry.centres = List.of();
+    }
+    entry.unknown = List.of();
+    entry.filter = null;
   }
-  entry.unknown = List.of();
-  entry.filter = null;
-}
 
-private void checkNew(Subject subject) {
-  require(subject.sources().allBelow(slots), "a group of unknown sources");
-  require(numberOf(subject) < 0, "a subject has two numbers");
-}
+  private void checkNew(Subject subject) {
+    require(subject.sources().allBelow(slots), "a group of unknown sources");
+    require(numberOf(subject) < 0, "a subject has two numbers");
+  }
 
-private void remove(int number) { oldestFirst.remove(number);
+  private void remove(int number) {
+    oldestFirst.remove(number);
     cells -= Tally.sizeOf(entry(number).centres);
     numbers.removeInt(entry(number).subject);
     entries.set(number, null);

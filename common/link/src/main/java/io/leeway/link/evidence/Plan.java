@@ -19,22 +19,35 @@ import org.jspecify.annotations.Nullable;
  */
 public record Plan(
     long serial,
-    BitSet removed, List<Regrouping> regrouped, List<Addition> added,
+    BitSet removed,
+    List<Regrouping> regrouped,
+    List<Addition> added,
     long sinceUs,
     List<NewRule> rules,
     @Nullable MovePlan moves)
     implements Frame {
-/** Creates a plan that regroups no subject. */
-public Plan(long serial, BitSet removed, List<Addition> added, long sinceUs, List<NewRule> rules, @Nullable MovePlan moves) {
- this(serial, removed, List.of(), added, sinceUs, rules, moves);
-}
+  /** Creates a plan that regroups no subject. */
+  public Plan(
+      long serial,
+      BitSet removed,
+      List<Addition> added,
+      long sinceUs,
+      List<NewRule> rules,
+      @Nullable MovePlan moves) {
+    this(serial, removed, List.of(), added, sinceUs, rules, moves);
+  }
 
-/** The subject with this number asks its question of other sources, and keeps its rule. */
-public record Regrouping(int number, Subject subject) {
-  private void write(WireWriter out) { subject.write(out.unsigned(number)); }
+  /** The subject with this number asks its question of other sources, and keeps its rule. */
+  public record Regrouping(int number, Subject subject) {
+    private void write(WireWriter out) {
+      subject.write(out.unsigned(number));
+    }
 
-  private static Regrouping read(WireReader in) { return new Regrouping(in.index(), Subject.read(in)); }
-}
+    private static Regrouping read(WireReader in) {
+      return new Regrouping(in.index(), Subject.read(in));
+    }
+  }
+
   /**
    * A subject, and a number that no other subject has.
    *
@@ -72,14 +85,16 @@ public record Regrouping(int number, Subject subject) {
 
   @Override
   public void write(WireWriter out) {
-    out.unsigned(serial).bits(removed).list(regrouped, Regrouping::write); out.list(added, Addition::write).signed(sinceUs);
+    out.unsigned(serial).bits(removed).list(regrouped, Regrouping::write);
+    out.list(added, Addition::write).signed(sinceUs);
     out.list(rules, NewRule::write).optional(moves, MovePlan::write);
   }
 
   public static Plan read(WireReader in) {
     return new Plan(
         in.unsigned(),
-        in.bits(), in.list(Regrouping::read),
+        in.bits(),
+        in.list(Regrouping::read),
         in.list(Addition::read),
         in.signed(),
         in.list(NewRule::read),

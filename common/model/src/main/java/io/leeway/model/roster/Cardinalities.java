@@ -8,7 +8,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * How many members, slices and groups a selection has in one roster. It needs only a count for each zone, so it can measure a query whose groups would not fit in memory.
+ * How many members, slices and groups a selection has in one roster. It needs only a count for each
+ * zone, so it can measure a query whose groups would not fit in memory.
  */
 public final class Cardinalities {
   /** A selector's members, divided into groups by some labels or by none. */
@@ -21,14 +22,16 @@ public final class Cardinalities {
    */
   public record Size(long members, long slices, long groups) {
     /** Returns the size rounded up by at most a sixteenth, which few changes of the roster move. */
-public Size rounded() { return new Size(roundUp(members), roundUp(slices), groups); }
+    public Size rounded() {
+      return new Size(roundUp(members), roundUp(slices), groups);
+    }
 
-private static long roundUp(long count) {
-  long unit = Math.max(1, Long.highestOneBit(count) / 16);
-  return (count + unit - 1) / unit * unit;
-}
+    private static long roundUp(long count) {
+      long unit = Math.max(1, Long.highestOneBit(count) / 16);
+      return (count + unit - 1) / unit * unit;
+    }
 
-public Size max(Size other) {
+    public Size max(Size other) {
       return new Size(
           Math.max(members, other.members),
           Math.max(slices, other.slices),
@@ -38,7 +41,7 @@ public Size max(Size other) {
 
   private final Roster roster;
   private final RosterScanner scanner;
-  
+
   private final Map<String, Integer> valuesByLabel = new HashMap<>();
 
   public Cardinalities(Roster roster, RosterScanner scanner) {
@@ -47,7 +50,8 @@ public Size max(Size other) {
   }
 
   /** Takes the members that the selection's selector has in the roster. */
-public Size measure(Selection selection, MemberSet found) {if (selection.by().isEmpty()) {
+  public Size measure(Selection selection, MemberSet found) {
+    if (selection.by().isEmpty()) {
       return new Size(found.members(), found.zoneNumbers().size(), 1);
     }
     long groups = 1;
@@ -62,10 +66,12 @@ public Size measure(Selection selection, MemberSet found) {if (selection.by().is
     return new Size(found.members(), slices, Math.min(groups, slices));
   }
 
-  public Roster roster() { return roster; }
+  public Roster roster() {
+    return roster;
+  }
 
-public void forget(Selection selection) {
-    
+  public void forget(Selection selection) {
+
     selection.by().forEach(valuesByLabel::remove);
   }
 

@@ -1,15 +1,17 @@
 package io.leeway.model.roster;
 
-import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.query.Selector;
-import java.util.Map;
-import java.util.BitSet;
-import java.util.List;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntImmutableList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How many members a selector has in each zone, and in which slots. Servers keep their slots, so a
  * census holds for every roster until one of its own members changes.
@@ -46,20 +48,34 @@ final class Census {
     this.positions = new Positions[room];
   }
 
-  Selector selector() { return selector; }
+  Selector selector() {
+    return selector;
+  }
 
-  int members() { return members; }
+  int members() {
+    return members;
+  }
 
-  int zones() { return zones; }
+  int zones() {
+    return zones;
+  }
 
-  IntList zoneNumbers() { return new IntImmutableList(numbers).subList(0, zones); }
+  IntList zoneNumbers() {
+    return new IntImmutableList(numbers).subList(0, zones);
+  }
 
-  int numberAt(int index) { return numbers[index]; }
+  int numberAt(int index) {
+    return numbers[index];
+  }
 
-  int sizeAt(int index) { return sizes[index]; }
+  int sizeAt(int index) {
+    return sizes[index];
+  }
 
   /** Finds a zone, and answers as {@link Arrays#binarySearch} does. */
-  int indexOf(int number) { return Arrays.binarySearch(numbers, 0, zones, number); }
+  int indexOf(int number) {
+    return Arrays.binarySearch(numbers, 0, zones, number);
+  }
 
   /** Takes the zone at this index, from any roster for which the census holds. */
   Positions positionsAt(int index, Zone zone) {
@@ -95,7 +111,8 @@ final class Census {
     if (changes.isEmpty()) {
       return this;
     }
-    Census next = new Census(selector, metric, zones + Math.min(changes.size(), roster.zones().size()));
+    Census next =
+        new Census(selector, metric, zones + Math.min(changes.size(), roster.zones().size()));
     next.members = members;
     int copied = 0;
     for (int from = 0, to = 0; from < changes.size(); from = to) {
@@ -131,7 +148,9 @@ final class Census {
       counting =
           earlier == null
               ? searchFor(wanted, roster)
-              : earlier.after(changesSince.stream().filter(change -> change.countsFor(wanted)).toList(), roster);
+              : earlier.after(
+                  changesSince.stream().filter(change -> change.countsFor(wanted)).toList(),
+                  roster);
       byMetric = byMetric.isEmpty() ? new HashMap<>() : byMetric;
       byMetric.put(wanted, counting);
     }

@@ -1,8 +1,6 @@
 package io.leeway.model.roster;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.query.Expression;
-import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import java.util.Arrays;
@@ -12,11 +10,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the groups that an expression's {@code by} makes of a roster. It remembers the last roster,
@@ -32,60 +30,75 @@ public final class Grouping {
 
   private final Expression expression;
   private final RosterScanner scanner;
-  /** By group, how many members its terms have together. It is null if there were too many groups. */
-private @Nullable Map<SortedMap<String, String>, Integer> counts;
 
-private Roster counted = Roster.EMPTY;
+  /**
+   * By group, how many members its terms have together. It is null if there were too many groups.
+   */
+  private @Nullable Map<SortedMap<String, String>, Integer> counts;
 
-public Grouping(Expression expression, RosterScanner scanner) {
+  private Roster counted = Roster.EMPTY;
+
+  public Grouping(Expression expression, RosterScanner scanner) {
     this.scanner = scanner;
     this.expression = expression;
   }
 
   /** Each group's labels, in the order of their values; nothing if there are too many. */
   public Optional<List<SortedMap<String, String>>> findGroups(Roster roster) {
-    Map<SortedMap<String, String>, Integer> found = counts == null ? count(roster) : update(counts, roster);
-counts = found.size() > MAX_GROUPS ? null : found;
-counted = roster;
-return Optional.ofNullable(counts).map(all -> all.keySet().stream().sorted(BY_VALUES).toList());
-}
-
-/** Stops once there are too many groups. */
-private Map<SortedMap<String, String>, Integer> count(Roster roster) {
-  Map<SortedMap<String, String>, Integer> found = new HashMap<>();
-  for (Term term : termsToCount()) {
-    for (Slice slice : scanner.scan(scanner.findMembers(term, roster).slices())) {
-      slice.positions().stream().forEach(position -> found.merge(groupOf(slice.zone().member(position), expression), 1, Integer::sum));
-      if (found.size() > MAX_GROUPS) { return found; }
-    }
+    Map<SortedMap<String, String>, Integer> found =
+        counts == null ? count(roster) : update(counts, roster);
+    counts = found.size() > MAX_GROUPS ? null : found;
+    counted = roster;
+    return Optional.ofNullable(counts).map(all -> all.keySet().stream().sorted(BY_VALUES).toList());
   }
-  return found;
-}
 
-private Map<SortedMap<String, String>, Integer> update(Map<SortedMap<String, String>, Integer> known, Roster roster) {
-  RosterDifference difference = scanner.differenceBetween(counted, roster);
-  for (Term term : termsToCount()) {
-    for (SlotChange change : scanner.scan(difference.changesOf(term.selector()))) {
-      if (change.countsFor(MemberSet.metricOf(term))) { known.merge(groupOf(change.member(), expression), change.gain(), Integer::sum); }
+  /** Stops once there are too many groups. */
+  private Map<SortedMap<String, String>, Integer> count(Roster roster) {
+    Map<SortedMap<String, String>, Integer> found = new HashMap<>();
+    for (Term term : termsToCount()) {
+      for (Slice slice : scanner.scan(scanner.findMembers(term, roster).slices())) {
+        slice.positions().stream()
+            .forEach(
+                position ->
+                    found.merge(
+                        groupOf(slice.zone().member(position), expression), 1, Integer::sum));
+        if (found.size() > MAX_GROUPS) {
+          return found;
+        }
+      }
     }
+    return found;
   }
-  known.values().removeIf(members -> members == 0);
-  return known;
-}
 
-/** Terms that have the same members need to be counted only once. */
-private List<Term> termsToCount() {
-  Set<List<Object>> seen = new HashSet<>();
-  return expression.terms().stream().filter(term -> seen.add(List.of(term.selector(), MemberSet.metricOf(term)))).toList();
-}
+  private Map<SortedMap<String, String>, Integer> update(
+      Map<SortedMap<String, String>, Integer> known, Roster roster) {
+    RosterDifference difference = scanner.differenceBetween(counted, roster);
+    for (Term term : termsToCount()) {
+      for (SlotChange change : scanner.scan(difference.changesOf(term.selector()))) {
+        if (change.countsFor(MemberSet.metricOf(term))) {
+          known.merge(groupOf(change.member(), expression), change.gain(), Integer::sum);
+        }
+      }
+    }
+    known.values().removeIf(members -> members == 0);
+    return known;
+  }
 
-private static SortedMap<String, String> groupOf(Member member, Expression expression) {
-      SortedMap<String, String> labels = new TreeMap<>();
-      expression.by().forEach(name -> labels.put(name, member.label(name)));
-      return Collections.unmodifiableSortedMap(labels);
-}
+  /** Terms that have the same members need to be counted only once. */
+  private List<Term> termsToCount() {
+    Set<List<Object>> seen = new HashSet<>();
+    return expression.terms().stream()
+        .filter(term -> seen.add(List.of(term.selector(), MemberSet.metricOf(term))))
+        .toList();
+  }
 
-static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
+  private static SortedMap<String, String> groupOf(Member member, Expression expression) {
+    SortedMap<String, String> labels = new TreeMap<>();
+    expression.by().forEach(name -> labels.put(name, member.label(name)));
+    return Collections.unmodifiableSortedMap(labels);
+  }
+
+  static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {
       Member member = slice.zone().member(slice.positions().get(i));

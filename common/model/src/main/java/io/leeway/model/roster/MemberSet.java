@@ -5,13 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.AbstractList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +27,14 @@ public final class MemberSet {
   public record Slice(Zone zone, Positions positions) {}
 
   private final Census census;
-private final Roster roster;
+  private final Roster roster;
 
-MemberSet(Census census, Roster roster) { this.census = census; this.roster = roster; }
+  MemberSet(Census census, Roster roster) {
+    this.census = census;
+    this.roster = roster;
+  }
 
-public Roster roster() {
+  public Roster roster() {
     return roster;
   }
 
@@ -59,7 +59,8 @@ public Roster roster() {
   }
 
   public int members() {
-    return census.members(); }
+    return census.members();
+  }
 
   int membersInZone(int zoneNumber) {
     int index = census.indexOf(zoneNumber);
@@ -78,9 +79,12 @@ public Roster roster() {
   /** Those that have a metric, and are not in maintenance. */
   public MemberSet countingFor(String metric) {
     BitSet excluding = roster.zonesExcluding(metric);
-return !excluding.isEmpty() && touches(excluding) ? new MemberSet(census.countingFor(metric, roster), roster) : this; }
+    return !excluding.isEmpty() && touches(excluding)
+        ? new MemberSet(census.countingFor(metric, roster), roster)
+        : this;
+  }
 
-public boolean touches(BitSet zones) {
+  public boolean touches(BitSet zones) {
     int end = zones.length();
     for (int index = firstIndexIn(zones);
         index < census.zones() && census.numberAt(index) < end;
@@ -148,11 +152,17 @@ public boolean touches(BitSet zones) {
     return this != NONE && census.selector().equals(other);
   }
 
-  Census census() { return census; }
+  Census census() {
+    return census;
+  }
 
   private int firstIndexIn(BitSet zones) {
     int first = census.indexOf(zones.nextSetBit(0));
     return first < 0 ? -first - 1 : first;
   }
 
-private Slice sliceAt(int index) { Zone zone = requireNonNull(roster.zone(census.numberAt(index))); return new Slice(zone, census.positionsAt(index, zone)); } }
+  private Slice sliceAt(int index) {
+    Zone zone = requireNonNull(roster.zone(census.numberAt(index)));
+    return new Slice(zone, census.positionsAt(index, zone));
+  }
+}

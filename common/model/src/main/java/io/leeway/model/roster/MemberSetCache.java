@@ -1,10 +1,12 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Matcher;
 import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A selector's members in the few rosters that are in use at once. One that comes from {@link
  * RosterScanner#retain} is told of the changes that touch it. Any other looks for them when asked.
@@ -38,7 +40,9 @@ public final class MemberSetCache {
   public MemberSetCache(Selector selector, RosterScanner scanner) {
     this.scanner = scanner;
     this.selector = selector;
-    this.patterns = List.copyOf(selector.matchers().stream().filter(matcher -> matcher.instructions() > 0).toList());
+    this.patterns =
+        List.copyOf(
+            selector.matchers().stream().filter(matcher -> matcher.instructions() > 0).toList());
   }
 
   public Selector selector() {
@@ -58,7 +62,8 @@ public final class MemberSetCache {
         return new MemberSet(censusOf(edition), roster);
       }
     }
-    return scanner.findMembers(selector, roster, new MemberSet(censusOf(latest), standing.newestRoster()));
+    return scanner.findMembers(
+        selector, roster, new MemberSet(censusOf(latest), standing.newestRoster()));
   }
 
   void retain() {
@@ -77,8 +82,11 @@ public final class MemberSetCache {
   /** Takes the changes of a step that pass all its matchers but the regular expressions. */
   void onChanges(long step, Roster roster, List<SlotChange> changes) {
     // Three editions serve the last beat, this one and the next.
-Edition oldest = requireNonNull(newest).earlier;
-if (oldest != null) { oldest.census = censusOf(oldest); oldest.earlier = null; }
+    Edition oldest = requireNonNull(newest).earlier;
+    if (oldest != null) {
+      oldest.census = censusOf(oldest);
+      oldest.earlier = null;
+    }
     newest = new Edition(step, newest);
     newest.roster = roster;
     newest.changes = changes;

@@ -1,12 +1,12 @@
 package io.leeway.model.roster;
 
-import java.util.List;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Positions implements Comparable<Positions> {
   public static final Positions NONE = new Positions(new int[0]);
 
-private final int[] positions;
+  private final int[] positions;
   private final int hash;
 
   private Positions(int[] positions) {
@@ -88,25 +88,29 @@ private final int[] positions;
   }
 
   /** Returns those that are not among some others. */
-public Positions without(Positions others) {
-  IntList rest = new IntArrayList();
-  int next = 0;
-  for (int position : positions) {
-    while (next < others.size() && others.get(next) < position) { next++; }
-    if (next == others.size() || others.get(next) != position) { rest.add(position); }
+  public Positions without(Positions others) {
+    IntList rest = new IntArrayList();
+    int next = 0;
+    for (int position : positions) {
+      while (next < others.size() && others.get(next) < position) {
+        next++;
+      }
+      if (next == others.size() || others.get(next) != position) {
+        rest.add(position);
+      }
+    }
+    return new Positions(rest.toIntArray());
   }
-  return new Positions(rest.toIntArray());
-}
 
-/** Returns the positions after some members of the group have come or gone. */
-Positions after(List<SlotChange> changes) {
-  BitSet all = new BitSet();
-  addTo(all);
-  changes.forEach(change -> all.set(change.position(), change.joins()));
-  return of(all);
-}
+  /** Returns the positions after some members of the group have come or gone. */
+  Positions after(List<SlotChange> changes) {
+    BitSet all = new BitSet();
+    addTo(all);
+    changes.forEach(change -> all.set(change.position(), change.joins()));
+    return of(all);
+  }
 
-/** Those that pass a test. It is this same object if all do. */
+  /** Those that pass a test. It is this same object if all do. */
   public Positions where(IntPredicate test) {
     int[] passed = new int[positions.length];
     int count = 0;

@@ -33,9 +33,9 @@ public final class Roster {
   public static final Metric DELETED = new Metric("__deleted", "", 0, 1, 1);
 
   /** What is known of so many metrics is handed on, though some may have been deleted since. */
-static final int METRICS_KEPT = 2 * MAX_METRICS;
+  static final int METRICS_KEPT = 2 * MAX_METRICS;
 
-private final long version;
+  private final long version;
   private final List<Metric> metrics;
   private final Zone[] byNumber;
   private final List<Zone> zones;
@@ -48,7 +48,8 @@ private final long version;
   /** Built on demand. Two threads that race build equal sets. */
   private volatile @Nullable Set<String> labelNames;
 
-  private volatile @Nullable CommonNames commonNames; private volatile int sources = -1;
+  private volatile @Nullable CommonNames commonNames;
+  private volatile int sources = -1;
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
@@ -120,7 +121,10 @@ private final long version;
   }
 
   public int sources() {
-    if (sources < 0) { sources = zones.stream().mapToInt(Zone::size).sum(); } return sources;
+    if (sources < 0) {
+      sources = zones.stream().mapToInt(Zone::size).sum();
+    }
+    return sources;
   }
 
   /** Null if the zone was opened after this version. */
@@ -178,21 +182,24 @@ private final long version;
       String name,
       Collection<Member> members,
       Map<String, Long> maintenanceUntilUs) {
-    return withZones(newVersion, List.of(new Zone(number, name, newVersion, members, maintenanceUntilUs)));
-}
+    return withZones(
+        newVersion, List.of(new Zone(number, name, newVersion, members, maintenanceUntilUs)));
+  }
 
-/** Replaces some zones, and adds those whose numbers are the next. */
-public Roster withZones(long newVersion, List<Zone> others) {
-int count = others.stream().mapToInt(zone -> zone.number() + 1).reduce(byNumber.length, Math::max);
-Zone[] changed = Arrays.copyOf(byNumber, count);
-others.forEach(zone -> changed[zone.number()] = zone);
+  /** Replaces some zones, and adds those whose numbers are the next. */
+  public Roster withZones(long newVersion, List<Zone> others) {
+    int count =
+        others.stream().mapToInt(zone -> zone.number() + 1).reduce(byNumber.length, Math::max);
+    Zone[] changed = Arrays.copyOf(byNumber, count);
+    others.forEach(zone -> changed[zone.number()] = zone);
     Roster next = new Roster(newVersion, metrics, changed);
-zonesExcludingByMetric.forEach((metric, known) -> {
-  BitSet numbers = (BitSet) known.clone();
-  others.forEach(zone -> numbers.set(zone.number(), excludesAny(zone, metric)));
-  next.zonesExcludingByMetric.put(metric, numbers);
-});
-return next;
+    zonesExcludingByMetric.forEach(
+        (metric, known) -> {
+          BitSet numbers = (BitSet) known.clone();
+          others.forEach(zone -> numbers.set(zone.number(), excludesAny(zone, metric)));
+          next.zonesExcludingByMetric.put(metric, numbers);
+        });
+    return next;
   }
 
   /**
@@ -214,13 +221,17 @@ return next;
       // EMPTY is shared by all threads, so it must cache nothing.
       return new BitSet();
     }
-    if (zonesExcludingByMetric.size() > METRICS_KEPT) { zonesExcludingByMetric.clear(); }
-return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
+    if (zonesExcludingByMetric.size() > METRICS_KEPT) {
+      zonesExcludingByMetric.clear();
+    }
+    return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
   }
 
-  private static boolean excludesAny(Zone zone, String metric) { return zone.countingFor(metric).cardinality() < zone.size(); }
+  private static boolean excludesAny(Zone zone, String metric) {
+    return zone.countingFor(metric).cardinality() < zone.size();
+  }
 
-private BitSet findZonesExcluding(String metric) {
+  private BitSet findZonesExcluding(String metric) {
     BitSet numbers = new BitSet();
     zones.stream()
         .filter(zone -> excludesAny(zone, metric))

@@ -1,16 +1,14 @@
 package io.leeway.model.roster;
 
 import static java.util.Objects.requireNonNullElseGet;
+
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
-import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
-import it.unimi.dsi.fastutil.ints.Int2IntSortedMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that are in only one of two rosters. One that has changed counts as two. A hundredth
@@ -21,7 +19,7 @@ final class RosterDifference {
   private final Roster before;
   private final Roster after;
   private final RosterScanner scanner;
-  
+
   private final List<SlotChange> changes = new ArrayList<>();
   private final Map<String, Map<String, List<SlotChange>>> byLabel = new HashMap<>();
 
@@ -29,10 +27,10 @@ final class RosterDifference {
     this.before = before;
     this.after = after;
     this.scanner = scanner;
-    
+
     for (int number : scanner.scan(IntList.of(after.zonesUnlike(before)))) {
- Zone either = requireNonNullElseGet(after.zone(number), () -> before.zones().get(number));
- changes.addAll(SlotChange.between(before.versionOf(either), after.versionOf(either)));
+      Zone either = requireNonNullElseGet(after.zone(number), () -> before.zones().get(number));
+      changes.addAll(SlotChange.between(before.versionOf(either), after.versionOf(either)));
     }
   }
 
@@ -40,12 +38,16 @@ final class RosterDifference {
     return first == before && second == after;
   }
 
-  List<SlotChange> changes() { return changes; }
+  List<SlotChange> changes() {
+    return changes;
+  }
 
-/** Returns the changes of the members that a selector picks. */
-List<SlotChange> changesOf(Selector selector) { return scanner.passing(selector.matchers(), candidatesFor(selector)); }
+  /** Returns the changes of the members that a selector picks. */
+  List<SlotChange> changesOf(Selector selector) {
+    return scanner.passing(selector.matchers(), candidatesFor(selector));
+  }
 
-private List<SlotChange> candidatesFor(Selector selector) {
+  private List<SlotChange> candidatesFor(Selector selector) {
     List<SlotChange> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
@@ -69,5 +71,4 @@ private List<SlotChange> candidatesFor(Selector selector) {
     }
     return byValue;
   }
-
 }

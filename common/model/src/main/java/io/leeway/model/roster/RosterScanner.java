@@ -1,7 +1,7 @@
 package io.leeway.model.roster;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.Collection;
+
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Selector;
@@ -11,6 +11,7 @@ import io.leeway.protocol.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -33,7 +34,9 @@ public final class RosterScanner {
 
   private final Map<String, ZoneIndex> indexByLabel = new HashMap<>();
   private final Deque<RosterDifference> newestDifferences = new ArrayDeque<>();
-  private final Map<Selector, MemberSetCache> retained = new HashMap<>(); private final StandingSelectors standing; private final Progress progress;
+  private final Map<Selector, MemberSetCache> retained = new HashMap<>();
+  private final StandingSelectors standing;
+  private final Progress progress;
 
   /** The newest roster that has been searched. The indexes are of it, or are brought up to it. */
   private Roster searched = Roster.EMPTY;
@@ -42,30 +45,41 @@ public final class RosterScanner {
   private MemberSet lastFound = MemberSet.NONE;
 
   public RosterScanner(Progress progress) {
-    this.progress = progress; this.standing = new StandingSelectors(this, progress); }
+    this.progress = progress;
+    this.standing = new StandingSelectors(this, progress);
+  }
 
-/** Returns the cache that all users of a standing selector share. Each must {@link #release} it. */
-public MemberSetCache retain(Selector selector) {
-  MemberSetCache cache = retained.computeIfAbsent(selector, first -> new MemberSetCache(first, this));
-  cache.retain();
-  return cache;
-}
+  /**
+   * Returns the cache that all users of a standing selector share. Each must {@link #release} it.
+   */
+  public MemberSetCache retain(Selector selector) {
+    MemberSetCache cache =
+        retained.computeIfAbsent(selector, first -> new MemberSetCache(first, this));
+    cache.retain();
+    return cache;
+  }
 
-public void release(MemberSetCache cache) {
-  if (cache.release()) { retained.remove(cache.selector()); }
-}
+  public void release(MemberSetCache cache) {
+    if (cache.release()) {
+      retained.remove(cache.selector());
+    }
+  }
 
-/** Returns the retained selectors whose members may differ between two rosters. Some may repeat. */
-public Collection<MemberSetCache> touchedBetween(Roster before, Roster after) {
-  return requireNonNullElse(standing.touchedBetween(before, after), retained.values());
-}
+  /**
+   * Returns the retained selectors whose members may differ between two rosters. Some may repeat.
+   */
+  public Collection<MemberSetCache> touchedBetween(Roster before, Roster after) {
+    return requireNonNullElse(standing.touchedBetween(before, after), retained.values());
+  }
 
-/** Returns the retained selectors whose members may differ between two versions of a zone. */
-public List<MemberSetCache> touchedBetween(Zone before, Zone after) {
-  List<MemberSetCache> touched = new ArrayList<>();
-  standing.index().route(SlotChange.between(before, after), (cache, changes) -> touched.add(cache));
-  return touched;
-}
+  /** Returns the retained selectors whose members may differ between two versions of a zone. */
+  public List<MemberSetCache> touchedBetween(Zone before, Zone after) {
+    List<MemberSetCache> touched = new ArrayList<>();
+    standing
+        .index()
+        .route(SlotChange.between(before, after), (cache, changes) -> touched.add(cache));
+    return touched;
+  }
 
   public MemberSet findMembers(Term term, Roster roster) {
     return findMembers(term.selector(), roster).countingFor(term);
@@ -200,42 +214,56 @@ public List<MemberSetCache> touchedBetween(Zone before, Zone after) {
   private MemberSet search(Selector selector, Roster roster) {
     searched = roster.version() >= searched.version() ? roster : searched;
     int[] zones = findCandidateZones(selector, searched);
-Census census = new Census(selector, null, zones.length);
-// The members of a regular expression are kept, or it would run again during a beat.
-boolean keepsMembers = hasPattern(selector);
-for (int number : zones) {
-  Zone zone = searched.zones().get(number);
-  Positions members = zone.select(selector);
-  if (members != null) { census.append(number, members.size(), keepsMembers ? zone.intern(members) : null); }
-  progress.onStep();
-}
-return new MemberSet(census.trimmed(), searched);
-}
+    Census census = new Census(selector, null, zones.length);
+    // The members of a regular expression are kept, or it would run again during a beat.
+    boolean keepsMembers = hasPattern(selector);
+    for (int number : zones) {
+      Zone zone = searched.zones().get(number);
+      Positions members = zone.select(selector);
+      if (members != null) {
+        census.append(number, members.size(), keepsMembers ? zone.intern(members) : null);
+      }
+      progress.onStep();
+    }
+    return new MemberSet(census.trimmed(), searched);
+  }
 
-private MemberSet move(Selector selector, MemberSet known, Roster roster) {
- if (known.roster() == roster) { return known; }
- List<SlotChange> changes = differenceBetween(known.roster(), roster).changesOf(selector);
- return new MemberSet(known.census().after(changes, roster), roster);
-}
+  private MemberSet move(Selector selector, MemberSet known, Roster roster) {
+    if (known.roster() == roster) {
+      return known;
+    }
+    List<SlotChange> changes = differenceBetween(known.roster(), roster).changesOf(selector);
+    return new MemberSet(known.census().after(changes, roster), roster);
+  }
 
-StandingSelectors standing() { return standing; }
+  StandingSelectors standing() {
+    return standing;
+  }
 
-/** A regular expression is run on each value once, which is no more than a put is charged. */
-List<SlotChange> passing(List<Matcher> matchers, List<SlotChange> changes) {
-  if (matchers.isEmpty()) { return changes; }
-Map<List<Object>, Boolean> verdicts = new HashMap<>();
-List<SlotChange> passed = new ArrayList<>();
-for (SlotChange change : scan(changes)) {
- if (matchers.stream().allMatch(matcher -> passes(change.member(), matcher, verdicts))) { passed.add(change); }
-}
-return passed; }
+  /** A regular expression is run on each value once, which is no more than a put is charged. */
+  List<SlotChange> passing(List<Matcher> matchers, List<SlotChange> changes) {
+    if (matchers.isEmpty()) {
+      return changes;
+    }
+    Map<List<Object>, Boolean> verdicts = new HashMap<>();
+    List<SlotChange> passed = new ArrayList<>();
+    for (SlotChange change : scan(changes)) {
+      if (matchers.stream().allMatch(matcher -> passes(change.member(), matcher, verdicts))) {
+        passed.add(change);
+      }
+    }
+    return passed;
+  }
 
-private static boolean passes(Member member, Matcher matcher, Map<List<Object>, Boolean> verdicts) {
- String value = member.label(matcher.label());
- return value.isEmpty() || matcher.instructions() == 0 ? matcher.accepts(value) : verdicts.computeIfAbsent(List.of(matcher, value), first -> matcher.accepts(value));
-}
+  private static boolean passes(
+      Member member, Matcher matcher, Map<List<Object>, Boolean> verdicts) {
+    String value = member.label(matcher.label());
+    return value.isEmpty() || matcher.instructions() == 0
+        ? matcher.accepts(value)
+        : verdicts.computeIfAbsent(List.of(matcher, value), first -> matcher.accepts(value));
+  }
 
-private static boolean hasPattern(Selector selector) {
+  private static boolean hasPattern(Selector selector) {
     return selector.matchers().stream().anyMatch(matcher -> matcher.instructions() > 0);
   }
 

@@ -1,19 +1,21 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Matcher;
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.Iterator;
-import java.util.function.BiConsumer;
+
+import io.leeway.model.query.Matcher;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
 /**
  * Finds the selectors that may pick some servers, without looking at the others. It is a tree whose
- * edges are matchers, so selectors that begin alike are tested together, and an equality is found by
- * its value. Regular expressions are left out, since the budget may yet suspend a costly one.
+ * edges are matchers, so selectors that begin alike are tested together, and an equality is found
+ * by its value. Regular expressions are left out, since the budget may yet suspend a costly one.
  */
 final class SelectorIndex {
   /** The edges that test one label. */
@@ -48,22 +50,31 @@ final class SelectorIndex {
   void route(List<SlotChange> changes, BiConsumer<MemberSetCache, List<SlotChange>> receiver) {
     if (!changes.isEmpty()) {
       caches.forEach(cache -> receiver.accept(cache, changes));
-      byLabel.forEach((label, branch) -> divide(changes, label, branch).forEach((node, passing) -> node.route(passing, receiver)));
+      byLabel.forEach(
+          (label, branch) ->
+              divide(changes, label, branch)
+                  .forEach((node, passing) -> node.route(passing, receiver)));
     }
   }
 
-  private static Map<SelectorIndex, List<SlotChange>> divide(List<SlotChange> changes, String label, Branch branch) {
+  private static Map<SelectorIndex, List<SlotChange>> divide(
+      List<SlotChange> changes, String label, Branch branch) {
     Map<SelectorIndex, List<SlotChange>> passing = new LinkedHashMap<>();
     for (SlotChange change : changes) {
-      Consumer<SelectorIndex> pass = node -> passing.computeIfAbsent(node, first -> new ArrayList<>()).add(change);
+      Consumer<SelectorIndex> pass =
+          node -> passing.computeIfAbsent(node, first -> new ArrayList<>()).add(change);
       String value = change.member().label(label);
       if (!value.isEmpty()) {
         branch.equalTo.getOrDefault(value, List.of()).forEach(pass);
       }
       // A server that lacks the label may pass any equality, and have its series tested instead.
-      (value.isEmpty() ? branch.edges : branch.inequalities).forEach((matcher, node) -> {
-        if (matcher.accepts(value)) { pass.accept(node); }
-      });
+      (value.isEmpty() ? branch.edges : branch.inequalities)
+          .forEach(
+              (matcher, node) -> {
+                if (matcher.accepts(value)) {
+                  pass.accept(node);
+                }
+              });
     }
     return passing;
   }
@@ -96,7 +107,9 @@ final class SelectorIndex {
     if (node.isEmpty()) {
       branch.edges.remove(matcher);
       branch.inequalities.remove(matcher);
-      branch.equalTo.computeIfPresent(matcher.onlyValue(), (value, nodes) -> nodes.remove(node) && nodes.isEmpty() ? null : nodes);
+      branch.equalTo.computeIfPresent(
+          matcher.onlyValue(),
+          (value, nodes) -> nodes.remove(node) && nodes.isEmpty() ? null : nodes);
     }
     if (branch.edges.isEmpty()) {
       byLabel.remove(matcher.label());
@@ -104,6 +117,8 @@ final class SelectorIndex {
   }
 
   private static List<Matcher> pathOf(MemberSetCache cache) {
-    return cache.selector().matchers().stream().filter(matcher -> matcher.instructions() == 0).toList();
+    return cache.selector().matchers().stream()
+        .filter(matcher -> matcher.instructions() == 0)
+        .toList();
   }
 }

@@ -1,8 +1,9 @@
 package io.leeway.model.roster;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
+
 /**
  * Carries the selectors of standing queries from one roster to the next. Each roster that is asked
  * about becomes a numbered <i>step</i>, and its difference from the step before goes only to the
@@ -17,20 +18,25 @@ final class StandingSelectors {
   private final RosterScanner scanner;
   private final Progress progress;
   private final SelectorIndex index = new SelectorIndex();
-  private final List<Step> newestFirst = new ArrayList<>(List.of(new Step(0, Roster.EMPTY, List.of())));
+  private final List<Step> newestFirst =
+      new ArrayList<>(List.of(new Step(0, Roster.EMPTY, List.of())));
 
   StandingSelectors(RosterScanner scanner, Progress progress) {
     this.scanner = scanner;
     this.progress = progress;
   }
 
-  SelectorIndex index() { return index; }
+  SelectorIndex index() {
+    return index;
+  }
 
-  long newestStep() { return newestFirst.get(0).number(); }
+  long newestStep() {
+    return newestFirst.get(0).number();
+  }
 
-  Roster newestRoster() { return newestFirst.get(0).roster(); }
-
-  
+  Roster newestRoster() {
+    return newestFirst.get(0).roster();
+  }
 
   /** Returns the number of a roster's step, and takes that step first if the roster is new. */
   long stepOf(Roster roster) {
@@ -47,7 +53,9 @@ final class StandingSelectors {
     }
     List<MemberSetCache> touched = new ArrayList<>();
     newestFirst.stream()
-        .filter(step -> Math.min(first, second) < step.number() && step.number() <= Math.max(first, second))
+        .filter(
+            step ->
+                Math.min(first, second) < step.number() && step.number() <= Math.max(first, second))
         .forEach(step -> touched.addAll(step.touched()));
     return touched;
   }
@@ -64,11 +72,13 @@ final class StandingSelectors {
   private long stepTo(Roster roster) {
     Step step = new Step(newestStep() + 1, roster, new ArrayList<>());
     if (!index.isEmpty()) {
-      index.route(scanner.differenceBetween(newestRoster(), roster).changes(), (cache, changes) -> {
-        cache.onChanges(step.number(), roster, changes);
-        step.touched().add(cache);
-        progress.onStep();
-      });
+      index.route(
+          scanner.differenceBetween(newestRoster(), roster).changes(),
+          (cache, changes) -> {
+            cache.onChanges(step.number(), roster, changes);
+            step.touched().add(cache);
+            progress.onStep();
+          });
     }
     newestFirst.add(0, step);
     if (newestFirst.size() > STEPS_KEPT) {

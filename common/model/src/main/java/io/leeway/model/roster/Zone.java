@@ -1,24 +1,23 @@
 package io.leeway.model.roster;
 
 import static java.util.Objects.requireNonNull;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.AbstractList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
-import io.leeway.model.query.Term;
-import java.util.ArrayList;
+
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.ref.WeakReference;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -28,21 +27,23 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One version of what a pair of relays serves: a site, or several small ones. It is the unit that
  * coordinators own.
  *
- * <p>Each member has a <i>position</i>, or slot, by which frames name it. A server keeps its slot from
- * one version to the next, so a slot may be vacant.
+ * <p>Each member has a <i>position</i>, or slot, by which frames name it. A server keeps its slot
+ * from one version to the next, so a slot may be vacant.
  *
- * <p>A zone builds its indexes on demand. Any thread may select members, since an answer
- * lists its missing ones only when asked; the rest is for one thread.
+ * <p>A zone builds its indexes on demand. Any thread may select members, since an answer lists its
+ * missing ones only when asked; the rest is for one thread.
  */
 public final class Zone {
   public static final int MAX_SOURCES = 20_000;
@@ -63,31 +64,33 @@ public final class Zone {
   private static final int SHARE_THAT_IS_FEW = 8;
 
   /** So many members are searched for one that has the same names as a server that has changed. */
-private static final int PEERS_TRIED = 32;
+  private static final int PEERS_TRIED = 32;
 
-private record AssumedRanges(List<Range> byPosition, @Nullable Range common) {}
+  private record AssumedRanges(List<Range> byPosition, @Nullable Range common) {}
 
   /** The groups that are in use. They are held weakly, since clients can select any number. */
-private static final class Groups {
-  private final Map<Positions, WeakReference<Positions>> known = new WeakHashMap<>();
+  private static final class Groups {
+    private final Map<Positions, WeakReference<Positions>> known = new WeakHashMap<>();
 
-  synchronized Positions intern(Positions positions) {
-    WeakReference<Positions> reference = known.get(positions);
-    Positions equal = reference == null ? null : reference.get();
-    if (equal == null) { known.put(positions, new WeakReference<>(positions)); }
-    return equal == null ? positions : equal;
+    synchronized Positions intern(Positions positions) {
+      WeakReference<Positions> reference = known.get(positions);
+      Positions equal = reference == null ? null : reference.get();
+      if (equal == null) {
+        known.put(positions, new WeakReference<>(positions));
+      }
+      return equal == null ? positions : equal;
+    }
   }
-}
 
-private final int number;
+  private final int number;
   private final String name;
   private final long version;
   private final @Nullable Member[] bySlot;
 
-/** The occupied slots, in the order of their members' ids. */
-private final int[] slotsById;
+  /** The occupied slots, in the order of their members' ids. */
+  private final int[] slotsById;
 
-private final BitSet occupied = new BitSet();
+  private final BitSet occupied = new BitSet();
 
   /** For each member that is in maintenance, by id: the instant from which it counts again. */
   private final SortedMap<String, Long> maintenance = new TreeMap<>();
@@ -96,9 +99,9 @@ private final BitSet occupied = new BitSet();
   private final Map<String, Map<String, Positions>> byLabel = new HashMap<>();
 
   /** All versions of the zone share one. */
-private Groups groups = new Groups();
+  private Groups groups = new Groups();
 
-/** Who passes the latest regular expressions, oldest first. */
+  /** Who passes the latest regular expressions, oldest first. */
   private final Map<Matcher, BitSet> byPattern = new LinkedHashMap<>();
 
   private final Map<Metric, AssumedRanges> assumedRanges = new WeakHashMap<>();
@@ -117,83 +120,123 @@ private Groups groups = new Groups();
       long version,
       Collection<Member> members,
       Map<String, Long> maintenanceUntilUs) {
-  this(number, name, version, members.stream().sorted(Comparator.comparing(Member::id)).toArray(Member[]::new), IntStream.range(0, members.size()).toArray(), maintenanceUntilUs);
-}
+    this(
+        number,
+        name,
+        version,
+        members.stream().sorted(Comparator.comparing(Member::id)).toArray(Member[]::new),
+        IntStream.range(0, members.size()).toArray(),
+        maintenanceUntilUs);
+  }
 
-private Zone(int number, String name, long version, @Nullable Member[] bySlot, int[] slotsById, Map<String, Long> maintenanceUntilUs) {
-  this.number = number;
-  this.name = name;
-  this.version = version;
-  this.bySlot = bySlot;
-  this.slotsById = slotsById;
-  for (int slot : slotsById) {
-    occupied.set(slot);
-    Long untilUs = maintenanceUntilUs.isEmpty() ? null : maintenanceUntilUs.get(member(slot).id());
-    if (untilUs != null) {
-      maintenance.put(member(slot).id(), untilUs);
+  private Zone(
+      int number,
+      String name,
+      long version,
+      @Nullable Member[] bySlot,
+      int[] slotsById,
+      Map<String, Long> maintenanceUntilUs) {
+    this.number = number;
+    this.name = name;
+    this.version = version;
+    this.bySlot = bySlot;
+    this.slotsById = slotsById;
+    for (int slot : slotsById) {
+      occupied.set(slot);
+      Long untilUs =
+          maintenanceUntilUs.isEmpty() ? null : maintenanceUntilUs.get(member(slot).id());
+      if (untilUs != null) {
+        maintenance.put(member(slot).id(), untilUs);
+      }
     }
   }
-}
 
-/** Returns a zone as it is before it is opened. */
-public static Zone empty(int number, String name) { return new Zone(number, name, 0, List.of(), Map.of()); }
+  /** Returns a zone as it is before it is opened. */
+  public static Zone empty(int number, String name) {
+    return new Zone(number, name, 0, List.of(), Map.of());
+  }
 
-/**
- * Returns the next version, in which every server that stays has the slot that it has here.
- *
- * @param changes by id, the record of each server that joins or changes, and null for each that leaves
- * @param held the vacant slots that no newcomer may have yet
- */
-public Zone next(long nextVersion, SortedMap<String, @Nullable Member> changes, BitSet held, Map<String, Long> maintenanceUntilUs) {
-  List<@Nullable Member> slots = new ArrayList<>(Arrays.asList(bySlot));
-  IntList order = new IntArrayList(size() + changes.size());
-  BitSet taken = occupied();
-  taken.or(held);
-  int copied = 0;
-  for (Map.Entry<String, @Nullable Member> change : changes.entrySet()) {
-    int rank = rankOf(change.getKey());
-    int before = rank < 0 ? -rank - 1 : rank;
-    order.addElements(order.size(), slotsById, copied, before - copied);
-    copied = rank < 0 ? before : rank + 1;
-    int slot = rank < 0 ? taken.nextClearBit(0) : slotsById[rank];
-    if (change.getValue() != null) {
-      taken.set(slot);
-      order.add(slot);
+  /**
+   * Returns the next version, in which every server that stays has the slot that it has here.
+   *
+   * @param changes by id, the record of each server that joins or changes, and null for each that
+   *     leaves
+   * @param held the vacant slots that no newcomer may have yet
+   */
+  public Zone next(
+      long nextVersion,
+      SortedMap<String, @Nullable Member> changes,
+      BitSet held,
+      Map<String, Long> maintenanceUntilUs) {
+    List<@Nullable Member> slots = new ArrayList<>(Arrays.asList(bySlot));
+    IntList order = new IntArrayList(size() + changes.size());
+    BitSet taken = occupied();
+    taken.or(held);
+    int copied = 0;
+    for (Map.Entry<String, @Nullable Member> change : changes.entrySet()) {
+      int rank = rankOf(change.getKey());
+      int before = rank < 0 ? -rank - 1 : rank;
+      order.addElements(order.size(), slotsById, copied, before - copied);
+      copied = rank < 0 ? before : rank + 1;
+      int slot = rank < 0 ? taken.nextClearBit(0) : slotsById[rank];
+      if (change.getValue() != null) {
+        taken.set(slot);
+        order.add(slot);
+      }
+      if (slot < slots.size()) {
+        slots.set(slot, change.getValue());
+      } else if (change.getValue() != null) {
+        slots.add(slot, change.getValue());
+      }
     }
-    if (slot < slots.size()) {
-      slots.set(slot, change.getValue());
-    } else if (change.getValue() != null) {
-      slots.add(slot, change.getValue());
+    order.addElements(order.size(), slotsById, copied, size() - copied);
+    Zone next =
+        new Zone(
+            number,
+            name,
+            nextVersion,
+            slots.toArray(Member[]::new),
+            order.toIntArray(),
+            maintenanceUntilUs);
+    handOverTo(next);
+    return next;
+  }
+
+  /**
+   * Gives the next version what this one has worked out, so that it need not look at every member.
+   */
+  private synchronized void handOverTo(Zone next) {
+    next.groups = groups;
+    List<SlotChange> changes = SlotChange.between(this, next);
+    countingByMetric.forEach(
+        (metric, known) -> {
+          BitSet counting = BitSet.valueOf(known.toLongArray());
+          changes.forEach(
+              change ->
+                  counting.set(change.position(), change.joins() && change.countsFor(metric)));
+          next.countingByMetric.put(metric, counting);
+        });
+    BitSet staying = occupied();
+    changes.forEach(change -> staying.clear(change.position()));
+    if (changes.stream()
+        .allMatch(
+            change ->
+                staying.stream()
+                    .limit(PEERS_TRIED)
+                    .anyMatch(peer -> hasSameNames(member(peer), change.member())))) {
+      next.labelNames = labelNames;
+      next.commonNames = commonNames;
     }
   }
-  order.addElements(order.size(), slotsById, copied, size() - copied); Zone next = new Zone(number, name, nextVersion, slots.toArray(Member[]::new), order.toIntArray(), maintenanceUntilUs);
-handOverTo(next);
-return next; }
 
-/** Gives the next version what this one has worked out, so that it need not look at every member. */
-private synchronized void handOverTo(Zone next) {
-  next.groups = groups;
-  List<SlotChange> changes = SlotChange.between(this, next);
-  countingByMetric.forEach((metric, known) -> {
-    BitSet counting = BitSet.valueOf(known.toLongArray());
-    changes.forEach(change -> counting.set(change.position(), change.joins() && change.countsFor(metric)));
-    next.countingByMetric.put(metric, counting);
-  });
-  BitSet staying = occupied();
-  changes.forEach(change -> staying.clear(change.position()));
-  if (changes.stream().allMatch(change -> staying.stream().limit(PEERS_TRIED).anyMatch(peer -> hasSameNames(member(peer), change.member())))) {
-    next.labelNames = labelNames;
-    next.commonNames = commonNames;
+  private static boolean hasSameNames(Member one, Member other) {
+    return one.metrics().equals(other.metrics())
+        && one.labels().keySet().equals(other.labels().keySet())
+        && !one.labels().containsValue("")
+        && !other.labels().containsValue("");
   }
-}
 
-private static boolean hasSameNames(Member one, Member other) {
-  return one.metrics().equals(other.metrics())
-      && one.labels().keySet().equals(other.labels().keySet())
-      && !one.labels().containsValue("") && !other.labels().containsValue("");
-}
-
-/** Its index in every roster that has it. */
+  /** Its index in every roster that has it. */
   public int number() {
     return number;
   }
@@ -208,69 +251,84 @@ private static boolean hasSameNames(Member one, Member other) {
 
   /** Returns the members in order of id, which is not the order of their positions. */
   public Collection<Member> members() {
-  return new AbstractList<>() {
-    @Override public Member get(int rank) { return member(slotsById[rank]); }
+    return new AbstractList<>() {
+      @Override
+      public Member get(int rank) {
+        return member(slotsById[rank]);
+      }
 
-    @Override public int size() { return slotsById.length; }
-  };
-}
-
-/** Returns the member at a position, which must not be vacant. */
-public Member member(int position) {
-  return requireNonNull(bySlot[position], "the slot is vacant");
-}
-
-/** Returns the member at a position, or null if the zone has none there. */
-public @Nullable Member occupant(int position) {
-  return position < bySlot.length ? bySlot[position] : null;
-}
-
-/** Returns how many positions the zone has, including the vacant ones. */
-public int slots() { return bySlot.length; }
-
-/** Returns the positions that have members, as a new set. */
-public BitSet occupied() { return BitSet.valueOf(occupied.toLongArray()); }
-
-/** Returns whether each of these positions has a member. */
-public boolean hasAll(BitSet positions) {
-  BitSet vacant = new BitSet(); vacant.or(positions); vacant.andNot(occupied); return vacant.isEmpty();
-}
-
-/** Returns those of a slice's members that this version of their zone has just the same. */
-public Positions unchangedOf(Slice slice) {
-  Zone other = slice.zone();
-  return other.version == version
-      ? slice.positions()
-      : slice.positions().where(position -> other.member(position).equals(occupant(position)));
-}
-
-/** Returns the positions at which another version differs, in its member or in maintenance. */
-public BitSet positionsUnlike(Zone other) {
-  BitSet unlike = new BitSet();
-  for (int position = 0; position < Math.max(slots(), other.slots()); position++) {
-    if (!Objects.equals(occupant(position), other.occupant(position))) {
-      unlike.set(position);
-    }
+      @Override
+      public int size() {
+        return slotsById.length;
+      }
+    };
   }
-  BitSet resting = inMaintenance();
-  resting.xor(other.inMaintenance());
-  unlike.or(resting);
-  return unlike;
-}
 
-private BitSet inMaintenance() {
-  BitSet positions = new BitSet();
-  maintenance.keySet().forEach(id -> positions.set(positionOf(id)));
-  return positions;
-}
+  /** Returns the member at a position, which must not be vacant. */
+  public Member member(int position) {
+    return requireNonNull(bySlot[position], "the slot is vacant");
+  }
 
-/** Searches for a term's members. A {@link MemberSet} of this version already knows them. */
-public Positions membersOf(Term term) {
-  Positions selected = select(term.selector());
-  return selected == null ? Positions.NONE : selected.within(countingFor(MemberSet.metricOf(term)));
-}
+  /** Returns the member at a position, or null if the zone has none there. */
+  public @Nullable Member occupant(int position) {
+    return position < bySlot.length ? bySlot[position] : null;
+  }
 
-/** Returns how many members the zone has. */
+  /** Returns how many positions the zone has, including the vacant ones. */
+  public int slots() {
+    return bySlot.length;
+  }
+
+  /** Returns the positions that have members, as a new set. */
+  public BitSet occupied() {
+    return BitSet.valueOf(occupied.toLongArray());
+  }
+
+  /** Returns whether each of these positions has a member. */
+  public boolean hasAll(BitSet positions) {
+    BitSet vacant = new BitSet();
+    vacant.or(positions);
+    vacant.andNot(occupied);
+    return vacant.isEmpty();
+  }
+
+  /** Returns those of a slice's members that this version of their zone has just the same. */
+  public Positions unchangedOf(Slice slice) {
+    Zone other = slice.zone();
+    return other.version == version
+        ? slice.positions()
+        : slice.positions().where(position -> other.member(position).equals(occupant(position)));
+  }
+
+  /** Returns the positions at which another version differs, in its member or in maintenance. */
+  public BitSet positionsUnlike(Zone other) {
+    BitSet unlike = new BitSet();
+    for (int position = 0; position < Math.max(slots(), other.slots()); position++) {
+      if (!Objects.equals(occupant(position), other.occupant(position))) {
+        unlike.set(position);
+      }
+    }
+    BitSet resting = inMaintenance();
+    resting.xor(other.inMaintenance());
+    unlike.or(resting);
+    return unlike;
+  }
+
+  private BitSet inMaintenance() {
+    BitSet positions = new BitSet();
+    maintenance.keySet().forEach(id -> positions.set(positionOf(id)));
+    return positions;
+  }
+
+  /** Searches for a term's members. A {@link MemberSet} of this version already knows them. */
+  public Positions membersOf(Term term) {
+    Positions selected = select(term.selector());
+    return selected == null
+        ? Positions.NONE
+        : selected.within(countingFor(MemberSet.metricOf(term)));
+  }
+
+  /** Returns how many members the zone has. */
   public int size() {
     return slotsById.length;
   }
@@ -292,8 +350,10 @@ public Positions membersOf(Term term) {
 
   /** The positions of those that have a metric and are not in maintenance. Not to be changed. */
   synchronized BitSet countingFor(String metric) {
-    if (countingByMetric.size() > Roster.METRICS_KEPT) { countingByMetric.clear(); }
-return countingByMetric.computeIfAbsent(metric, this::findCounting);
+    if (countingByMetric.size() > Roster.METRICS_KEPT) {
+      countingByMetric.clear();
+    }
+    return countingByMetric.computeIfAbsent(metric, this::findCounting);
   }
 
   private BitSet findCounting(String metric) {
@@ -321,20 +381,26 @@ return countingByMetric.computeIfAbsent(metric, this::findCounting);
   private AssumedRanges findAssumedRanges(Metric metric) {
     Map<Range, Range> distinct = new HashMap<>();
     List<Range> ranges = new ArrayList<>(Collections.nCopies(slots(), Range.ALL));
-for (int position : slotsById) {
-  Member member = member(position);
-  Range range = StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric);
-  ranges.set(position, distinct.computeIfAbsent(range, first -> first));
-}
-Range common = distinct.size() == 1 ? ranges.get(slotsById[0]) : null;
-return new AssumedRanges(common == null ? ranges : Collections.nCopies(slots(), common), common);
-}
+    for (int position : slotsById) {
+      Member member = member(position);
+      Range range = StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric);
+      ranges.set(position, distinct.computeIfAbsent(range, first -> first));
+    }
+    Range common = distinct.size() == 1 ? ranges.get(slotsById[0]) : null;
+    return new AssumedRanges(
+        common == null ? ranges : Collections.nCopies(slots(), common), common);
+  }
 
-/** Negative if the source is not here. */
-  public int positionOf(String id) { int rank = rankOf(id); return rank < 0 ? -1 : slotsById[rank]; }
+  /** Negative if the source is not here. */
+  public int positionOf(String id) {
+    int rank = rankOf(id);
+    return rank < 0 ? -1 : slotsById[rank];
+  }
 
-/** Finds an id in {@link #slotsById}, and answers as {@link Arrays#binarySearch} does. */
-private int rankOf(String id) { int low = 0; int high = size() - 1;
+  /** Finds an id in {@link #slotsById}, and answers as {@link Arrays#binarySearch} does. */
+  private int rankOf(String id) {
+    int low = 0;
+    int high = size() - 1;
     while (low <= high) {
       int middle = (low + high) >>> 1;
       int order = member(slotsById[middle]).id().compareTo(id);
@@ -344,7 +410,9 @@ private int rankOf(String id) { int low = 0; int high = size() - 1;
         low = middle + 1;
       } else {
         high = middle - 1;
-      } } return -low - 1;
+      }
+    }
+    return -low - 1;
   }
 
   /** The members that have each value of a label. */
@@ -359,7 +427,8 @@ private int rankOf(String id) { int low = 0; int high = size() - 1;
   synchronized Set<String> labelNames() {
     if (labelNames == null) {
       labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
-      for (Member member : members()) { labelNames.addAll(member.labels().keySet());
+      for (Member member : members()) {
+        labelNames.addAll(member.labels().keySet());
       }
     }
     return labelNames;
@@ -373,9 +442,11 @@ private int rankOf(String id) { int low = 0; int high = size() - 1;
   }
 
   /** Selectors that pick the same slots share one list of them, which is then quick to compare. */
-Positions intern(Positions positions) { return groups.intern(positions); }
+  Positions intern(Positions positions) {
+    return groups.intern(positions);
+  }
 
-/** Null if it picks nobody. */
+  /** Null if it picks nobody. */
   synchronized @Nullable Positions select(Selector selector) {
     Positions chosen = null;
     for (Matcher matcher : selector.matchers()) {
@@ -439,26 +510,30 @@ Positions intern(Positions positions) { return groups.intern(positions); }
 
   void write(WireWriter out) {
     out.unsigned(number).text(name).unsigned(version).list(members(), Member::write);
- out.unsigned(slots()).list(IntList.of(slotsById), (slot, o) -> o.unsigned(slot));
+    out.unsigned(slots()).list(IntList.of(slotsById), (slot, o) -> o.unsigned(slot));
     out.list(maintenance.entrySet(), (one, o) -> o.text(one.getKey()).signed(one.getValue()));
   }
 
   static Zone read(WireReader in) {
     int number = in.index();
-String name = in.text();
-long version = in.unsigned();
-List<Member> members = in.list(Member::read);
-int slots = in.index();
-int[] slotsById = in.list(WireReader::index).stream().mapToInt(slot -> slot).toArray();
-WireReader.require(slots <= MAX_SLOTS && slotsById.length == members.size(), "a zone miscounts its slots");
-@Nullable Member[] bySlot = new Member[slots];
-for (int rank = 0; rank < slotsById.length; rank++) {
-  int slot = slotsById[rank];
-  WireReader.require(slot < slots && bySlot[slot] == null, "a member has no slot of its own");
-  bySlot[slot] = members.get(rank);
-}
-IntArrays.stableSort(slotsById, (one, other) -> requireNonNull(bySlot[one]).id().compareTo(requireNonNull(bySlot[other]).id()));
-return new Zone(number, name, version, bySlot, slotsById, readMaintenance(in));
+    String name = in.text();
+    long version = in.unsigned();
+    List<Member> members = in.list(Member::read);
+    int slots = in.index();
+    int[] slotsById = in.list(WireReader::index).stream().mapToInt(slot -> slot).toArray();
+    WireReader.require(
+        slots <= MAX_SLOTS && slotsById.length == members.size(), "a zone miscounts its slots");
+    @Nullable Member[] bySlot = new Member[slots];
+    for (int rank = 0; rank < slotsById.length; rank++) {
+      int slot = slotsById[rank];
+      WireReader.require(slot < slots && bySlot[slot] == null, "a member has no slot of its own");
+      bySlot[slot] = members.get(rank);
+    }
+    IntArrays.stableSort(
+        slotsById,
+        (one, other) ->
+            requireNonNull(bySlot[one]).id().compareTo(requireNonNull(bySlot[other]).id()));
+    return new Zone(number, name, version, bySlot, slotsById, readMaintenance(in));
   }
 
   private static Map<String, Long> readMaintenance(WireReader in) {

@@ -1,25 +1,36 @@
 package io.leeway.model.roster;
 
-import java.util.function.BiPredicate;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.api.Test;
-import java.util.SortedMap;
-import java.util.SplittableRandom;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.query.Selector;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.ArrayList;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.query.Selector;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
 class StandingSelectorsTest {
   private static final List<Selector> SELECTORS =
-      Stream.of("{}", "{site='1'}", "{site='1', pool='2'}", "{pool=''}", "{pool!='0', site='3'}", "{site=~'0|2'}", "{site='2', pool!~'1'}", "{site='nowhere'}")
-          .map(Selector::parse).toList();
+      Stream.of(
+              "{}",
+              "{site='1'}",
+              "{site='1', pool='2'}",
+              "{pool=''}",
+              "{pool!='0', site='3'}",
+              "{site=~'0|2'}",
+              "{site='2', pool!~'1'}",
+              "{site='nowhere'}")
+          .map(Selector::parse)
+          .toList();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private int steps;
@@ -43,8 +54,11 @@ class StandingSelectorsTest {
         if (cache != null && random.nextInt(4) > 0) {
           MemberSet found = cache.resolve(asked);
           check(found, selector, (zone, member) -> true);
-          check(found.countingFor("gpu"), selector,
-              (zone, member) -> member.metrics().includes("gpu") && !zone.maintenance().containsKey(member.id()));
+          check(
+              found.countingFor("gpu"),
+              selector,
+              (zone, member) ->
+                  member.metrics().includes("gpu") && !zone.maintenance().containsKey(member.id()));
         }
       }
     }
@@ -52,15 +66,24 @@ class StandingSelectorsTest {
 
   @Test
   void aChangeIsShownOnlyToTheSelectorsThatPickItsServer() {
-    List<Member> members = IntStream.range(0, 1_000).mapToObj(pool -> member("s" + pool, "0", "" + pool)).toList();
+    List<Member> members =
+        IntStream.range(0, 1_000).mapToObj(pool -> member("s" + pool, "0", "" + pool)).toList();
     Roster before = Roster.EMPTY.withZone(1, 0, "z", members);
-    List<MemberSetCache> byPool = IntStream.range(0, 1_000).mapToObj(pool -> scanner.retain(Selector.parse("{site='0', pool='" + pool + "'}"))).toList();
+    List<MemberSetCache> byPool =
+        IntStream.range(0, 1_000)
+            .mapToObj(pool -> scanner.retain(Selector.parse("{site='0', pool='" + pool + "'}")))
+            .toList();
     byPool.forEach(cache -> cache.resolve(before));
-    Zone grown = before.zones().get(0).next(2, new TreeMap<>(Map.of("a", member("a", "0", "7"))), new BitSet(), Map.of());
+    Zone grown =
+        before
+            .zones()
+            .get(0)
+            .next(2, new TreeMap<>(Map.of("a", member("a", "0", "7"))), new BitSet(), Map.of());
     Roster after = before.withZones(2, List.of(grown));
 
     steps = 0;
-    assertThat(byPool.stream().mapToInt(cache -> cache.resolve(after).members()).sum()).isEqualTo(1_001);
+    assertThat(byPool.stream().mapToInt(cache -> cache.resolve(after).members()).sum())
+        .isEqualTo(1_001);
 
     assertThat(steps).as("for one zone and one selector").isEqualTo(2);
     assertThat(scanner.touchedBetween(before, after)).containsExactly(byPool.get(7));
@@ -71,9 +94,14 @@ class StandingSelectorsTest {
     List<Member> expected =
         found.roster().zones().stream()
             .flatMap(zone -> zone.members().stream().filter(member -> counts.test(zone, member)))
-            .filter(member -> selector.matchers().stream().allMatch(matcher -> matcher.accepts(member.label(matcher.label()))))
+            .filter(
+                member ->
+                    selector.matchers().stream()
+                        .allMatch(matcher -> matcher.accepts(member.label(matcher.label()))))
             .toList();
-    assertThat(found.slices().stream().flatMap(slice -> slice.positions().stream().mapToObj(slice.zone()::member)))
+    assertThat(
+            found.slices().stream()
+                .flatMap(slice -> slice.positions().stream().mapToObj(slice.zone()::member)))
         .containsExactlyInAnyOrderElementsOf(expected);
     assertThat(found.members()).isEqualTo(expected.size());
   }
@@ -87,14 +115,21 @@ class StandingSelectorsTest {
       String id = number + "-" + random.nextInt(8);
       String pool = random.nextInt(4) == 0 ? "" : "" + random.nextInt(3);
       MemberMetrics metrics = MemberMetrics.of(List.of(random.nextInt(8) == 0 ? "load" : "gpu"));
-      changes.put(id, random.nextBoolean() ? null : member(id, "" + random.nextInt(4), pool).withMetrics(metrics));
+      changes.put(
+          id,
+          random.nextBoolean()
+              ? null
+              : member(id, "" + random.nextInt(4), pool).withMetrics(metrics));
     }
     long version = roster.version() + 1;
     Map<String, Long> maintenance = Map.of(number + "-" + random.nextInt(24), 1L);
-    return roster.withZones(version, List.of(zone.next(version, changes, new BitSet(), maintenance)));
+    return roster.withZones(
+        version, List.of(zone.next(version, changes, new BitSet(), maintenance)));
   }
 
   private static Member member(String id, String site, String pool) {
-    return new Member(id, new TreeMap<>(pool.isEmpty() ? Map.of("site", site) : Map.of("site", site, "pool", pool)));
+    return new Member(
+        id,
+        new TreeMap<>(pool.isEmpty() ? Map.of("site", site) : Map.of("site", site, "pool", pool)));
   }
 }

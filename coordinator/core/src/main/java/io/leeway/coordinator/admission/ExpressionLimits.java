@@ -1,6 +1,5 @@
 package io.leeway.coordinator.admission;
 
-import java.util.Comparator;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -13,6 +12,7 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -148,7 +148,11 @@ final class ExpressionLimits {
     List<Slice> slices = scanner.findMembers(term, roster).slices();
     List<Member> some = new ArrayList<>();
     for (int i = 0; i < slices.size(); i += 1 + slices.size() / SERVERS_CHECKED) {
-      Slice slice = slices.get(i); slice.positions().stream().mapToObj(slice.zone()::member).min(Comparator.comparing(Member::id)).ifPresent(some::add);
+      Slice slice = slices.get(i);
+      slice.positions().stream()
+          .mapToObj(slice.zone()::member)
+          .min(Comparator.comparing(Member::id))
+          .ifPresent(some::add);
     }
     return some;
   }

@@ -1,20 +1,20 @@
 package io.leeway.coordinator.admission;
 
-import java.util.IdentityHashMap;
-import io.leeway.model.roster.MemberSetCache;
-import io.leeway.model.roster.MemberSet;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Cardinalities;
 import io.leeway.model.roster.Cardinalities.Selection;
 import io.leeway.model.roster.Cardinalities.Size;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -26,25 +26,31 @@ final class Pricing {
   /** A selection's size, and the ids of the queries that have it. */
   private static final class Tracked {
     final Set<String> queries = new HashSet<>();
-final Selection selection; final MemberSetCache members; Size size = NOTHING;
+    final Selection selection;
+    final MemberSetCache members;
+    Size size = NOTHING;
 
-/** Whether its size is the same in all the rosters in use. */
- boolean isEven;
+    /** Whether its size is the same in all the rosters in use. */
+    boolean isEven;
 
-Tracked(Selection selection, MemberSetCache members) { this.selection = selection; this.members = members; } }
+    Tracked(Selection selection, MemberSetCache members) {
+      this.selection = selection;
+      this.members = members;
+    }
+  }
 
-private static final Size NOTHING = new Size(0, 0, 0);
+  private static final Size NOTHING = new Size(0, 0, 0);
 
-private final Map<Selection, Tracked> tracked = new HashMap<>();
+  private final Map<Selection, Tracked> tracked = new HashMap<>();
   private final Map<MemberSetCache, Tracked> ungrouped = new IdentityHashMap<>();
 
-/**
- * The selections that are measured at every change: the new ones, those whose sizes differ among the
- * rosters in use, and those with groups, which depend on the labels of other servers too.
- */
-private final Set<Tracked> unsettled = new LinkedHashSet<>();
+  /**
+   * The selections that are measured at every change: the new ones, those whose sizes differ among
+   * the rosters in use, and those with groups, which depend on the labels of other servers too.
+   */
+  private final Set<Tracked> unsettled = new LinkedHashSet<>();
 
-private final RosterScanner scanner;
+  private final RosterScanner scanner;
   private NavigableMap<Long, Cardinalities> byVersion = new TreeMap<>();
 
   Pricing(RosterScanner scanner) {
@@ -63,25 +69,23 @@ private final RosterScanner scanner;
     byVersion = new TreeMap<>();
     for (Roster roster : rosters) {
       Cardinalities same = known.get(roster.version());
-      byVersion.put(
-          roster.version(), same != null ? same : new Cardinalities(roster, scanner));
+      byVersion.put(roster.version(), same != null ? same : new Cardinalities(roster, scanner));
     }
     Set<String> resized = new HashSet<>();
     List.copyOf(unsettled).forEach(entry -> resize(entry, resized));
-for (Roster roster : rosters) {
- if (!known.containsKey(roster.version())) {
-   resizeBetween(known.lastEntry().getValue().roster(), roster, resized);
-   unsettled.removeIf(entry -> entry.isEven && entry.selection.by().isEmpty());
- }
-}
-return resized; }
+    for (Roster roster : rosters) {
+      if (!known.containsKey(roster.version())) {
+        resizeBetween(known.lastEntry().getValue().roster(), roster, resized);
+        unsettled.removeIf(entry -> entry.isEven && entry.selection.by().isEmpty());
+      }
+    }
+    return resized;
+  }
 
-/** Its sizes are kept up to date until {@link #untrack}. */
+  /** Its sizes are kept up to date until {@link #untrack}. */
   void track(String id, Query query) {
     for (Selection selection : selectionsOf(query)) {
-      tracked.computeIfAbsent(selection, this::newEntry)
-          .queries
-          .add(id);
+      tracked.computeIfAbsent(selection, this::newEntry).queries.add(id);
     }
   }
 
@@ -89,7 +93,10 @@ return resized; }
     for (Selection selection : selectionsOf(query)) {
       Tracked entry = tracked.get(selection);
       if (entry != null && entry.queries.remove(id) && entry.queries.isEmpty()) {
-        tracked.remove(selection); unsettled.remove(entry); ungrouped.remove(entry.members, entry); scanner.release(entry.members);
+        tracked.remove(selection);
+        unsettled.remove(entry);
+        ungrouped.remove(entry.members, entry);
+        scanner.release(entry.members);
         byVersion.values().forEach(sizes -> sizes.forget(selection));
       }
     }
@@ -108,43 +115,63 @@ return resized; }
             ? known
             : new Cardinalities(roster, scanner);
     Map<Selection, Size> measured = new HashMap<>();
-for (Selection selection : selectionsOf(query)) { measured.computeIfAbsent(selection, first -> sizes.measure(first, membersOf(first, roster)).rounded()); }
-return Cost.of(query, selection -> requireNonNull(measured.get(selection)), capacity); }
-
-private MemberSet membersOf(Selection selection, Roster roster) {
-  Tracked entry = byVersion.containsKey(roster.version()) ? tracked.get(selection) : null;
-  return entry == null ? scanner.findMembers(selection.selector(), roster) : entry.members.resolve(roster);
-}
-
-private Tracked newEntry(Selection selection) {
-  Tracked entry = new Tracked(selection, scanner.retain(selection.selector()));
-  entry.size = largestSize(entry); unsettled.add(entry);
-  if (selection.by().isEmpty()) { ungrouped.put(entry.members, entry); } 
-  return entry;
-}
-
-private void resizeBetween(Roster before, Roster after, Set<String> resized) {
-  for (MemberSetCache members : scanner.scan(List.copyOf(scanner.touchedBetween(before, after)))) {
-    Tracked entry = ungrouped.get(members);
-    if (entry != null) { resize(entry, resized); }
+    for (Selection selection : selectionsOf(query)) {
+      measured.computeIfAbsent(
+          selection, first -> sizes.measure(first, membersOf(first, roster)).rounded());
+    }
+    return Cost.of(query, selection -> requireNonNull(measured.get(selection)), capacity);
   }
-}
 
-private void resize(Tracked entry, Set<String> resized) {
-  Size size = largestSize(entry); if (!entry.isEven) { unsettled.add(entry); }
-  if (!size.equals(entry.size)) { entry.size = size; resized.addAll(entry.queries); }
-}
+  private MemberSet membersOf(Selection selection, Roster roster) {
+    Tracked entry = byVersion.containsKey(roster.version()) ? tracked.get(selection) : null;
+    return entry == null
+        ? scanner.findMembers(selection.selector(), roster)
+        : entry.members.resolve(roster);
+  }
 
-private Size largestSize(Tracked entry) {
-  Size largest = null; entry.isEven = true;
-for (Cardinalities sizes : byVersion.values()) {
- Size size = sizes.measure(entry.selection, entry.members.resolve(sizes.roster())).rounded();
- entry.isEven &= largest == null || size.equals(largest);
- largest = largest == null ? size : largest.max(size);
-}
-return requireNonNull(largest); }
+  private Tracked newEntry(Selection selection) {
+    Tracked entry = new Tracked(selection, scanner.retain(selection.selector()));
+    entry.size = largestSize(entry);
+    unsettled.add(entry);
+    if (selection.by().isEmpty()) {
+      ungrouped.put(entry.members, entry);
+    }
+    return entry;
+  }
 
-private static List<Selection> selectionsOf(Query query) {
+  private void resizeBetween(Roster before, Roster after, Set<String> resized) {
+    for (MemberSetCache members :
+        scanner.scan(List.copyOf(scanner.touchedBetween(before, after)))) {
+      Tracked entry = ungrouped.get(members);
+      if (entry != null) {
+        resize(entry, resized);
+      }
+    }
+  }
+
+  private void resize(Tracked entry, Set<String> resized) {
+    Size size = largestSize(entry);
+    if (!entry.isEven) {
+      unsettled.add(entry);
+    }
+    if (!size.equals(entry.size)) {
+      entry.size = size;
+      resized.addAll(entry.queries);
+    }
+  }
+
+  private Size largestSize(Tracked entry) {
+    Size largest = null;
+    entry.isEven = true;
+    for (Cardinalities sizes : byVersion.values()) {
+      Size size = sizes.measure(entry.selection, entry.members.resolve(sizes.roster())).rounded();
+      entry.isEven &= largest == null || size.equals(largest);
+      largest = largest == null ? size : largest.max(size);
+    }
+    return requireNonNull(largest);
+  }
+
+  private static List<Selection> selectionsOf(Query query) {
     return query.expression().terms().stream()
         .map(term -> new Selection(term.selector(), query.expression().by()))
         .toList();

@@ -31,10 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class PlannedSubject {
   private final ZonePlan zone;
   private final int number;
-  
+
   private final int metric;
   private final Map<LiveTerm, Rule> rules = new LinkedHashMap<>(2);
-  private Subject subject; private Map<Key, Cell> cells = Map.of();
+  private Subject subject;
+  private Map<Key, Cell> cells = Map.of();
   private Rule sent = Rule.exact(Listing.ALL);
   private @Nullable Target sentTarget;
 
@@ -126,11 +127,16 @@ public final class PlannedSubject {
     }
   }
 
-  void regroup(Subject next) { subject = next; }
+  void regroup(Subject next) {
+    subject = next;
+  }
 
-void release(LiveTerm term) { rules.remove(term); zone.onRuleChanged(this); }
+  void release(LiveTerm term) {
+    rules.remove(term);
+    zone.onRuleChanged(this);
+  }
 
-/** Forgets the terms that no query needs any more, and returns whether any is left. */
+  /** Forgets the terms that no query needs any more, and returns whether any is left. */
   boolean dropUnusedTerms() {
     if (rules.keySet().removeIf(term -> term.groups().isEmpty())) {
       zone.onRuleChanged(this);

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.model.roster.Zone;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.seal.Sha256;
 import java.nio.ByteBuffer;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,26 +71,31 @@ public final class ZonePlan {
   private final Map<String, Integer> tokens = new HashMap<>();
 
   private BitSet removed = new BitSet();
-  private List<Plan.Regrouping> regrouped = new ArrayList<>(); private List<Plan.Addition> added = new ArrayList<>();
+  private List<Plan.Regrouping> regrouped = new ArrayList<>();
+  private List<Plan.Addition> added = new ArrayList<>();
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
   private @Nullable MovePlan moves;
   private boolean hasPlannedMoves;
 
   /** A relay waits for a plan after each roster, even if it is empty. */
- private boolean hasSentAny;
+  private boolean hasSentAny;
 
- private Zone zone;
+  private Zone zone;
 
   ZonePlan(RelaySession session) {
     this.session = session;
-    this.zone = session.zone(); addSlots();session.listen(this::onRecentred);
+    this.zone = session.zone();
+    addSlots();
+    session.listen(this::onRecentred);
   }
 
   /** Returns the version of the zone that the subjects are of, which follows the session's. */
- public Zone zone() { return zone; }
+  public Zone zone() {
+    return zone;
+  }
 
- public RelaySession session() {
+  public RelaySession session() {
     return session;
   }
 
@@ -128,7 +132,7 @@ public final class ZonePlan {
    */
   void add(LiveTerm term, Positions sources, @Nullable PlannedSubject before) {
     PlannedSubject subject = findOrAdd(term, sources);
-    
+
     if (subject == null && sources.size() > 0) {
       waiting.put(term, sources);
       session.noteNoRoomFor(new Subject(term.question(), sources));
@@ -171,73 +175,78 @@ public final class ZonePlan {
   }
 
   /**
- * Turns to the session's version of the zone. All earlier changes must have been sent.
- *
- * @param members the sources of each term whose members may have changed
- */
-void reassign(Map<LiveTerm, Positions> members) {
-  zone = session.zone();
-  hasSentAny = false;
-  addSlots();
-  Map<LiveTerm, Subject> wanted = new LinkedHashMap<>();
-  members.forEach((term, sources) -> wanted.put(term, new Subject(term.question(), sources)));
-  Set<PlannedSubject> left = new LinkedHashSet<>();
-  wanted.forEach((term, subject) -> {
-    PlannedSubject planned = byTerm.get(term);
-    if (planned != null && mayRegroup(planned, subject, wanted)) {
-      regroup(planned, subject);
-    } else if (planned == null || !planned.subject().equals(subject)) {
-      byTerm.remove(term);
-      waiting.remove(term);
-      add(term, subject.sources(), planned);
-      if (planned != null) {
-        planned.release(term);
-        left.add(planned);
-      }
-    }
-  });
-  left.stream().filter(planned -> planned.terms().isEmpty()).forEach(this::remove);
-}
-
-/** A subject follows its terms if they all go to one group, which has none yet and fits. */
-private boolean mayRegroup(PlannedSubject planned, Subject next, Map<LiveTerm, Subject> wanted) {
-  int growth = next.sources().size() - planned.subject().sources().size();
-  return next.sources().size() > 0
-      && !subjects.containsKey(next)
-      && next.question().equals(planned.subject().question())
-      && growth <= roomOf(requireNonNull(owners.get(planned))) / PARTS_OF_THE_ROOM
-      && planned.terms().stream().allMatch(term -> next.equals(wanted.get(term)));
-}
-
-private void regroup(PlannedSubject planned, Subject next) {
-  Positions before = planned.subject().sources();
-  Positions after = next.sources();
-  charge(requireNonNull(owners.get(planned)), after.size() - before.size());
-  if (planned.metric() >= 0) {
-    before.without(after).stream().forEach(source -> bySource.get(source).remove(planned));
-    after.without(before).stream().forEach(source -> bySource.get(source).add(planned));
+   * Turns to the session's version of the zone. All earlier changes must have been sent.
+   *
+   * @param members the sources of each term whose members may have changed
+   */
+  void reassign(Map<LiveTerm, Positions> members) {
+    zone = session.zone();
+    hasSentAny = false;
+    addSlots();
+    Map<LiveTerm, Subject> wanted = new LinkedHashMap<>();
+    members.forEach((term, sources) -> wanted.put(term, new Subject(term.question(), sources)));
+    Set<PlannedSubject> left = new LinkedHashSet<>();
+    wanted.forEach(
+        (term, subject) -> {
+          PlannedSubject planned = byTerm.get(term);
+          if (planned != null && mayRegroup(planned, subject, wanted)) {
+            regroup(planned, subject);
+          } else if (planned == null || !planned.subject().equals(subject)) {
+            byTerm.remove(term);
+            waiting.remove(term);
+            add(term, subject.sources(), planned);
+            if (planned != null) {
+              planned.release(term);
+              left.add(planned);
+            }
+          }
+        });
+    left.stream().filter(planned -> planned.terms().isEmpty()).forEach(this::remove);
   }
-  subjects.remove(planned.subject());
-  subjects.put(next, planned);
-  planned.regroup(next);
-  regrouped.add(new Plan.Regrouping(planned.number(), next));
-}
 
-private void addSlots() {
-  while (bySource.size() < zone.slots()) { bySource.add(new ArrayList<>()); }
-}
+  /** A subject follows its terms if they all go to one group, which has none yet and fits. */
+  private boolean mayRegroup(PlannedSubject planned, Subject next, Map<LiveTerm, Subject> wanted) {
+    int growth = next.sources().size() - planned.subject().sources().size();
+    return next.sources().size() > 0
+        && !subjects.containsKey(next)
+        && next.question().equals(planned.subject().question())
+        && growth <= roomOf(requireNonNull(owners.get(planned))) / PARTS_OF_THE_ROOM
+        && planned.terms().stream().allMatch(term -> next.equals(wanted.get(term)));
+  }
 
-private void remove(PlannedSubject planned) {
-  subjects.remove(planned.subject());
-  charge(requireNonNull(owners.remove(planned)), -planned.subject().sources().size());
-  if (planned.metric() >= 0) { unindex(planned); }
-  byNumber.set(planned.number(), null);
-  numbers.clear(planned.number());
-  withNewRules.clear(planned.number());
-  removed.set(planned.number());
-}
+  private void regroup(PlannedSubject planned, Subject next) {
+    Positions before = planned.subject().sources();
+    Positions after = next.sources();
+    charge(requireNonNull(owners.get(planned)), after.size() - before.size());
+    if (planned.metric() >= 0) {
+      before.without(after).stream().forEach(source -> bySource.get(source).remove(planned));
+      after.without(before).stream().forEach(source -> bySource.get(source).add(planned));
+    }
+    subjects.remove(planned.subject());
+    subjects.put(next, planned);
+    planned.regroup(next);
+    regrouped.add(new Plan.Regrouping(planned.number(), next));
+  }
 
-/** Every session gives a token the same number, since agents keep it through a failover. */
+  private void addSlots() {
+    while (bySource.size() < zone.slots()) {
+      bySource.add(new ArrayList<>());
+    }
+  }
+
+  private void remove(PlannedSubject planned) {
+    subjects.remove(planned.subject());
+    charge(requireNonNull(owners.remove(planned)), -planned.subject().sources().size());
+    if (planned.metric() >= 0) {
+      unindex(planned);
+    }
+    byNumber.set(planned.number(), null);
+    numbers.clear(planned.number());
+    withNewRules.clear(planned.number());
+    removed.set(planned.number());
+  }
+
+  /** Every session gives a token the same number, since agents keep it through a failover. */
   private static int numberOfToken(String owner) {
     return ByteBuffer.wrap(Sha256.of(owner.getBytes(UTF_8))).getInt() >>> 4;
   }
@@ -250,8 +259,11 @@ private void remove(PlannedSubject planned) {
     byTerm.keySet().removeIf(term -> term.groups().isEmpty());
     for (int number = 0; number < byNumber.size(); number++) {
       PlannedSubject planned = byNumber.get(number);
-      if (planned != null && !planned.dropUnusedTerms()) { remove(planned); } }
-Map<LiveTerm, Positions> retried = new LinkedHashMap<>(waiting);
+      if (planned != null && !planned.dropUnusedTerms()) {
+        remove(planned);
+      }
+    }
+    Map<LiveTerm, Positions> retried = new LinkedHashMap<>(waiting);
     waiting.clear();
     session.forgetLackOfRoom();
     retried.keySet().removeIf(term -> term.groups().isEmpty());
@@ -311,7 +323,9 @@ Map<LiveTerm, Positions> retried = new LinkedHashMap<>(waiting);
       return null;
     }
     Plan plan = new Plan(session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves);
-    moves = null; removed = new BitSet(); regrouped = new ArrayList<>();
+    moves = null;
+    removed = new BitSet();
+    regrouped = new ArrayList<>();
     added = new ArrayList<>();
     addedSinceUs = Long.MAX_VALUE;
     hasSentAny = true;
@@ -321,19 +335,22 @@ Map<LiveTerm, Positions> retried = new LinkedHashMap<>(waiting);
 
   /** Returns null if no owner of the term's queries has room. A token may have half of it all. */
   private @Nullable String ownerWithRoom(LiveTerm term, int size) {
-for (LiveGroup group : term.groups()) {
- String owner = group.query().standing().owner();
- if (size <= roomOf(owner) / PARTS_OF_THE_ROOM) { return owner; }
-}
-return null; }
+    for (LiveGroup group : term.groups()) {
+      String owner = group.query().standing().owner();
+      if (size <= roomOf(owner) / PARTS_OF_THE_ROOM) {
+        return owner;
+      }
+    }
+    return null;
+  }
 
-private long roomOf(String owner) {
- long inAll = Math.min(MAX_MEMBERS, session.relayHeapBytes() / HEAP_BYTES_PER_MEMBER);
- long limit = owner.isEmpty() ? inAll : inAll / 2;
- return Math.min(inAll - members, limit - membersByOwner.getOrDefault(owner, 0L));
-}
+  private long roomOf(String owner) {
+    long inAll = Math.min(MAX_MEMBERS, session.relayHeapBytes() / HEAP_BYTES_PER_MEMBER);
+    long limit = owner.isEmpty() ? inAll : inAll / 2;
+    return Math.min(inAll - members, limit - membersByOwner.getOrDefault(owner, 0L));
+  }
 
-private void charge(String owner, long more) {
+  private void charge(String owner, long more) {
     members += more;
     membersByOwner.merge(owner, more, Long::sum);
   }

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import io.leeway.model.roster.Zone;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.evidence.RelaySession;
@@ -15,10 +13,12 @@ import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.PlanningTimes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -165,52 +165,61 @@ public final class ZonePlans implements SubjectNumbers {
     Map<Integer, ZonePlan> earlier = new HashMap<>(byZone);
     BitSet newZones = adoptSessions();
     Roster roster = context.rosterInFocus();
-for (ZonePlan zone : byZone.values()) {
-  if (zone.zone() != zone.session().zone()) { reassign(zone, roster); }
-}
-if (!newZones.isEmpty() || registry.version() != addedVersion) {
-  earlier.keySet().removeIf(number -> !newZones.get(number));
-  addTerms(roster, newZones, earlier);
-}
-}
-
-/** Takes, for each new zone that has one, the plan of its last session. */
-private void addTerms(Roster roster, BitSet newZones, Map<Integer, ZonePlan> earlier) {
-for (LiveTerm term : registry.terms()) {
-  BitSet toAdd = term.serial() > addedVersion ? zones : newZones;
-  if (!toAdd.isEmpty() && term.existsIn(roster)) {
-    for (Slice slice : term.resolveMembers(roster).slicesIn(toAdd)) {
-      ZonePlan zone = requireNonNull(byZone.get(slice.zone().number()));
-      ZonePlan last = earlier.get(slice.zone().number());
-      zone.add(term, membersOf(term, zone.zone(), roster), last == null ? null : last.subjectOf(term));
+    for (ZonePlan zone : byZone.values()) {
+      if (zone.zone() != zone.session().zone()) {
+        reassign(zone, roster);
+      }
     }
-    context.progress().onStep();
+    if (!newZones.isEmpty() || registry.version() != addedVersion) {
+      earlier.keySet().removeIf(number -> !newZones.get(number));
+      addTerms(roster, newZones, earlier);
+    }
   }
-}
-addedVersion = registry.version();
-additions++;
-}
 
-/** Looks only at the terms that select a server which has come, gone or changed. */
-private void reassign(ZonePlan zone, Roster roster) {
-  Zone next = zone.session().zone();
-  Map<LiveTerm, Positions> members = new LinkedHashMap<>();
-  for (LiveTerm term : registry.termsChangedBetween(zone.zone(), next)) {
-    if (term.existsIn(roster)) { members.put(term, membersOf(term, next, roster)); }
+  /** Takes, for each new zone that has one, the plan of its last session. */
+  private void addTerms(Roster roster, BitSet newZones, Map<Integer, ZonePlan> earlier) {
+    for (LiveTerm term : registry.terms()) {
+      BitSet toAdd = term.serial() > addedVersion ? zones : newZones;
+      if (!toAdd.isEmpty() && term.existsIn(roster)) {
+        for (Slice slice : term.resolveMembers(roster).slicesIn(toAdd)) {
+          ZonePlan zone = requireNonNull(byZone.get(slice.zone().number()));
+          ZonePlan last = earlier.get(slice.zone().number());
+          zone.add(
+              term,
+              membersOf(term, zone.zone(), roster),
+              last == null ? null : last.subjectOf(term));
+        }
+        context.progress().onStep();
+      }
+    }
+    addedVersion = registry.version();
+    additions++;
   }
-  send(zone);
-  zone.reassign(members);
-  send(zone);
-  additions++;
-}
 
-private static Positions membersOf(LiveTerm term, Zone zone, Roster roster) {
-  if (roster.zone(zone.number()) != zone) { return zone.membersOf(term.term()); }
-  Slice slice = term.resolveMembers(roster).slice(zone.number());
-  return slice == null ? Positions.NONE : slice.positions();
-}
+  /** Looks only at the terms that select a server which has come, gone or changed. */
+  private void reassign(ZonePlan zone, Roster roster) {
+    Zone next = zone.session().zone();
+    Map<LiveTerm, Positions> members = new LinkedHashMap<>();
+    for (LiveTerm term : registry.termsChangedBetween(zone.zone(), next)) {
+      if (term.existsIn(roster)) {
+        members.put(term, membersOf(term, next, roster));
+      }
+    }
+    send(zone);
+    zone.reassign(members);
+    send(zone);
+    additions++;
+  }
 
-/** Returns the zones whose sessions are new. */
+  private static Positions membersOf(LiveTerm term, Zone zone, Roster roster) {
+    if (roster.zone(zone.number()) != zone) {
+      return zone.membersOf(term.term());
+    }
+    Slice slice = term.resolveMembers(roster).slice(zone.number());
+    return slice == null ? Positions.NONE : slice.positions();
+  }
+
+  /** Returns the zones whose sessions are new. */
   private BitSet adoptSessions() {
     Map<Integer, RelaySession> sessions = context.relaySessions();
     BitSet newZones = new BitSet();

@@ -73,7 +73,8 @@ final class TermEstimate {
   }
 
   /** Works out its own part again, after its zones' extremes have changed. */
-  void findOwnExtreme() { byZone.keySet().removeIf(zone -> !zone.has(term));
+  void findOwnExtreme() {
+    byZone.keySet().removeIf(zone -> !zone.has(term));
     double extreme = Double.NEGATIVE_INFINITY;
     for (double ofZone : byZone.values()) {
       extreme = Math.max(extreme, ofZone);

@@ -1,16 +1,16 @@
 package io.leeway.coordinator.estimate;
 
-import io.leeway.model.roster.Zone;
-import java.util.BitSet;
-import io.leeway.model.roster.Roster;
 import io.leeway.coordinator.allocation.PlannedSubject;
 import io.leeway.coordinator.allocation.ZonePlan;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.link.Moves;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -37,7 +37,8 @@ final class ZoneMoves {
   /** By metric and source; NaN where none has been passed on. */
   private final double[][] values;
 
-  private final TokenBucket steps; private Zone zone;
+  private final TokenBucket steps;
+  private Zone zone;
 
   /** The maxes and mins of which a member has moved since they were worked out. */
   private final Set<PlannedSubject> stale = new LinkedHashSet<>();
@@ -47,27 +48,32 @@ final class ZoneMoves {
     this.moved = moved;
     this.steps = new TokenBucket(STEPS_PER_SECOND, STEPS_PER_SECOND, nowUs);
     this.values = new double[plan.session().metrics().size()][0];
-this.zone = Roster.EMPTY.versionOf(plan.zone());
-followRoster();
-}
+    this.zone = Roster.EMPTY.versionOf(plan.zone());
+    followRoster();
+  }
 
-/** Forgets the values of the slots that have changed, since those may have led their groups. */
-private void followRoster() {
-  if (zone == plan.zone()) { return; }
-  BitSet changed = plan.zone().positionsUnlike(zone);
-  zone = plan.zone();
-  for (int metric = 0; metric < values.length; metric++) {
-    double[] known = values[metric];
-    values[metric] = new double[zone.slots()];
-    Arrays.setAll(values[metric], slot -> slot < known.length && !changed.get(slot) ? known[slot] : Double.NaN);
-    if (changed.stream().anyMatch(slot -> slot < known.length && !Double.isNaN(known[slot]))) {
-      plan.subjectsOf(metric).stream().filter(subject -> !isSum(subject)).forEach(stale::add);
+  /** Forgets the values of the slots that have changed, since those may have led their groups. */
+  private void followRoster() {
+    if (zone == plan.zone()) {
+      return;
+    }
+    BitSet changed = plan.zone().positionsUnlike(zone);
+    zone = plan.zone();
+    for (int metric = 0; metric < values.length; metric++) {
+      double[] known = values[metric];
+      values[metric] = new double[zone.slots()];
+      Arrays.setAll(
+          values[metric],
+          slot -> slot < known.length && !changed.get(slot) ? known[slot] : Double.NaN);
+      if (changed.stream().anyMatch(slot -> slot < known.length && !Double.isNaN(known[slot]))) {
+        plan.subjectsOf(metric).stream().filter(subject -> !isSum(subject)).forEach(stale::add);
+      }
     }
   }
-}
 
-void apply(Moves moves, long nowUs) { followRoster();
-for (Moves.OfSource move : moves.sources()) {
+  void apply(Moves moves, long nowUs) {
+    followRoster();
+    for (Moves.OfSource move : moves.sources()) {
       values[move.metric()][move.position()] = move.value();
       if (!steps.tryTake(plan.countSubjectsOf(move.position()), nowUs)) {
         continue;
@@ -95,10 +101,13 @@ for (Moves.OfSource move : moves.sources()) {
   }
 
   /** Returns whether the zone still has members of a term. */
- boolean has(LiveTerm term) { return plan.subjectOf(term) != null; }
+  boolean has(LiveTerm term) {
+    return plan.subjectOf(term) != null;
+  }
 
-/** Gives a max or a min that has just begun to have estimates what was passed on before. */
-  void catchUp(TermEstimate term) { followRoster();
+  /** Gives a max or a min that has just begun to have estimates what was passed on before. */
+  void catchUp(TermEstimate term) {
+    followRoster();
     PlannedSubject subject = plan.subjectOf(term.term());
     if (subject != null && subject.metric() >= 0) {
       term.setExtreme(this, extremeOf(subject));

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.MemberSetCache;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -21,6 +20,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.work.WorkMeter;

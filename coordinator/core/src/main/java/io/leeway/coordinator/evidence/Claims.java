@@ -1,18 +1,20 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Zone;
-import io.leeway.model.roster.Roster;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Tally;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import org.jspecify.annotations.Nullable;
 
 /** What one digest claims, as its session has read it. Only {@link RelaySession} makes one. */
 public final class Claims {
   private final RelaySession session;
-  private final Zone zone; private final Digest digest;
+  private final Zone zone;
+  private final Digest digest;
   private final @Nullable Tally[] bySubject;
 
-  Claims(RelaySession session, Zone zone, Digest digest, @Nullable Tally[] bySubject) { this.zone = zone;
+  Claims(RelaySession session, Zone zone, Digest digest, @Nullable Tally[] bySubject) {
+    this.zone = zone;
     this.session = session;
     this.digest = digest;
     this.bySubject = bySubject;
@@ -23,12 +25,16 @@ public final class Claims {
   }
 
   /** Returns the version of the zone whose positions the digest uses. */
-public Zone zone() { return zone; }
+  public Zone zone() {
+    return zone;
+  }
 
-/** Returns whether positions and metrics mean the same in the digest as in a roster. */
-public boolean matches(Roster roster) { return session.canSpeakOf(roster) && roster.versionOf(zone).version() == zone.version(); }
+  /** Returns whether positions and metrics mean the same in the digest as in a roster. */
+  public boolean matches(Roster roster) {
+    return session.canSpeakOf(roster) && roster.versionOf(zone).version() == zone.version();
+  }
 
-public Digest digest() {
+  public Digest digest() {
     return digest;
   }
 

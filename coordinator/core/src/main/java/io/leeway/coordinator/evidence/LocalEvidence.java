@@ -15,7 +15,6 @@ import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -94,7 +93,8 @@ public final class LocalEvidence {
   public LocalEvidence movedTo(Roster other) {
     LocalEvidence moved = new LocalEvidence(instantUs, other);
     heardZones.stream()
-        .filter(zone -> heard(zone).relaySession().canSpeakOf(other)).filter(zone -> other.zones().get(zone).version() == heard(zone).zone().version())
+        .filter(zone -> heard(zone).relaySession().canSpeakOf(other))
+        .filter(zone -> other.zones().get(zone).version() == heard(zone).zone().version())
         .forEach(zone -> moved.put(zone, heard(zone)));
 
     return moved;
@@ -113,7 +113,10 @@ public final class LocalEvidence {
     }
     int zone = relaySession.zone().number();
     ZoneEvidence known = byZone[zone];
-    if (!digest.first() && (known == null || known.relaySession() != relaySession || known.zone() != claims.zone())) {
+    if (!digest.first()
+        && (known == null
+            || known.relaySession() != relaySession
+            || known.zone() != claims.zone())) {
       return false;
     }
     try {
@@ -224,12 +227,14 @@ public final class LocalEvidence {
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
       Positions sources = zone.zone().unchangedOf(slice);
-if (sources.size() < slice.positions().size()) {
-  // Between beats, the relay may have checked the agents against the next roster.
-  Positions changed = slice.positions().where(position -> !sources.contains(position));
-  sum.add(TermSummary.ofAbsent(List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false))));
-}
-TermSummary part = sources.size() == 0 ? TermSummary.NOTHING : zone.summarise(term, sources);
+      if (sources.size() < slice.positions().size()) {
+        // Between beats, the relay may have checked the agents against the next roster.
+        Positions changed = slice.positions().where(position -> !sources.contains(position));
+        sum.add(
+            TermSummary.ofAbsent(
+                List.of(new Absence(slice.zone().number(), changed, Reason.SOURCE_SILENT, false))));
+      }
+      TermSummary part = sources.size() == 0 ? TermSummary.NOTHING : zone.summarise(term, sources);
       keys += part.values().listed().size();
       if (keys > TermSummary.ORDINARY_KEYS && extraKeys > MAX_EXTRA_KEYS) {
         return giveUp(term, Reason.OVER_LIMIT);

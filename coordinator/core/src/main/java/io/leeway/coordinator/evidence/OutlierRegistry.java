@@ -297,7 +297,9 @@ public final class OutlierRegistry {
   private Map<Metric, Outliers> byMetric(Zone zone, List<Outliers> latest, List<Metric> metrics) {
     Map<Metric, Outliers> byMetric = new HashMap<>();
     for (Outliers outliers : latest) {
-      WireReader.require(outliers.areAmong(metrics.size(), zone.slots()) && zone.hasAll(outliers.all()), "an unknown outlier");
+      WireReader.require(
+          outliers.areAmong(metrics.size(), zone.slots()) && zone.hasAll(outliers.all()),
+          "an unknown outlier");
       Metric metric = metrics.get(outliers.metric());
       byMetric.put(metric, outliers);
       if (logged.add(metric)) {

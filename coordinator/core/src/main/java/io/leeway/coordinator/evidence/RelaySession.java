@@ -22,14 +22,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's copy of what a relay has passed on in one session. It starts empty, so a new
  * coordinator or relay can vouch for nothing until the sources have been heard again.
  *
- * <p>A session outlasts changes of its zone. Each takes its turn among the plans, so every digest is read
- * by the version of the zone, and by the groups, that its relay had.
+ * <p>A session outlasts changes of its zone. Each takes its turn among the plans, so every digest
+ * is read by the version of the zone, and by the groups, that its relay had.
  */
 public final class RelaySession {
 
@@ -37,21 +36,23 @@ public final class RelaySession {
   private static final int MAX_PLANS_IN_FLIGHT = 512;
 
   private final long session;
-  
+
   private final List<Metric> metrics;
 
   private final LongSupplier relayHeapBytes;
   private final Layout layout;
+
   /** What has been sent to change the layout, and no digest has shown to be applied. */
-private final Deque<Runnable> inFlight = new ArrayDeque<>();
+  private final Deque<Runnable> inFlight = new ArrayDeque<>();
+
   private final Set<Subject> withoutRoom = new HashSet<>();
   private Layout.Listener listener = Layout.Listener.NONE;
   private long instantUs;
 
   private Zone zone;
 
-/** The version of the zone that the layout is of. */
-private Zone digestedZone;
+  /** The version of the zone that the layout is of. */
+  private Zone digestedZone;
 
   /** Creates a session with a relay whose heap is no limit. */
   public RelaySession(long session, Zone zone, List<Metric> metrics, KeyPool keys) {
@@ -65,7 +66,8 @@ private Zone digestedZone;
     this.zone = zone;
     this.metrics = metrics;
 
-    this.digestedZone = zone; this.layout = new Layout(zone.slots(), zone.size(), keys);
+    this.digestedZone = zone;
+    this.layout = new Layout(zone.slots(), zone.size(), keys);
   }
 
   public long id() {
@@ -73,7 +75,7 @@ private Zone digestedZone;
   }
 
   /** Returns the version of the zone that the relay was last sent. */
- public Zone zone() {
+  public Zone zone() {
     return zone;
   }
 
@@ -101,24 +103,31 @@ private Zone digestedZone;
 
   /** Returns those of a slice's members that the relay was last sent, just as they are there. */
   public Positions positionsOf(Slice slice) {
-    return zone.unchangedOf(slice); }
+    return zone.unchangedOf(slice);
+  }
 
-/** Returns the serial that the next plan must have. */
+  /** Returns the serial that the next plan must have. */
   public long nextPlan() {
     return layout.plans() + inFlight.size();
   }
 
   /** Keeps a plan that is about to be sent, until a digest shows that the relay has applied it. */
   public void record(Plan plan) {
-    enqueue(() -> layout.apply(plan)); }
+    enqueue(() -> layout.apply(plan));
+  }
 
-/** Keeps, in the same way, a version of the zone that the relay is about to be sent. */
-public void reassign(Zone next) {
-  zone = next;
-  enqueue(() -> { digestedZone = next; layout.reassign(next.slots(), next.size()); });
-}
+  /** Keeps, in the same way, a version of the zone that the relay is about to be sent. */
+  public void reassign(Zone next) {
+    zone = next;
+    enqueue(
+        () -> {
+          digestedZone = next;
+          layout.reassign(next.slots(), next.size());
+        });
+  }
 
-private void enqueue(Runnable change) { inFlight.add(change);
+  private void enqueue(Runnable change) {
+    inFlight.add(change);
     if (inFlight.size() > MAX_PLANS_IN_FLIGHT) {
       inFlight.remove().run();
     }
@@ -162,9 +171,11 @@ private void enqueue(Runnable change) { inFlight.add(change);
       inFlight.remove().run();
     }
     require(layout.plans() == digest.changes().plans(), "a digest is of an unknown plan");
-    check(digest); instantUs = digest.instantUs();
+    check(digest);
+    instantUs = digest.instantUs();
     layout.scale(digest.changes().factors());
-    return new Claims(this, digestedZone, digest, layout.apply(digest.changes(), digest.covered(), listener));
+    return new Claims(
+        this, digestedZone, digest, layout.apply(digest.changes(), digest.covered(), listener));
   }
 
   /** Returns the {@linkplain Layout#steps work} that its digests have caused. */
@@ -183,7 +194,8 @@ private void enqueue(Runnable change) { inFlight.add(change);
         digestedZone.hasAll(presence.present()) && digestedZone.hasAll(presence.twins()),
         "an unknown source");
     require(
-        presence.newSeries().stream().allMatch(some -> some.areAmong(metrics.size(), digestedZone.slots())),
+        presence.newSeries().stream()
+            .allMatch(some -> some.areAmong(metrics.size(), digestedZone.slots())),
         "series of an unknown source or metric");
     int lastMetric = -1;
     for (RangeCheck check : digest.ranges()) {
@@ -192,7 +204,9 @@ private void enqueue(Runnable change) { inFlight.add(change);
           lastMetric < outliers.metric() && outliers.metric() < metrics.size(),
           "an unknown metric");
       require(
-          digestedZone.hasAll(check.measured()) && digestedZone.hasAll(check.remembered()) && digestedZone.hasAll(outliers.and(check.inSeries()).and(check.inMoves()).all()),
+          digestedZone.hasAll(check.measured())
+              && digestedZone.hasAll(check.remembered())
+              && digestedZone.hasAll(outliers.and(check.inSeries()).and(check.inMoves()).all()),
           "an unknown outlier");
       lastMetric = outliers.metric();
     }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
@@ -17,6 +16,7 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -107,8 +107,10 @@ public class ResolvedTerm {
   public final MemberSet resolveMembers(Roster in) {
     if (in != roster) {
       members = membership.resolve(in).countingFor(term);
-if (roster == null || roster.metrics() != in.metrics()) { declared = findDeclared(in); }
-roster = in;
+      if (roster == null || roster.metrics() != in.metrics()) {
+        declared = findDeclared(in);
+      }
+      roster = in;
       readAsGauges.clear();
     }
     return members;

@@ -71,7 +71,9 @@ final class SeriesOnTheirWay {
   }
 
   private void add(@Nullable Zone zone, NewSeries some, Zone applicants) {
-    if (zone == null || !some.areAmong(roster.metrics().size(), zone.slots()) || !zone.hasAll(some.sources())) {
+    if (zone == null
+        || !some.areAmong(roster.metrics().size(), zone.slots())
+        || !zone.hasAll(some.sources())) {
       return;
     }
     String metric = roster.metrics().get(some.metric()).name();

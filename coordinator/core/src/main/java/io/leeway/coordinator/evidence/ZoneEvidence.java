@@ -42,7 +42,8 @@ public final class ZoneEvidence {
 
   private static final int ORDINARY_KEY_LENGTH = 200;
 
-  private final RelaySession relaySession; private final Zone zone;
+  private final RelaySession relaySession;
+  private final Zone zone;
 
   /* By subject: its latest tally, and the sources that were present when that was claimed. */
   private @Nullable Tally[] tallies = {};
@@ -52,9 +53,9 @@ public final class ZoneEvidence {
   private final Map<Positions, List<Absence>> absentOfGroup = new HashMap<>();
 
   /** The numbers of the tallies' subjects, which are listed only if the session cannot tell. */
-private final Map<Subject, Integer> numbers = new HashMap<>();
+  private final Map<Subject, Integer> numbers = new HashMap<>();
 
-private Digest latest;
+  private Digest latest;
   private int cells;
   private int keyLength;
   private boolean isOverLimit;
@@ -62,14 +63,17 @@ private Digest latest;
   /** Starts with an instant's first digest. */
   ZoneEvidence(Claims first) {
     this.relaySession = first.session();
-    this.zone = first.zone(); this.latest = first.digest();
+    this.zone = first.zone();
+    this.latest = first.digest();
     add(first);
   }
 
   /** Returns the version of the zone whose positions the digests use. */
- public Zone zone() { return zone; }
+  public Zone zone() {
+    return zone;
+  }
 
- public RelaySession relaySession() {
+  public RelaySession relaySession() {
     return relaySession;
   }
 
@@ -109,7 +113,8 @@ private Digest latest;
 
   void add(Claims claims) {
     latest = claims.digest();
-    absentOfGroup.clear(); numbers.clear();
+    absentOfGroup.clear();
+    numbers.clear();
     int subjects = Math.max(tallies.length, claims.bySubject().length);
     tallies = Arrays.copyOf(tallies, subjects);
     presentAtClaim = Arrays.copyOf(presentAtClaim, subjects);
@@ -227,18 +232,22 @@ private Digest latest;
   }
 
   /** Once the session has turned to another version of the zone, its groups are no guide. */
-private int numberOf(Subject subject) {
-  if (relaySession.zone() == zone) { return relaySession.numberOf(subject); }
-  if (numbers.isEmpty()) {
-    for (int number = 0; number < tallies.length; number++) {
-      Tally tally = tallies[number];
-      if (tally != null) { numbers.put(tally.subject(), number); }
+  private int numberOf(Subject subject) {
+    if (relaySession.zone() == zone) {
+      return relaySession.numberOf(subject);
     }
+    if (numbers.isEmpty()) {
+      for (int number = 0; number < tallies.length; number++) {
+        Tally tally = tallies[number];
+        if (tally != null) {
+          numbers.put(tally.subject(), number);
+        }
+      }
+    }
+    return numbers.getOrDefault(subject, -1);
   }
-  return numbers.getOrDefault(subject, -1);
-}
 
-/** A number may have gone to another subject since the instant. */
+  /** A number may have gone to another subject since the instant. */
   private @Nullable Tally tallyOf(Subject subject, int number) {
     Tally tally = number >= 0 && number < tallies.length ? tallies[number] : null;
     return tally != null && tally.subject().equals(subject) ? tally : null;
@@ -251,9 +260,7 @@ private int numberOf(Subject subject) {
     }
     List<Absence> absences = new ArrayList<>(absentOf(sources, present));
     for (Tally.UnknownSources some : tally.unknown()) {
-      absences.add(
-          new Absence(
-              zone().number(), some.sources(), Reason.of(some.reason()), false));
+      absences.add(new Absence(zone().number(), some.sources(), Reason.of(some.reason()), false));
     }
     return absences;
   }
@@ -286,8 +293,10 @@ private int numberOf(Subject subject) {
         new ArrayList<>(
             List.of(
                 new Absence(number, silent, Reason.SOURCE_SILENT, awaited),
-                new Absence(number, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
-                new Absence(number, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
+                new Absence(
+                    number, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
+                new Absence(
+                    number, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
     return absences;
   }
@@ -307,7 +316,6 @@ private int numberOf(Subject subject) {
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {
-    return TermSummary.ofAbsent(
-        List.of(new Absence(zone().number(), sources, reason, awaited)));
+    return TermSummary.ofAbsent(List.of(new Absence(zone().number(), sources, reason, awaited)));
   }
 }

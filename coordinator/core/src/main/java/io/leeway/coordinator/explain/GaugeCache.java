@@ -1,8 +1,5 @@
 package io.leeway.coordinator.explain;
 
-import io.leeway.model.roster.Zone;
-import java.util.stream.Collectors;
-import io.leeway.model.metric.Metric;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.coordinator.evidence.RelaySession;
@@ -10,20 +7,25 @@ import io.leeway.coordinator.round.RoundContext;
 import io.leeway.link.GaugeRequest;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.GaugeStatistics.OfSource;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps what relays have said of their sources' gauges when they were asked, for the versions of zones that are in session. Asking is rationed, so a client that asks too often is given older statistics.
+ * Keeps what relays have said of their sources' gauges when they were asked, for the versions of
+ * zones that are in session. Asking is rationed, so a client that asks too often is given older
+ * statistics.
  */
 final class GaugeCache {
   /** Some of one zone's sources, and the session's number for a gauge, which is -1 for series. */
@@ -59,8 +61,16 @@ final class GaugeCache {
 
   void put(RelaySession session, GaugeStatistics statistics) {
     require(statistics.metric() < session.metrics().size(), "an unknown metric");
-    if (!byZone.containsKey(session.zone())) { byZone.keySet().retainAll(context.relaySessions().values().stream().map(RelaySession::zone).collect(Collectors.toSet())); }
-Map<Gauge, OfSource> gauges = byZone.computeIfAbsent(session.zone(), first -> new HashMap<>());for (OfSource source : statistics.sources()) {
+    if (!byZone.containsKey(session.zone())) {
+      byZone
+          .keySet()
+          .retainAll(
+              context.relaySessions().values().stream()
+                  .map(RelaySession::zone)
+                  .collect(Collectors.toSet()));
+    }
+    Map<Gauge, OfSource> gauges = byZone.computeIfAbsent(session.zone(), first -> new HashMap<>());
+    for (OfSource source : statistics.sources()) {
       require(source.position() < session.zone().slots(), "an unknown source");
       gauges.put(new Gauge(session.metrics().get(statistics.metric()), source.position()), source);
     }
@@ -69,8 +79,14 @@ Map<Gauge, OfSource> gauges = byZone.computeIfAbsent(session.zone(), first -> ne
   /** Leaves out the members that have not been measured. */
   Stream<OfSource> get(ZoneMembers members) {
     Map<Gauge, OfSource> gauges = byZone.getOrDefault(members.session().zone(), Map.of());
-    return members.metric() < 0 ? Stream.empty() : members.sources().stream().mapToObj(position -> gauges.get(new Gauge(members.session().metrics().get(members.metric()), position)))
-        .filter(Objects::nonNull)
-        .filter(OfSource::isMeasured);
+    return members.metric() < 0
+        ? Stream.empty()
+        : members.sources().stream()
+            .mapToObj(
+                position ->
+                    gauges.get(
+                        new Gauge(members.session().metrics().get(members.metric()), position)))
+            .filter(Objects::nonNull)
+            .filter(OfSource::isMeasured);
   }
 }

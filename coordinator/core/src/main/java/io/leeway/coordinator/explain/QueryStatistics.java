@@ -70,7 +70,8 @@ public final class QueryStatistics {
             row.term() < terms().size()
                 && roster.metricIndex(terms().get(row.term()).metric()) >= 0;
         WireReader.require(
-            known && zone != null && zone.occupant(row.source().position()) != null, "an unknown member");
+            known && zone != null && zone.occupant(row.source().position()) != null,
+            "an unknown member");
       }
       rows.addAll(reply.rows());
       if (reply.cellReports().size() == FACTORS.size()) {

@@ -117,7 +117,8 @@ final class Round {
   }
 
   /**
-   * A zone has a new session or roster. If no partial covers it yet, its relay may still have the reports.
+   * A zone has a new session or roster. If no partial covers it yet, its relay may still have the
+   * reports.
    */
   void onSession(RelaySession relaySession, long nowUs) {
     int zone = relaySession.zone().number();
@@ -139,7 +140,7 @@ final class Round {
     // If another coordinator's partial covers the zone, covering it too would get one of the two
     // partials ignored.
     boolean isOfRoster = isBeat() ? claims.matches(roster()) : relaySession.canSpeakOf(roster());
-if (isOfRoster && (own.evidence(zone) != null || !merger.covers(zone))) {
+    if (isOfRoster && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(claims, nowUs);
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {

@@ -2,7 +2,6 @@ package io.leeway.coordinator.terms;
 
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.evidence.ResolvedTerm;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
@@ -14,6 +13,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Quantile;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.protocol.datagram.HalfWidth;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.keyed.Key;

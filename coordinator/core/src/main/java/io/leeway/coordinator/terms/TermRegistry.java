@@ -1,27 +1,25 @@
 package io.leeway.coordinator.terms;
 
-import java.util.IdentityHashMap;
-import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -42,7 +40,7 @@ public final class TermRegistry {
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
   private final Map<MemberSetCache, List<LiveTerm>> byMembership = new IdentityHashMap<>();
- private final Set<LiveQuery> grouped = new LinkedHashSet<>();
+  private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
   /** By version, with the least recently admitted first. */
@@ -75,9 +73,14 @@ public final class TermRegistry {
   }
 
   /** Returns the terms whose members may differ between two versions of a zone. */
-public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { return scanner.touchedBetween(before, after).stream().flatMap(membership -> byMembership.getOrDefault(membership, List.of()).stream()).sorted(Comparator.comparingLong(LiveTerm::serial)).toList(); }
+  public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) {
+    return scanner.touchedBetween(before, after).stream()
+        .flatMap(membership -> byMembership.getOrDefault(membership, List.of()).stream())
+        .sorted(Comparator.comparingLong(LiveTerm::serial))
+        .toList();
+  }
 
-/** Those of all the queries. Not to be changed. */
+  /** Those of all the queries. Not to be changed. */
   public BitSet numbers() {
     return numbers;
   }
@@ -171,10 +174,14 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
       query = new LiveQuery(standing, old == null ? takeNumber() : old.number(), this);
       followBudget(query);
       queries.put(standing.id(), query);
-      byNumber.set(query.number(), query); if (standing.query().expression().isGrouped()) { grouped.add(query); }
+      byNumber.set(query.number(), query);
+      if (standing.query().expression().isGrouped()) {
+        grouped.add(query);
+      }
       // The old query is released last, so that a term that both need keeps its statistics.
       if (old != null) {
-        grouped.remove(old); old.suspend();
+        grouped.remove(old);
+        old.suspend();
       }
     }
     return query;
@@ -186,7 +193,8 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
     if (query == null) {
       return false;
     }
-    budget.remove(id); grouped.remove(query);
+    budget.remove(id);
+    grouped.remove(query);
     query.suspend();
     byNumber.set(query.number(), null);
     numbers.clear(query.number());
@@ -213,8 +221,10 @@ public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) { retur
     if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
-      byMembership.computeIfPresent(term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
-scanner.release(term.membership());version++;
+      byMembership.computeIfPresent(
+          term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
+      scanner.release(term.membership());
+      version++;
     }
   }
 
@@ -255,8 +265,10 @@ scanner.release(term.membership());version++;
   }
 
   private LiveTerm create(Term term) {
-    MemberSetCache membership = scanner.retain(term.selector());LiveTerm live = new LiveTerm(term, ++version, membership);
-    byKey.put(live.key(), live); byMembership.computeIfAbsent(membership, first -> new ArrayList<>(1)).add(live);
+    MemberSetCache membership = scanner.retain(term.selector());
+    LiveTerm live = new LiveTerm(term, ++version, membership);
+    byKey.put(live.key(), live);
+    byMembership.computeIfAbsent(membership, first -> new ArrayList<>(1)).add(live);
     return live;
   }
 }

@@ -1,11 +1,7 @@
 package io.leeway.coordinator.zone;
 
-import java.util.stream.IntStream;
-import io.leeway.model.roster.Member;
-import io.leeway.link.Reassignment;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.evidence.Claims;
@@ -18,12 +14,14 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
+import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -37,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
@@ -319,10 +318,14 @@ public final class OwnedZone {
       relaySession =
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
-      
-      assigned.clear(); }
-boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
-if (isNews) { assignedAtUs = nowUs; doubted.clear(); }
+
+      assigned.clear();
+    }
+    boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
+    if (isNews) {
+      assignedAtUs = nowUs;
+      doubted.clear();
+    }
     for (RelayConnection relay : relays()) {
       if (assigned.add(relay)) {
         Assignment assignment = assignment(zone, metrics, relay == active);
@@ -330,19 +333,27 @@ if (isNews) { assignedAtUs = nowUs; doubted.clear(); }
       }
     }
 
-    return isNews; }
+    return isNews;
+  }
 
-/** Sends the relays what has changed in the zone, and returns whether it has a new version. */
-private boolean reassign(RelaySession session, Zone zone) {
-  if (session.zone().version() == zone.version()) { return false; }
-  List<Reassignment.Slot> changed =
-      zone.positionsUnlike(session.zone()).stream()
-          .mapToObj(position -> new Reassignment.Slot(position, enrolled(zone.occupant(position), session.metrics())))
-          .toList();
-  session.reassign(zone);
-  relays().stream().filter(assigned::contains).forEach(relay -> relay.link().send(new Reassignment(zone.slots(), changed)));
-  return true;
-}
+  /** Sends the relays what has changed in the zone, and returns whether it has a new version. */
+  private boolean reassign(RelaySession session, Zone zone) {
+    if (session.zone().version() == zone.version()) {
+      return false;
+    }
+    List<Reassignment.Slot> changed =
+        zone.positionsUnlike(session.zone()).stream()
+            .mapToObj(
+                position ->
+                    new Reassignment.Slot(
+                        position, enrolled(zone.occupant(position), session.metrics())))
+            .toList();
+    session.reassign(zone);
+    relays().stream()
+        .filter(assigned::contains)
+        .forEach(relay -> relay.link().send(new Reassignment(zone.slots(), changed)));
+    return true;
+  }
 
   void forget(List<String> sources) {
     sources.forEach(directory::remove);
@@ -381,20 +392,27 @@ private boolean reassign(RelaySession session, Zone zone) {
   }
 
   private static Enrolled enrolled(@Nullable Member member, List<Metric> metrics) {
- if (member == null) { return Enrolled.VACANT; }
- return new Enrolled(member.id(), member.fingerprint(), member.limits(),
-   member.metrics().former().stream().filter(name -> metrics.stream().anyMatch(metric -> metric.name().equals(name))).toList(),
-   member.metrics().series(), member.salt(), member.fingerprintOfLabels());
-}
+    if (member == null) {
+      return Enrolled.VACANT;
+    }
+    return new Enrolled(
+        member.id(),
+        member.fingerprint(),
+        member.limits(),
+        member.metrics().former().stream()
+            .filter(name -> metrics.stream().anyMatch(metric -> metric.name().equals(name)))
+            .toList(),
+        member.metrics().series(),
+        member.salt(),
+        member.fingerprintOfLabels());
+  }
 
-private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
- List<Enrolled> sources = IntStream.range(0, zone.slots()).mapToObj(position -> enrolled(zone.occupant(position), metrics)).toList();
-return new Assignment(
-        requireNonNull(relaySession).id(),
-        isActive,
-        timetable,
-        spreadUs,
-        metrics,
-        sources);
+  private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
+    List<Enrolled> sources =
+        IntStream.range(0, zone.slots())
+            .mapToObj(position -> enrolled(zone.occupant(position), metrics))
+            .toList();
+    return new Assignment(
+        requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);
   }
 }

@@ -54,7 +54,7 @@ public final class RelayManager {
   /** The rest of the coordinator, which is told what the active relays say. */
   public interface Listener extends FailureListener {
     /** A session has begun, or has turned to another version of its zone. */
- void onSession(RelaySession relaySession);
+    void onSession(RelaySession relaySession);
 
     void onDigest(Claims claims);
 
@@ -382,7 +382,8 @@ public final class RelayManager {
         Moves checked = moves.checked(relaySession.zone().slots(), relaySession.metrics().size());
         List<Moves.OfSource> spikes =
             checked.sources().stream()
-                .filter(move -> relaySession.zone().occupant(move.position()) != null).filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
+                .filter(move -> relaySession.zone().occupant(move.position()) != null)
+                .filter(move -> move.spikeAt() != null && ownedZone.mayPassOnSpike(nowUs))
                 .toList();
         listener.onMoves(relaySession, checked, spikes);
       }
@@ -445,8 +446,7 @@ public final class RelayManager {
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       boolean isNews =
-          ownedZone.assign(
-              zone, roster.metrics(), catalog.settings().timetable(),  nowUs);
+          ownedZone.assign(zone, roster.metrics(), catalog.settings().timetable(), nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
         relaySessions.remove(ownedZone.number());

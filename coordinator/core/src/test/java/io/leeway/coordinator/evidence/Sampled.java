@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.MemberSetCache;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.ScriptedRelay;
@@ -19,6 +18,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.LocalEvidence;
-import io.leeway.model.roster.MemberSetCache;
 import io.leeway.coordinator.evidence.OutlierRegistry;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ResolvedTerm;
@@ -30,6 +29,7 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
@@ -63,8 +63,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Joins a relay's trusted code to a coordinator's over the real wire, and lets chance do all that
- * is not trusted. Plans lag, reuse numbers and change groups, reports come late, two instants are open at once,
- * and proposals are wild. Whatever the coordinator then takes to be true is checked by brute force.
+ * is not trusted. Plans lag, reuse numbers and change groups, reports come late, two instants are
+ * open at once, and proposals are wild. Whatever the coordinator then takes to be true is checked
+ * by brute force.
  */
 public final class AnyProposal implements Runnable {
   private static final int STEPS = 6_000;
@@ -145,7 +146,8 @@ public final class AnyProposal implements Runnable {
     BitSet removed = new BitSet();
     planned.keySet().stream().filter(number -> random.nextInt(8) == 0).forEach(removed::set);
     planned.keySet().removeIf(removed::get);
-    List<Plan.Regrouping> regrouped = regroup(); List<Plan.Addition> added = new ArrayList<>();
+    List<Plan.Regrouping> regrouped = regroup();
+    List<Plan.Addition> added = new ArrayList<>();
     List<Plan.NewRule> rules = new ArrayList<>();
     for (int number = 0; number < MOST_SUBJECTS; number++) {
       Subject subject = oneOf(List.copyOf(terms.keySet()));
@@ -162,18 +164,18 @@ public final class AnyProposal implements Runnable {
   }
 
   private List<Plan.Regrouping> regroup() {
- List<Plan.Regrouping> regrouped = new ArrayList<>();
- for (Map.Entry<Integer, Subject> entry : planned.entrySet()) {
-   Subject other = oneOf(List.copyOf(terms.keySet()));
-   if (other.question().equals(entry.getValue().question()) && !planned.containsValue(other)) {
-     entry.setValue(other);
-     regrouped.add(new Plan.Regrouping(entry.getKey(), other));
-   }
- }
- return regrouped;
-}
+    List<Plan.Regrouping> regrouped = new ArrayList<>();
+    for (Map.Entry<Integer, Subject> entry : planned.entrySet()) {
+      Subject other = oneOf(List.copyOf(terms.keySet()));
+      if (other.question().equals(entry.getValue().question()) && !planned.containsValue(other)) {
+        entry.setValue(other);
+        regrouped.add(new Plan.Regrouping(entry.getKey(), other));
+      }
+    }
+    return regrouped;
+  }
 
-private void deliverPlan() {
+  private void deliverPlan() {
     if (!toRelay.isEmpty()) {
       relay.follow((Plan) overWire(toRelay.remove()));
     }

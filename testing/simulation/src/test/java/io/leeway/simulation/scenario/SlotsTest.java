@@ -1,30 +1,30 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.wire.WireWriter;
-import io.leeway.model.roster.Roster;
-import io.leeway.protocol.wire.WireReader;
-import java.nio.ByteBuffer;
-import io.leeway.model.roster.Progress;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.api.Test;
-import io.leeway.link.ShortAssignment;
-import io.leeway.link.Reassignment;
-import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.model.roster.RosterScanner;
-import io.leeway.coordinator.answer.Status;
-import io.leeway.simulation.world.Wiretap;
-import java.util.List;
-import io.leeway.catalog.state.Command;
-import java.util.ArrayList;
-import io.leeway.model.roster.Zone;
-import io.leeway.link.evidence.Plan;
-import io.leeway.link.Assignment;
-import io.leeway.simulation.world.Host;
-import io.leeway.catalog.state.Catalog;
-import java.util.stream.Stream;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Command;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.link.Assignment;
+import io.leeway.link.Reassignment;
+import io.leeway.link.ShortAssignment;
+import io.leeway.link.evidence.Plan;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.MessageCodec;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.simulation.world.Host;
+import io.leeway.simulation.world.Wiretap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A server keeps its slot, and a zone keeps its session, while other servers come and go. */
 class SlotsTest {
@@ -42,10 +42,17 @@ class SlotsTest {
     retire("a2");
     assertSettlesAt(8);
 
-    assertThat(sent).noneMatch(frame -> frame instanceof Assignment || frame instanceof ShortAssignment);
-    assertThat(framesOf(Reassignment.class)).as("two changes, for two relays").hasSize(4).allMatch(change -> change.changed().size() == 1);
-    assertThat(framesOf(Plan.class)).allMatch(plan -> plan.added().isEmpty() && plan.removed().isEmpty());
-    assertThat(framesOf(Plan.class).flatMap(plan -> plan.regrouped().stream())).as("two changes, for the two queries that they touch").hasSize(4);
+    assertThat(sent)
+        .noneMatch(frame -> frame instanceof Assignment || frame instanceof ShortAssignment);
+    assertThat(framesOf(Reassignment.class))
+        .as("two changes, for two relays")
+        .hasSize(4)
+        .allMatch(change -> change.changed().size() == 1);
+    assertThat(framesOf(Plan.class))
+        .allMatch(plan -> plan.added().isEmpty() && plan.removed().isEmpty());
+    assertThat(framesOf(Plan.class).flatMap(plan -> plan.regrouped().stream()))
+        .as("two changes, for the two queries that they touch")
+        .hasSize(4);
   }
 
   @Test
@@ -85,11 +92,14 @@ class SlotsTest {
     scene.startRun("a0", "a", 1);
     assertSettlesAt(8);
 
-    RosterScanner scanner = new RosterScanner(Progress.IGNORED); WireWriter out = new WireWriter();
-scanner.write(scene.catalog().rosters().latest(), out);
-Roster read = WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, scanner::read);
+    RosterScanner scanner = new RosterScanner(Progress.IGNORED);
+    WireWriter out = new WireWriter();
+    scanner.write(scene.catalog().rosters().latest(), out);
+    Roster read =
+        WireReader.decode(ByteBuffer.wrap(out.toBytes()), Integer.MAX_VALUE, scanner::read);
 
-Zone copy = read.versionOf(zone());assertThat(copy.slots()).isEqualTo(3);
+    Zone copy = read.versionOf(zone());
+    assertThat(copy.slots()).isEqualTo(3);
     assertThat(copy.positionsUnlike(zone()).cardinality()).isZero();
   }
 
@@ -101,7 +111,9 @@ Zone copy = read.versionOf(zone());assertThat(copy.slots()).isEqualTo(3);
 
   private void assertSettlesAt(int members) {
     scene.run(4 * BEAT_US);
-    assertThat(answersTo("all", scene.run(BEAT_US))).isNotEmpty().allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == members);
+    assertThat(answersTo("all", scene.run(BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == members);
   }
 
   private Zone zone() {
@@ -109,9 +121,16 @@ Zone copy = read.versionOf(zone());assertThat(copy.slots()).isEqualTo(3);
   }
 
   private void listen() {
-    scene.world.network().tap(new Wiretap() {
-      @Override public void onSent(Host from, Host to, MessageCodec.Message message) { sent.add(message); }
-    });
+    scene
+        .world
+        .network()
+        .tap(
+            new Wiretap() {
+              @Override
+              public void onSent(Host from, Host to, MessageCodec.Message message) {
+                sent.add(message);
+              }
+            });
   }
 
   private <T> Stream<T> framesOf(Class<T> kind) {

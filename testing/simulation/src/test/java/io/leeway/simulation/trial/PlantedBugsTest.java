@@ -93,10 +93,19 @@ class PlantedBugsTest {
             "&& (sources.allIn(present) || latest.presence().complete())")),
 
     /** The relay goes on checking a filter against the members that its group used to have. */
-A_FILTER_VOUCHES_FOR_A_GROUP_THAT_HAS_CHANGED("Containment", new Patch("relay.evidence.DigestChecker", "layout.apply(plan);",
- "layout.apply(new Plan(plan.serial(), plan.removed(), plan.added(), plan.sinceUs(), plan.rules(), plan.moves()));")),
-A_TALLY_OUTLASTS_A_CHANGE_OF_ITS_GROUP("AnyProposal", new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "&& tally.subject().question().equals(subject.question())")),
-A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
+    A_FILTER_VOUCHES_FOR_A_GROUP_THAT_HAS_CHANGED(
+        "Containment",
+        new Patch(
+            "relay.evidence.DigestChecker",
+            "layout.apply(plan);",
+            "layout.apply(new Plan(plan.serial(), plan.removed(), plan.added(), plan.sinceUs(), plan.rules(), plan.moves()));")),
+    A_TALLY_OUTLASTS_A_CHANGE_OF_ITS_GROUP(
+        "AnyProposal",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "&& tally.subject().equals(subject)",
+            "&& tally.subject().question().equals(subject.question())")),
+    A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
         "AnyProposal",
         new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
     /** A relay goes on combining the old subject's readings, until its layout next grows. */

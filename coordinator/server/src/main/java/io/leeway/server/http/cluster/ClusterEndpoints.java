@@ -134,7 +134,8 @@ public final class ClusterEndpoints {
     List<SourceJson> sources = new ArrayList<>();
     int total = 0;
     for (ZoneState state : overview.zones()) {
-      for (Member member : state.zone().members()) { int position = state.zone().positionOf(member.id());
+      for (Member member : state.zone().members()) {
+        int position = state.zone().positionOf(member.id());
         if (filter.passes(state, position) && total++ < limit) {
           sources.add(SourceJson.of(state, position));
         }
