@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import static io.leeway.protocol.expression.NumericLabels.EDGE;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Unknown;
@@ -13,8 +14,7 @@ import java.util.List;
  * so it has no value while two series have equal labels.
  */
 final class AggregationNode extends Node {
-  private static final String BUCKET_EDGE = "le";
-  private static final LabelChoice HISTOGRAM = LabelChoice.allBut(List.of(BUCKET_EDGE));
+  private static final LabelChoice HISTOGRAM = LabelChoice.allBut(List.of(EDGE));
 
   private final Aggregation aggregation;
   private final Node operand;
@@ -38,7 +38,7 @@ final class AggregationNode extends Node {
     Labels[] labels = groups.labels();
     if (!Arrays.equals(labels, series)) {
       setSeries(labels);
-      boolean hasBuckets = Arrays.stream(labels).anyMatch(it -> !it.get(BUCKET_EDGE).isEmpty());
+      boolean hasBuckets = Arrays.stream(labels).anyMatch(it -> !it.get(EDGE).isEmpty());
       histogramOf = hasBuckets ? new Groups(HISTOGRAM).assign(labels) : new int[0];
     }
   }

@@ -5,8 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows of values from some of the samples in a span of time, oldest first. The oldest is the one
- * nearest to the start of the span. They are at least a 64th of the span apart, so a day takes no
- * more memory than a minute.
+ * nearest to the start of the span. The clock is cut into 64ths of the span and the first sample in
+ * each is kept, so a day takes no more memory than a minute. Equal spans of one input thus keep the
+ * same samples, whenever they were begun.
  */
 final class Checkpoints {
   private static final int STEPS = 64;
@@ -61,7 +62,7 @@ final class Checkpoints {
 
   /** Adds a copy of the row, as of the end of the span, unless the last is too recent. */
   boolean offer(Values row) {
-    if (size > 0 && ageUs(size - 1) < spacingUs()) {
+    if (size > 0 && ageUs(size - 1) <= Math.floorMod(nowUs, Math.max(1, spacingUs()))) {
       return false;
     }
     if (size == timesUs.length) {
@@ -113,7 +114,7 @@ final class Checkpoints {
     return doubtsUs[slot(row)];
   }
 
-  /** Returns the least time between two rows. */
+  /** Returns the usual time between two rows, if samples come more often than that. */
   long spacingUs() {
     return spanUs / STEPS;
   }

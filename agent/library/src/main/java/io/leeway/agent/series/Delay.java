@@ -21,7 +21,7 @@ final class Delay implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
+  public @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes) {
     Unknown problem = past.advanceTo(scrape);
     if (problem == null
         && Math.abs(past.ageUs(0) - offsetUs) > past.spacingUs() + longestStepUs / 2) {
@@ -41,6 +41,6 @@ final class Delay implements Stage {
 
   @Override
   public int cellsPerSeries() {
-    return past.capacity() * Values.CELLS;
+    return past.capacity() * past.cells().cellsPerValue();
   }
 }

@@ -54,13 +54,18 @@ final class Evaluator {
   void request(Map<ServerExpression, ResultLog> logs) {
     Set<String> metrics = new HashSet<>();
     logs.keySet().forEach(expression -> metrics.addAll(expression.metrics()));
+    metrics.addAll(metrics.stream().map(SampleNotes::creationMetricOf).toList());
     requested = new Request(logs, Set.copyOf(metrics));
   }
 
-  /** Says whether an expression names the metric, and takes no lock to do so. */
+  /** Says whether an expression needs the metric, and takes no lock to do so. */
   boolean wants(String metric) {
     return requested.metrics().contains(metric);
   }
+
+  long wallUs() {
+ return clock.wallUs();
+ }
 
   /** Returns the feeds, and takes no lock to do so. */
   List<Feed> feeds() {

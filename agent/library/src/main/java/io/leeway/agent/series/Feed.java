@@ -54,7 +54,7 @@ public final class Feed implements AutoCloseable {
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
     evaluator.publish(
-        this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true));
+        this, scrape, contextOf(earliestUs, doubtUs, true));
   }
 
   /**
@@ -66,7 +66,7 @@ public final class Feed implements AutoCloseable {
 
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false));
+    evaluator.publish(this, scrape, contextOf(sampledAtUs, 0, false));
   }
 
   /** Empties the windows. The input's metrics are unknown until it publishes again. */
@@ -83,6 +83,10 @@ public final class Feed implements AutoCloseable {
   @Override
   public void close() {
     evaluator.remove(this);
+  }
+
+  private ScrapeContext contextOf(long atUs, long doubtUs, boolean isWhole) {
+    return new ScrapeContext(this, atUs, doubtUs, evaluator.wallUs(), config.newCounters(), isWhole);
   }
 
   /** Returns whether the input may have a metric that it has not had before. */

@@ -59,7 +59,7 @@ final class JoinNode extends Node {
     }
     for (int i = 0; i < series.length; i++) {
       int partner = many.values.isPresent(i) ? partners[manyGroups[i]] : NOBODY;
-      values.set(i, partner < 0 ? null : apply(many.values.get(i), one.values.get(partner)));
+      apply(i, partner);
       if (partner == SEVERAL) {
         problem = Unknown.AMBIGUOUS;
       } else if (partner >= 0 && matching.cardinality() == Cardinality.ONE_TO_ONE) {
@@ -69,10 +69,14 @@ final class JoinNode extends Node {
     }
   }
 
-  private @Nullable Range apply(Range ofMany, Range ofOne) {
-    Range left = isSwapped() ? ofOne : ofMany;
-    Range right = isSwapped() ? ofMany : ofOne;
-    return Operators.apply(binary.operator(), left, right, left);
+  private void apply(int index, int partner) {
+    if (partner < 0) {
+      values.set(index, null);
+    } else if (isSwapped()) {
+      Operators.apply(binary.operator(), one.values, partner, many.values, index, values, index);
+    } else {
+      Operators.apply(binary.operator(), many.values, index, one.values, partner, values, index);
+    }
   }
 
   private boolean isSwapped() {

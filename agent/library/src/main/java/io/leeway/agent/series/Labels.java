@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -95,6 +96,17 @@ public final class Labels {
   public Labels from(Labels origin) {
     Labels free = hasANameIn(origin) ? renamedApartFrom(origin) : this;
     return new Labels(free.pairs(), origin.pairs(), free.hash + origin.hash);
+  }
+
+  /** Gives each of the {@link NumericLabels} its one spelling. */
+  Labels withNormalNumbers() {
+    Labels normal = this;
+    for (String name : NumericLabels.NAMES) {
+      String value = get(name);
+      String spelling = value.isEmpty() ? value : NumericLabels.normalize(value);
+      normal = spelling.equals(value) ? normal : normal.with(name, spelling);
+    }
+    return normal;
   }
 
   /** Returns equal labels, which {@link #from} can share among series without copying them. */

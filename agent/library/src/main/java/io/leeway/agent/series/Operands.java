@@ -60,7 +60,7 @@ final class Operands {
 
   private ExpressionReading evaluate(Map<ServerExpression, Node> given, Reading reading) {
     WorkBudget budget = reading.budget();
-    ResultLog log = new ResultLog(reading.clock());
+    ResultLog log = new ResultLog(expression, reading.clock());
     Graph graph = new Graph(reading.clock(), reading.server(), budget);
     List<Node> nodes = new ArrayList<>();
     budget.beginTurn(false, reading.clock().monotonicUs());

@@ -18,26 +18,79 @@ final class Operators {
 
   /** Makes the node of an operator that has a scalar on at least one side. */
   static Node withNumber(Binary binary, Node left, Node right) {
-    Operator operator = binary.operator();
-    List<Node> operands = List.of(left, right);
-    if (binary.right().isScalar()) {
-      return new MapNode(left, it -> apply(operator, it, right.values.get(0), it), operands);
-    }
-    return new MapNode(right, it -> apply(operator, left.values.get(0), it, it), operands);
+    boolean isOnRight = binary.right().isScalar();
+    Node mapped = isOnRight ? left : right;
+    // A filter keeps the value of the series, on whichever side they are.
+    boolean swaps = !isOnRight && binary.operator().kind() == Operator.Kind.FILTER;
+    Operator operator = swaps ? binary.operator().mirrored() : binary.operator();
+    return new Node(List.of(left, right)) {
+      @Override
+      void bind() {
+        setSeries(mapped.series);
+      }
+
+      @Override
+      void compute() {
+        Values number = (isOnRight ? right : left).values;
+        for (int i = 0; i < series.length; i++) {
+          if (!mapped.values.isPresent(i)) {
+            values.set(i, null);
+          } else if (isOnRight || swaps) {
+            apply(operator, mapped.values, i, number, 0, values, i);
+          } else {
+            apply(operator, number, 0, mapped.values, i, values, i);
+          }
+        }
+      }
+    };
   }
 
-  /** Applies an operator. A filter yields {@code kept} if it holds, and null if it does not. */
-  static @Nullable Range apply(Operator operator, Range left, Range right, Range kept) {
-    if (Arithmetic.isUnknown(left) || Arithmetic.isUnknown(right)) {
-      return UNKNOWN;
+  /**
+   * Applies an operator to two values that are present, and writes the result into another array. A
+   * filter yields the left one if it holds. A {@link Span} that both have cancels.
+   */
+  static void apply(
+      Operator operator, Values lefts, int left, Values rights, int right, Values results, int at) {
+    Range result = apply(operator, lefts.get(left), rights.get(right));
+    Span ofLeft = lefts.spanOf(left);
+    Span ofRight = rights.spanOf(right);
+    boolean isShared = ofLeft != null && ofLeft.equals(ofRight);
+    Span kept =
+        switch (operator) {
+          case ADD, SUBTRACT -> isShared ? ofLeft : null;
+          case MULTIPLY -> onlyOneOf(ofLeft, ofRight);
+          case DIVIDE -> ofRight == null ? ofLeft : null;
+          default -> null;
+        };
+    if (kept != null && Arithmetic.isFinite(result)) {
+      results.set(at, apply(operator, lefts.amountOf(left), rights.amountOf(right)));
+      results.divide(at, kept);
+      results.narrow(at, result.lo(), result.hi());
+      return;
     }
-    Range result = calculate(operator, left, right);
+    if (isShared && (operator == Operator.DIVIDE || operator.kind() != Operator.Kind.ARITHMETIC)) {
+      result = apply(operator, lefts.amountOf(left), rights.amountOf(right));
+    }
     if (operator.kind() != Operator.Kind.FILTER) {
-      return result;
-    } else if (!result.isExact()) {
-      return UNKNOWN;
+      results.set(at, result);
+    } else if (result.equals(ONE)) {
+      results.copy(at, lefts, left, 1);
+    } else {
+      results.set(at, result.isExact() ? null : UNKNOWN);
     }
-    return result.equals(ONE) ? kept : null;
+  }
+
+  private static Range apply(Operator operator, Range left, Range right) {
+    return Arithmetic.isUnknown(left) || Arithmetic.isUnknown(right)
+        ? UNKNOWN
+        : calculate(operator, left, right);
+  }
+
+  private static @Nullable Span onlyOneOf(@Nullable Span first, @Nullable Span second) {
+    if (first == null) {
+      return second;
+    }
+    return second == null ? first : null;
   }
 
   private static Range calculate(Operator operator, Range left, Range right) {

@@ -1,5 +1,7 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
@@ -35,11 +37,13 @@ final class ResultLog {
   }
 
   private final Clock clock;
+ private final ReportedNaN nan;
 
   /** Oldest first. */
   private final List<Result> results = new ArrayList<>(0);
 
-  ResultLog(Clock clock) {
+  ResultLog(ServerExpression expression, Clock clock) {
+ this.nan = ReportedNaN.of(expression);
     this.clock = clock;
   }
 
@@ -110,7 +114,7 @@ final class ResultLog {
     return result;
   }
 
-  private static List<KeyedValue> valuesOf(Result result) {
+  private List<KeyedValue> valuesOf(Result result) {
     List<KeyedValue> values = new ArrayList<>(result.values.size());
     for (int i = 0; i < result.values.size(); i++) {
       values.add(valueOf(result.keys[i], result.values.get(i)));
@@ -118,9 +122,8 @@ final class ResultLog {
     return values;
   }
 
-  /** A NaN or an infinity is reported as any value. */
-  private static KeyedValue valueOf(Key key, Range value) {
-    Range range = Arithmetic.isFinite(value) ? value : Range.ALL;
+  private KeyedValue valueOf(Key key, Range value) {
+    Range range = nan.encode(value);
     return Arithmetic.isUnknown(value)
         ? KeyedValue.perhaps(key, range.lo(), range.hi())
         : KeyedValue.of(key, range.lo(), range.hi());

@@ -63,7 +63,8 @@ final class SelectedSeries {
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  Change take(Family family, ScrapeContext scrape) {
+  Change take(Scrape samples, ScrapeContext scrape) {
+ Family family = samples.family(selection.metric());
     if (family.isWithheld()) {
       problem = family.problem();
       return Change.VALUES;
@@ -84,7 +85,7 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
-    sample(family, withDoubtsOf(family, scrape));
+    sample(family, scrape, new SampleNotes(samples, selection.metric(), indexes));
     if (series != before) {
       return Change.SERIES;
     }
@@ -159,14 +160,6 @@ final class SelectedSeries {
     return selected == null || !selected.isEmpty();
   }
 
-  private ScrapeContext withDoubtsOf(Family family, ScrapeContext scrape) {
-    ScrapeContext rounded =
-        family.residuals().isEmpty() ? scrape : scrape.withResiduals(residualsOf(family));
-    return family.doubtfulRises().isEmpty()
-        ? rounded
-        : rounded.withDoubtfulRises(selected -> family.doubtfulRises().contains(indexes[selected]));
-  }
-
   private Change giveUp(Unknown reason) {
     Change change = series.length > 0 ? Change.SERIES : Change.VALUES;
     forgetHistory();
@@ -184,22 +177,14 @@ final class SelectedSeries {
     sampled = false;
   }
 
-  private Values residualsOf(Family family) {
-    Values residuals = new Values(series.length);
-    for (int i = 0; i < indexes.length; i++) {
-      residuals.set(i, family.residuals().get(indexes[i]));
-    }
-    return residuals;
-  }
-
-  private void sample(Family family, ScrapeContext scrape) {
+  private void sample(Family family, ScrapeContext scrape, SampleNotes notes) {
     values.clear();
     for (int i = 0; i < indexes.length; i++) {
       family.copyValue(indexes[i], values, i);
     }
     problem = null;
     for (int i = 0; i < stages.length && problem == null; i++) {
-      problem = stages[i].apply(values, scrape);
+      problem = stages[i].apply(values, scrape, notes);
     }
     sampled = true;
     sampledAtUs = scrape.atUs();

@@ -59,7 +59,7 @@ record Selection(
     boolean testsBucket = selector.matchers().stream().anyMatch(it -> it.label().equals(BUCKET));
     Map<Labels, Integer> selected = new LinkedHashMap<>();
     for (int i = 0; i < offered.size(); i++) {
-      Labels labels = offered.get(i).from(origin);
+      Labels labels = offered.get(i).withNormalNumbers().from(origin);
       budget.spend(labels.size() + selector.matchers().size());
       if (testsBucket && hasDisplacedBucket(labels)) {
         return null;

@@ -39,7 +39,7 @@ final class SelectorNode extends Node {
         boolean mayBeOld = scrape.mayBeOld().contains(selection.metric());
         note(
             selected.take(
-                scrape.family(selection.metric()),
+                scrape,
                 mayBeOld ? context.withCountersThatMayBeOld() : context));
       }
     }

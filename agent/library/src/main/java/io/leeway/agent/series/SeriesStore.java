@@ -89,7 +89,7 @@ public final class SeriesStore {
     Map<ServerExpression, ResultLog> next = new LinkedHashMap<>();
     for (ServerExpression expression : expressions) {
       ResultLog kept = logs.get(expression);
-      next.putIfAbsent(expression, kept == null ? new ResultLog(clock) : kept);
+      next.putIfAbsent(expression, kept == null ? new ResultLog(expression, clock) : kept);
     }
     if (!next.equals(logs)) {
       Map<ServerExpression, ResultLog> requested = Collections.unmodifiableMap(next);

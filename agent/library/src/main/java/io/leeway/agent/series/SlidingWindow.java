@@ -30,6 +30,10 @@ final class SlidingWindow implements Stage {
   /** Summaries count time from here, so that it is small enough to be precise. */
   private long originUs;
 
+  /** The same instant on the wall clock, from which the samples' own timestamps are counted. */
+  private long wallOriginUs;
+
+  private final Stamps stamps = new Stamps();
   private final Values scratch;
 
   /** Makes a window with no series. */
@@ -41,22 +45,21 @@ final class SlidingWindow implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
-    long atUs = scrape.atUs();
+  public @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes) {
     Unknown problem = advanceTo(scrape);
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        summary.describe(atUs - originUs, scrape.doubtUs(), values.get(i), scratch);
-        merge(open, i * fields, scratch, 0);
+        add(i, values.get(i), scrape, notes);
       }
     }
-    finish(values, atUs);
+    finish(values, scrape, notes);
     return problem;
   }
 
   @Override
   public void rearrange(int[] origins) {
     panes.rearrange(origins);
+ stamps.rearrange(origins);
     back = back.rearranged(origins, fields);
     open = open.rearranged(origins, fields);
   }
@@ -70,6 +73,7 @@ final class SlidingWindow implements Stage {
   private @Nullable Unknown advanceTo(ScrapeContext scrape) {
     if (panes.size() == 0) {
       originUs = scrape.atUs();
+ wallOriginUs = scrape.wallUs();
     }
     Unknown problem = panes.advanceTo(scrape);
     if (panes.size() <= 1 || panes.timeUs(1) > frontEndUs) {
@@ -78,8 +82,22 @@ final class SlidingWindow implements Stage {
     return problem;
   }
 
+  /** Adds a sample to the open pane. One whose clock has gone back could be anywhere in time. */
+  private void add(int series, Range value, ScrapeContext scrape, SampleNotes notes) {
+    Stamps.Order order = stamps.advance(series, notes);
+    if (order == Stamps.Order.SAME) {
+      return;
+    } else if (notes.stampUs(series) != SampleNotes.NO_STAMP) {
+      Range known = order == Stamps.Order.LATER ? value : Arithmetic.UNKNOWN;
+      summary.describe(notes.stampUs(series) - wallOriginUs, 0, known, scratch);
+    } else {
+      summary.describe(scrape.atUs() - originUs, scrape.doubtUs(), value, scratch);
+    }
+    merge(open, series * fields, scratch, 0);
+  }
+
   /** Writes each series' result, and ends the open pane if that is long enough. */
-  private void finish(Values results, long atUs) {
+  private void finish(Values results, ScrapeContext scrape, SampleNotes notes) {
     for (int i = 0; i < results.size(); i++) {
       scratch.set(0, null);
       if (panes.size() > 1) {
@@ -87,7 +105,14 @@ final class SlidingWindow implements Stage {
       }
       merge(scratch, 0, back, i * fields);
       merge(scratch, 0, open, i * fields);
-      results.set(i, scratch.isPresent(0) ? summary.result(scratch, atUs - originUs) : null);
+      boolean isStamped = notes.stampUs(i) != SampleNotes.NO_STAMP;
+      long nowUs = isStamped ? scrape.wallUs() - wallOriginUs : scrape.atUs() - originUs;
+      if (scratch.isPresent(0)) {
+        results.set(i, summary.result(scratch, nowUs));
+      } else {
+        // A series that has shown only an older sample throughout the window has not gone.
+        results.set(i, isStamped ? Arithmetic.UNKNOWN : null);
+      }
     }
     if (panes.offer(open)) {
       mergeRow(back, 0, open, 0);

@@ -10,7 +10,7 @@ interface Stage {
    *
    * @return why the results mean nothing, or null if they hold
    */
-  @Nullable Unknown apply(Values values, ScrapeContext scrape);
+  @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes);
 
   /** Whether its results allow for a doubtful rise. If not, its history must start again at one. */
   default boolean allowsForDoubtfulRises() {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A series that was left out of some scrapes takes one long step. Nobody saw when in that gap it
  * moved. So the step counts in full while the whole gap is in the window, and as anything from none
- * to all of it while the window starts inside the gap.
+ * to all of it while the window starts inside the gap. The first value of a counter that says when
+ * it was created is such a step, from zero.
  */
 final class StepWindow implements Stage {
   /** What one step adds. */
@@ -29,19 +30,42 @@ final class StepWindow implements Stage {
     Range between(double before, double after);
   }
 
-  private static final long NEVER = Long.MIN_VALUE;
+  /** What the sum of the steps is divided by. */
+  enum Scale {
+    NONE,
+    /** It is divided by the seconds that the samples cover. */
+    PER_SECOND,
+    /** The result holds both the sum as it is, and the sum scaled to the window's length. */
+    PER_WINDOW
+  }
+
+  private static final long NEVER = SampleNotes.NO_STAMP;
+
+  /** An exporter's clock may be this far behind, so only an older counter is surely not new. */
+  private static final long SURELY_OLD_US = 300_000_000;
 
   /** A step that is so many times smaller than its total would lose 16 of its 53 bits to it. */
   private static final double DWARFED = 0x1p16;
 
   private final Step step;
   private final boolean isOfCounters;
-  private final LongFunction<Range> scale;
+  private final long lengthUs;
+  private final Scale scale;
+ private final Stamps stamps = new Stamps();
   private final Checkpoints past;
   private Values totals = Values.NONE;
   private double[] lastValues = {};
   private long[] lastSeenUs = {};
   private long lastAtUs;
+
+  /** When each counter said that it was created, when it last appeared or fell; or NaN. */
+  private double[] creationsS = {};
+
+  /** This is null until a sample has had a timestamp. */
+  private @Nullable Leads leads;
+
+  /** The result of each series' last step, which stands while its input repeats the sample. */
+  private Values lastResults = Values.NONE;
 
   /** What rounding took from each last value. It is null until it has taken anything from one. */
   private @Nullable Values lastResiduals;
@@ -51,9 +75,9 @@ final class StepWindow implements Stage {
    *
    * @param lengthUs 0 to look at the last step alone
    * @param isOfCounters whether a series that is new has risen from zero
-   * @param scale what the sum is divided by, for the microseconds that the window covers
    */
-  StepWindow(long lengthUs, Step step, boolean isOfCounters, LongFunction<Range> scale) {
+  StepWindow(long lengthUs, Step step, boolean isOfCounters, Scale scale) {
+ this.lengthUs = lengthUs;
     this.step = step;
     this.isOfCounters = isOfCounters;
     this.scale = scale;
@@ -61,35 +85,25 @@ final class StepWindow implements Stage {
   }
 
   @Override
-  public @Nullable Unknown apply(Values values, ScrapeContext scrape) {
+  public @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes) {
     Unknown problem = past.advanceTo(scrape);
-    NewCounters newSeries = isOfCounters ? scrape.newCounters() : NewCounters.START_AT_FIRST_VALUE;
-    Values residuals = isOfCounters ? scrape.residuals() : null;
-    if (residuals != null && lastResiduals == null) {
+    if (isOfCounters && notes.hasResiduals() && lastResiduals == null) {
       lastResiduals = new Values(values.size());
     }
     for (int i = 0; i < values.size(); i++) {
       if (values.isPresent(i)) {
-        double value = values.get(i).lo();
-        Range residual = residuals == null ? null : residuals.find(i);
-        if (scrape.hasDoubtfulRise().test(i)) {
-          add(i, stepFromLast(i, value, residual).hull(ZERO));
-        } else {
-          addStep(i, value, residual, newSeries);
-        }
-        if (lastResiduals != null) {
-          lastResiduals.set(i, residual);
-        }
-        lastValues[i] = value;
+        take(i, values.get(i).lo(), scrape, notes);
         lastSeenUs[i] = scrape.atUs();
       }
     }
     lastAtUs = scrape.atUs();
-    if (past.offer(totals)) {
+    boolean isKept = past.offer(totals);
+    if (isKept) {
       past.cells().negateEnds(past.indexOf(past.size() - 1, 0), totals.size());
     }
+    followStamps(notes, isKept);
     if (problem == null) {
-      writeResults(values, scrape.doubtUs());
+      writeResults(values, scrape);
     }
     return problem;
   }
@@ -104,32 +118,102 @@ final class StepWindow implements Stage {
     past.rearrange(origins);
     totals = totals.rearranged(origins, 1);
     lastResiduals = lastResiduals == null ? null : lastResiduals.rearranged(origins, 1);
-    double[] values = lastValues;
-    long[] timesUs = lastSeenUs;
-    lastValues = Arrays.stream(origins).mapToDouble(old -> old < 0 ? 0 : values[old]).toArray();
-    lastSeenUs = Arrays.stream(origins).mapToLong(old -> old < 0 ? NEVER : timesUs[old]).toArray();
+    lastResults = lengthUs == 0 ? lastResults.rearranged(origins, 1) : lastResults;
+    lastValues = rearranged(lastValues, origins, 0);
+    creationsS = rearranged(creationsS, origins, Double.NaN);
+    lastSeenUs = Stamps.rearranged(lastSeenUs, origins);
+    stamps.rearrange(origins);
+    if (leads != null) {
+      leads.rearrange(origins);
+    }
   }
 
   @Override
   public int cellsPerSeries() {
-    return (past.capacity() + 2) * Values.CELLS;
+    return (past.capacity() + 3) * Values.CELLS + (leads == null ? 0 : leads.cellsPerSeries());
   }
 
-  private void addStep(int series, double value, @Nullable Range residual, NewCounters newSeries) {
-    if (lastSeenUs[series] == lastAtUs) {
-      add(series, stepFromLast(series, value, residual));
-    } else if (newSeries == NewCounters.START_AT_ZERO) {
-      add(series, exactStep(0, null, value, residual));
-    } else if (lastSeenUs[series] != NEVER) {
-      Range amount = stepFromLast(series, value, residual);
+  private static double[] rearranged(double[] numbers, int[] origins, double ofNew) {
+    return Arrays.stream(origins).mapToDouble(old -> old < 0 ? ofNew : numbers[old]).toArray();
+  }
+
+  private void followStamps(SampleNotes notes, boolean isKept) {
+    if (leads == null && notes.hasStamps()) {
+      leads = new Leads(totals.size());
+    }
+    if (leads != null) {
+      leads.take(notes, lastAtUs);
+      if (isKept) {
+        leads.keep(lastAtUs);
+      }
+      leads.forgetBefore(past.timeUs(0));
+    }
+  }
+
+  private void take(int series, double value, ScrapeContext scrape, SampleNotes notes) {
+    Stamps.Order order = stamps.advance(series, notes);
+    Range residual = isOfCounters ? notes.residual(series) : null;
+    if (order == Stamps.Order.SAME) {
+      return;
+    } else if (order == Stamps.Order.EARLIER) {
+      add(series, Arithmetic.UNKNOWN);
+    } else if (notes.hasDoubtfulRise(series)) {
+      add(series, stepFromLast(series, value, residual).hull(ZERO));
+    } else if (isOfCounters && (lastSeenUs[series] != lastAtUs || value < lastValues[series])) {
+      addStepOfCounterThatMayBeNew(series, value, scrape, notes);
+    } else {
+      addStepOfSameSeries(series, value, residual);
+    }
+    if (lastResiduals != null) {
+      lastResiduals.set(series, residual);
+    }
+    lastValues[series] = value;
+  }
+
+  /** Adds the step of a counter that has appeared, come back or fallen. */
+  private void addStepOfCounterThatMayBeNew(
+      int series, double value, ScrapeContext scrape, SampleNotes notes) {
+    Range residual = notes.residual(series);
+    Range fromZero = exactStep(0, null, value, residual);
+    long seenUs = lastSeenUs[series];
+    double createdS = notes.createdS(series);
+    boolean isDated = createdS > 0 && createdS * 1e6 <= scrape.wallUs();
+    boolean isSameCounter = createdS > 0 && createdS == creationsS[series];
+    long createdUs = isDated && !isSameCounter ? scrape.timeOf(createdS) : NEVER;
+    creationsS[series] = createdS;
+    if (past.size() == 0) {
+      add(series, ZERO);
+    } else if (seenUs != lastAtUs && scrape.newCounters() == NewCounters.START_AT_ZERO) {
+      add(series, fromZero);
+    } else if (createdUs > seenUs) {
+      boolean wasHidden = createdUs < Math.min(past.timeUs(0), scrape.atUs() - SURELY_OLD_US);
+      addSince(createdUs, series, wasHidden ? ZERO : fromZero);
+    } else if (seenUs == NEVER && scrape.newCounters() == NewCounters.MAY_BE_OLD) {
+      add(series, fromZero.hull(ZERO));
+    } else if (isSameCounter && Windows.isSmallFall(lastValues[series], value)) {
+      add(series, Windows.difference(lastValues[series], value).hull(ZERO));
+    } else {
+      addStepOfSameSeries(series, value, residual);
+    }
+  }
+
+  private void addStepOfSameSeries(int series, double value, @Nullable Range residual) {
+    if (lastSeenUs[series] == NEVER) {
+      add(series, step.between(value, value));
+    } else {
+      addSince(lastSeenUs[series], series, stepFromLast(series, value, residual));
+    }
+  }
+
+  /** Adds a step that was made at some time between this one and the present. */
+  private void addSince(long sinceUs, int series, Range amount) {
+    if (sinceUs >= lastAtUs) {
+      add(series, amount);
+    } else {
       add(series, amount.hull(ZERO));
       // A window that starts before the gap gets what each end of the hull lacks of the step.
       Range rest = new Range(Math.max(amount.lo(), 0), Math.min(amount.hi(), 0));
-      addToCheckpoints(series, rest, lastSeenUs[series]);
-    } else if (newSeries == NewCounters.MAY_BE_OLD) {
-      add(series, exactStep(0, null, value, residual).hull(ZERO));
-    } else {
-      add(series, step.between(value, value));
+      addToCheckpoints(series, rest, sinceUs);
     }
   }
 
@@ -186,20 +270,84 @@ final class StepWindow implements Stage {
     }
   }
 
-  private void writeResults(Values results, long endDoubtUs) {
+  private void writeResults(Values results, ScrapeContext scrape) {
     long startUs = past.timeUs(0);
-    int start = past.indexOf(0, 0);
-    results.copy(0, totals, 0, totals.size());
+    Span ofReadings = spanOf(scrape, past.ageUs(0), true);
     for (int i = 0; i < results.size(); i++) {
-      if (lastSeenUs[i] > startUs) {
-        results.add(i, past.cells(), start + i);
-      } else {
+      if (lastSeenUs[i] <= startUs) {
         results.set(i, null);
+      } else if (leads == null) {
+        write(results, i, ofReadings, scrape.doubtUs());
+      } else {
+        writeByStamps(results, i, !leads.isStampedSince(i, startUs), scrape);
       }
     }
-    long shortestUs = Math.max(1, past.ageUs(0) - past.doubtUs(0));
-    long longestUs = past.ageUs(0) + endDoubtUs;
-    Range divisor = scale.apply(longestUs);
-    results.divideAll(shortestUs == longestUs ? divisor : divisor.hull(scale.apply(shortestUs)));
+  }
+
+  /** A series whose own samples cover far more or less time than the window is unknown. */
+  private void writeByStamps(Values results, int series, boolean hasDoubt, ScrapeContext scrape) {
+    long coveredUs = coveredUs(0, series);
+    if (lengthUs == 0 ? coveredUs > 0 : Math.abs(coveredUs - lengthUs) <= lengthUs / 2) {
+      write(results, series, spanOf(scrape, coveredUs, hasDoubt), hasDoubt ? scrape.doubtUs() : 0);
+    } else if (lengthUs == 0 && coveredUs == 0 && lastResults.isPresent(series)) {
+      results.copy(series, lastResults, series, 1);
+    } else {
+      results.set(series, Arithmetic.UNKNOWN);
+    }
+    if (lengthUs == 0) {
+      lastResults.copy(series, results, series, 1);
+    }
+  }
+
+  private void write(Values results, int series, Span span, long endDoubtUs) {
+    Range sum = sumSince(0, series);
+    results.set(series, sum);
+    if (scale != Scale.NONE) {
+      results.divide(series, span);
+    }
+    if (scale == Scale.PER_WINDOW && span.divisor().hi() > 1) {
+      // Scaling down takes nothing from the steps that are certainly inside the window.
+      Range inside = sumInside(series, endDoubtUs).hull(sum);
+      results.narrow(
+          series,
+          sum.lo() > 0 ? inside.lo() : Double.NEGATIVE_INFINITY,
+          sum.hi() < 0 ? inside.hi() : Double.POSITIVE_INFINITY);
+    }
+  }
+
+  private Range sumInside(int series, long endDoubtUs) {
+    for (int row = 1; row < past.size(); row++) {
+      if (coveredUs(row, series) + endDoubtUs <= lengthUs) {
+        return sumSince(row, series);
+      }
+    }
+    return ZERO;
+  }
+
+  /** Adds up the steps since a checkpoint. A counter that has slipped back has not risen. */
+  private Range sumSince(int row, int series) {
+    Values cells = past.cells();
+    int index = past.indexOf(row, series);
+    Range total = totals.get(series);
+    Range sum = cells.isPresent(index) ? Arithmetic.plus(total, cells.get(index)) : total;
+    return isOfCounters && sum.lo() < 0 && Arithmetic.isFinite(sum) ? sum.max(ZERO) : sum;
+  }
+
+  private long coveredUs(int row, int series) {
+    return past.ageUs(row) + (leads == null ? 0 : leads.gainUs(series, past.timeUs(row)));
+  }
+
+  private Span spanOf(ScrapeContext scrape, long coveredUs, boolean hasDoubt) {
+    long shortestUs = Math.max(1, coveredUs - (hasDoubt ? past.doubtUs(0) : 0));
+    long longestUs = coveredUs + (hasDoubt ? scrape.doubtUs() : 0);
+    Range divisor =
+        Arithmetic.dividedBy(
+            new Range((double) shortestUs, (double) longestUs),
+            Range.exactly(scale == Scale.PER_WINDOW ? (double) lengthUs : 1e6));
+    return new Span(
+        scrape.feed(),
+        past.timeUs(0),
+        scrape.atUs(),
+        scale == Scale.PER_WINDOW ? divisor.hull(Arithmetic.ONE) : divisor);
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import java.util.Objects;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * An array of values, each of which is a range or is absent. {@link Arithmetic} says what the
  * ranges mean. They are kept as bare doubles, and the arithmetic that every rate needs is done in
  * place, because thousands of agents may share a process.
+ *
+ * <p>A rate is also known as an amount over a {@link Span}. Copies and sums keep that knowledge for
+ * as long as the span is the same.
  */
 final class Values {
   static final Values NONE = new Values(0);
@@ -24,6 +28,11 @@ final class Values {
 
   /** This is the same array as the lower ends until a value is inexact. Most counts never are. */
   private double[] highs;
+
+  /** These are null until some value is a quotient. The span of any other value is null. */
+  private @Nullable Values amounts;
+
+  private @Nullable Span @Nullable [] spans;
 
   /** Makes an array in which every value is absent. */
   Values(int size) {
@@ -63,6 +72,9 @@ final class Values {
     if (highs == lows && Double.compare(lo, hi) != 0) {
       highs = lows.clone();
     }
+    if (spans != null) {
+ spans[index] = null;
+ }
     highs[index] = hi;
     // A NaN from outside could have any bits, and must not be taken for the marker.
     lows[index] = Double.isNaN(lo) ? Double.NaN : lo;
@@ -70,6 +82,45 @@ final class Values {
 
   void clear() {
     Arrays.fill(lows, ABSENT);
+  }
+
+  /** Returns what a value that is present was divided by, or null if it is no such quotient. */
+  @Nullable Span spanOf(int index) {
+    return spans == null ? null : spans[index];
+  }
+
+  /** Returns what a value was before it was divided by its span, if it has one. */
+  Range amountOf(int index) {
+    return amounts == null || spanOf(index) == null ? get(index) : amounts.get(index);
+  }
+
+  /** Divides a value that is present by a span, and remembers both if the result is finite. */
+  void divide(int index, Span span) {
+    double lo = lows[index];
+    double hi = highs[index];
+    Range divisor = span.divisor();
+    double least = Range.quotientAtMost(lo, lo < 0 ? divisor.lo() : divisor.hi());
+    double most = 0 - Range.quotientAtMost(-hi, hi < 0 ? divisor.hi() : divisor.lo());
+    if (setIfFinite(index, least, most)) {
+      amounts().set(index, lo, hi);
+      spans()[index] = span;
+    } else {
+      set(index, Arithmetic.dividedBy(get(index), divisor));
+    }
+  }
+
+  /** Cuts a quotient down to what it shares with another range that holds it. */
+  void narrow(int index, double lo, double hi) {
+    Span span = spanOf(index);
+    if (span != null) {
+      set(index, Math.max(lows[index], lo), Math.min(highs[index], hi));
+      spans()[index] = span;
+    }
+  }
+
+  /** Counts the numbers that each value takes. */
+  int cellsPerValue() {
+    return amounts == null ? CELLS : 2 * CELLS + 1;
   }
 
   /** Copies some values of another array into this one. */
@@ -80,6 +131,12 @@ final class Values {
     System.arraycopy(source.lows, from, lows, at, count);
     if (highs != lows) {
       System.arraycopy(source.highs, from, highs, at, count);
+    }
+    if (source.amounts != null) {
+      amounts().copy(at, source.amounts, from, count);
+      System.arraycopy(source.spans(), from, spans(), at, count);
+    } else if (spans != null) {
+      Arrays.fill(spans, at, at + count, null);
     }
   }
 
@@ -95,8 +152,18 @@ final class Values {
 
   /** Adds a value of another array to one of this. An absent value adds nothing. */
   void add(int at, Values other, int from) {
-    if (other.isPresent(from)) {
-      add(at, other.lows[from], other.highs[from]);
+    if (!other.isPresent(from)) {
+      return;
+    }
+    Span span = other.spanOf(from);
+    boolean keepsSpan = span != null && (!isPresent(at) || Objects.equals(span, spanOf(at)));
+    if (keepsSpan && !isPresent(at)) {
+      amounts().set(at, null);
+    }
+    add(at, other.lows[from], other.highs[from]);
+    if (keepsSpan) {
+      amounts().add(at, other.amounts(), from);
+      spans()[at] = span;
     }
   }
 
@@ -124,19 +191,6 @@ final class Values {
     }
   }
 
-  /** Divides every value that is present by a finite, positive divisor. */
-  void divideAll(Range divisor) {
-    for (int i = 0; i < size(); i++) {
-      double lo = lows[i];
-      double hi = highs[i];
-      double least = Range.quotientAtMost(lo, lo < 0 ? divisor.lo() : divisor.hi());
-      double most = 0 - Range.quotientAtMost(-hi, hi < 0 ? divisor.hi() : divisor.lo());
-      if (!setIfFinite(i, least, most) && isPresent(i)) {
-        set(i, Arithmetic.dividedBy(get(i), divisor));
-      }
-    }
-  }
-
   /**
    * Lays the values out for a new list of series.
    *
@@ -156,6 +210,20 @@ final class Values {
         copy(at + i * fields, source, from + origins[i] * fields, fields);
       }
     }
+  }
+
+  private Values amounts() {
+    if (amounts == null) {
+      amounts = new Values(size());
+    }
+    return amounts;
+  }
+
+  private @Nullable Span[] spans() {
+    if (spans == null) {
+      spans = new @Nullable Span[size()];
+    }
+    return spans;
   }
 
   /** Any operand that is absent, unknown, infinite or NaN gives an end that is not finite. */

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.StepWindow.Scale;
 import static io.leeway.agent.series.Arithmetic.ONE;
 import static io.leeway.agent.series.Arithmetic.UNKNOWN;
 import static io.leeway.agent.series.Arithmetic.ZERO;
@@ -9,27 +10,24 @@ import io.leeway.agent.series.Summary.Fold;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;
 import java.util.function.BinaryOperator;
-import java.util.function.LongFunction;
 
 /** What each {@link WindowCall.Function} does. */
 final class Windows {
   private static final Range US_PER_SECOND = Range.exactly(1e6);
-  private static final LongFunction<Range> UNSCALED = coveredUs -> ONE;
   private static final BinaryOperator<Range> LATER = (earlier, later) -> later;
 
   private Windows() {}
 
   static Stage stageOf(WindowCall call) {
     long windowUs = MICROSECONDS.convert(call.window());
-    LongFunction<Range> windows = coveredUs -> ratio(coveredUs, Range.exactly((double) windowUs));
     return switch (call.function()) {
-      case RATE -> new StepWindow(windowUs, Windows::rise, true, Windows::seconds);
-      case IRATE -> new StepWindow(0, Windows::rise, true, Windows::seconds);
-      case INCREASE -> new StepWindow(windowUs, Windows::rise, true, windows);
-      case DELTA -> new StepWindow(windowUs, Windows::difference, false, windows);
-      case IDELTA -> new StepWindow(0, Windows::difference, false, UNSCALED);
-      case CHANGES -> new StepWindow(windowUs, Windows::change, false, UNSCALED);
-      case RESETS -> new StepWindow(windowUs, Windows::reset, false, UNSCALED);
+      case RATE -> new StepWindow(windowUs, Windows::rise, true, Scale.PER_SECOND);
+      case IRATE -> new StepWindow(0, Windows::rise, true, Scale.PER_SECOND);
+      case INCREASE -> new StepWindow(windowUs, Windows::rise, true, Scale.PER_WINDOW);
+      case DELTA -> new StepWindow(windowUs, Windows::difference, false, Scale.PER_WINDOW);
+      case IDELTA -> new StepWindow(0, Windows::difference, false, Scale.NONE);
+      case CHANGES -> new StepWindow(windowUs, Windows::change, false, Scale.NONE);
+      case RESETS -> new StepWindow(windowUs, Windows::reset, false, Scale.NONE);
       case MIN_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::min));
       case MAX_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::max));
       case SUM_OVER_TIME -> new SlidingWindow(windowUs, Fold.of(Arithmetic::plus));
@@ -43,28 +41,30 @@ final class Windows {
   }
 
   static Range seconds(long microseconds) {
-    return ratio(microseconds, US_PER_SECOND);
+    return Arithmetic.dividedBy(Range.exactly((double) microseconds), US_PER_SECOND);
   }
 
-  private static Range ratio(long microseconds, Range unitUs) {
-    return Arithmetic.dividedBy(Range.exactly((double) microseconds), unitUs);
+  /** Returns whether a counter has fallen and yet kept over half, so that it may have slipped. */
+  static boolean isSmallFall(double before, double after) {
+    return after < before && after > before / 2;
   }
 
   /**
    * Returns how far a counter has risen. One that has fallen was reset, and has risen from zero
-   * since. A counter that is too large for a double to count by ones has been rounded, so it may
-   * have risen although its samples are equal.
+   * since. After a small fall, the result also holds the fall itself. A counter that is too large
+   * for a double to count by ones has been rounded, so it may have risen although its samples are
+   * equal.
    */
   private static Range rise(double before, double after) {
     if (!Double.isFinite(before) || !Double.isFinite(after) || after < Math.min(before, 0)) {
       return UNKNOWN;
     }
     Range rise = difference(after < before ? 0 : before, after);
-    if (after < Arithmetic.WHOLE_NUMBERS_END) {
-      return rise;
+    if (after >= Arithmetic.WHOLE_NUMBERS_END) {
+      double rounding = Math.ulp(after);
+      rise = Arithmetic.finiteOrUnknown(rise.plus(new Range(-rounding, rounding)).max(ZERO));
     }
-    double rounding = Math.ulp(after);
-    return Arithmetic.finiteOrUnknown(rise.plus(new Range(-rounding, rounding)).max(ZERO));
+    return isSmallFall(before, after) ? rise.hull(difference(before, after)) : rise;
   }
 
   static Range difference(double before, double after) {

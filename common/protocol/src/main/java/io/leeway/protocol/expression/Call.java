@@ -35,7 +35,12 @@ public record Call(Function function, List<ServerExpression> operands) implement
     LOG10(Parameter.SERIES),
     CLAMP(Parameter.SERIES, Parameter.NUMBER, Parameter.NUMBER),
     CLAMP_MIN(Parameter.SERIES, Parameter.NUMBER),
-    CLAMP_MAX(Parameter.SERIES, Parameter.NUMBER);
+    CLAMP_MAX(Parameter.SERIES, Parameter.NUMBER),
+    /**
+     * The buckets of classic histograms, in which each finite edge has the count above it. Only
+     * {@code histogram_quantile} asks for this, and no query can name it.
+     */
+    ABOVE(Parameter.SERIES);
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<Parameter> parameters;

@@ -33,11 +33,14 @@ public record LabelMatcher(String label, Kind kind, String value) {
     }
   }
 
-  /** Returns the test of the label's value, which tells the meter how many steps it takes. */
+  /**
+   * Returns the test of the label's value, which tells the meter how many steps it takes. One of the
+   * {@link NumericLabels} matches in any spelling.
+   */
   public Predicate<String> compile(IntConsumer meter) {
     return switch (kind) {
-      case EQUAL -> value::equals;
-      case NOT_EQUAL -> Predicate.not(value::equals);
+      case EQUAL -> equalling();
+      case NOT_EQUAL -> equalling().negate();
       case MATCHES -> matching(meter);
       case NOT_MATCHES -> matching(meter).negate();
     };
@@ -49,6 +52,19 @@ public record LabelMatcher(String label, Kind kind, String value) {
 
   private Predicate<String> matching(IntConsumer meter) {
     Regex pattern = Regex.compile(value);
-    return text -> pattern.groups(text, meter) != null;
+    Predicate<String> fits = text -> pattern.groups(text, meter) != null;
+    return isNumeric() ? text -> NumericLabels.spellingsOf(text).stream().anyMatch(fits) : fits;
+  }
+
+  private Predicate<String> equalling() {
+    if (!isNumeric()) {
+      return value::equals;
+    }
+    String number = NumericLabels.normalize(value);
+    return text -> NumericLabels.normalize(text).equals(number);
+  }
+
+  private boolean isNumeric() {
+    return NumericLabels.NAMES.contains(label);
   }
 }

@@ -54,6 +54,11 @@ public enum Operator {
     throw new IllegalArgumentException("there is no operator " + symbol);
   }
 
+  /** Returns the comparison that says the same with its operands swapped. */
+  public Operator mirrored() {
+    return of(symbol.contains("<") ? symbol.replace('<', '>') : symbol.replace('>', '<'));
+  }
+
   public String symbol() {
     return symbol;
   }

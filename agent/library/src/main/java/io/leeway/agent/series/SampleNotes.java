@@ -1,0 +1,73 @@
+package io.leeway.agent.series;
+
+import io.leeway.agent.series.Scrape.Family;
+import io.leeway.protocol.expression.NumericLabels;
+import io.leeway.protocol.number.Range;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one scrape says of each selected sample, besides its value. */
+final class SampleNotes {
+  static final long NO_STAMP = Long.MIN_VALUE;
+
+  private static final List<String> SUFFIXES = List.of("_total", "_count", "_sum", "_bucket");
+
+  private final Scrape scrape;
+  private final String metric;
+  private final Family family;
+  private final int[] indexes;
+  private @Nullable Map<Labels, Double> creations;
+
+  /** Takes the index that each selected series has in its metric's family. */
+  SampleNotes(Scrape scrape, String metric, int[] indexes) {
+    this.scrape = scrape;
+    this.metric = metric;
+    this.family = scrape.family(metric);
+    this.indexes = indexes;
+  }
+
+  /** Returns the metric in which OpenMetrics says when each series of a counter began. */
+  static String creationMetricOf(String metric) {
+    int suffix = SUFFIXES.stream().filter(metric::endsWith).findAny().orElse("").length();
+    return metric.substring(0, metric.length() - suffix) + "_created";
+  }
+
+  boolean hasResiduals() {
+    return !family.residuals().isEmpty();
+  }
+
+  /** Returns what rounding has taken from a total, or null if it has taken nothing. */
+  @Nullable Range residual(int series) {
+    return hasResiduals() ? family.residuals().get(indexes[series]) : null;
+  }
+
+  /** Returns whether a total may have risen by less than it seems to have. */
+  boolean hasDoubtfulRise(int series) {
+    return !family.doubtfulRises().isEmpty() && family.doubtfulRises().contains(indexes[series]);
+  }
+
+  boolean hasStamps() {
+    return !family.stampsUs().isEmpty();
+  }
+
+  /** Returns a sample's own timestamp, or {@link #NO_STAMP}. */
+  long stampUs(int series) {
+    Long stampUs = hasStamps() && series < indexes.length ? family.stampsUs().get(indexes[series]) : null;
+    return stampUs == null ? NO_STAMP : stampUs;
+  }
+
+  /** Returns when a counter began, in seconds since 1970, or NaN if the scrape does not say. */
+  double createdS(int series) {
+    if (creations == null) {
+      Family created = scrape.family(creationMetricOf(metric));
+      creations = new HashMap<>();
+      for (int i = 0; i < created.series().size(); i++) {
+        creations.put(created.series().get(i), created.values()[i]);
+      }
+    }
+    Labels labels = family.series().get(indexes[series]);
+    return creations.getOrDefault(labels.with(NumericLabels.EDGE, ""), Double.NaN);
+  }
+}

@@ -1,0 +1,50 @@
+package io.leeway.protocol.keyed;
+
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.number.Range;
+
+/**
+ * How a NaN travels from an agent to an answer: as a range beyond all the numbers, at the end that
+ * loses. So a max, a min or a ranking passes over it and a sum keeps it, as in PromQL, although
+ * relays and filters know nothing of NaN.
+ */
+public enum ReportedNaN {
+  BELOW_ALL,
+  ABOVE_ALL;
+
+  /** No sum of numbers within this limit reaches a NaN's range, or brings a NaN out of it. */
+  private static final double LARGEST_ADDED = 0x1p990;
+
+  private static final Range SENT = new Range(Double.NEGATIVE_INFINITY, -0x1p1023);
+  private static final Range RECEIVED = new Range(Double.NEGATIVE_INFINITY, -0x1p1022);
+
+  /** Returns where the NaNs of an expression's result are put. */
+  public static ReportedNaN of(ServerExpression expression) {
+    return expression instanceof Aggregation root && root.function() == Aggregation.Function.MIN
+        ? ABOVE_ALL
+        : BELOW_ALL;
+  }
+
+  /** Returns what an agent reports. A number that could add up to a NaN's range is any value. */
+  public Range encode(Range value) {
+    if (Double.isNaN(value.lo())) {
+      return downwards(SENT);
+    }
+    return value.isOpen() || value.lo() < -LARGEST_ADDED ? Range.ALL : value;
+  }
+
+  /** Returns whether a value that was combined over servers is certainly NaN. */
+  public boolean isIn(Range value) {
+    return mayBeIn(value) && RECEIVED.contains(downwards(value));
+  }
+
+  /** Returns whether such a value may be NaN. */
+  public boolean mayBeIn(Range value) {
+    return Double.isInfinite(this == BELOW_ALL ? value.lo() : value.hi());
+  }
+
+  private Range downwards(Range value) {
+    return this == BELOW_ALL ? value : value.negated();
+  }
+}
