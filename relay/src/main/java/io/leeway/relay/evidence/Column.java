@@ -72,13 +72,6 @@ final class Column {
     return expression;
   }
 
-  /** Returns the labels whose values make up each of its keys, if it names them. */
-  List<String> keyLabels() {
-    return expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY
-        ? root.by().labels()
-        : List.of();
-  }
-
   boolean isEvaluatedByAgents() {
     return gauge == null;
   }

@@ -1,5 +1,7 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Aggregation;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -69,12 +71,12 @@ public final class TrueTallies {
      * Replaces the sum of a histogram's buckets with its cells, which have only those of the
      * listing's window.
      */
-    void makeCells(double q, List<String> labels) {
+    void makeCells(double q, Aggregation sum) {
       KeyedSummary buckets = combiner.uncut();
       combiner = new Combiner(subject.combination());
       KeyedSummary cells =
-          HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size());
-      combiner.add(HistogramCells.fit(cells, labels, q, listing.wanted()));
+          HistogramCells.of(buckets, sum, q, listing.window(), subject.sources().size());
+      combiner.add(HistogramCells.fit(cells, sum.by().labels(), q, listing.wanted()));
       listing = Listing.ALL;
     }
 
@@ -211,8 +213,8 @@ public final class TrueTallies {
   private void finish(int number) {
     Running running = requireNonNull(bySubject[number]);
     Double q = running.subject.question().histogramQuantile();
-    if (q != null) {
-      running.makeCells(q, columns.all().get(columns.columnOf(number)).keyLabels());
+    if (q != null && columns.all().get(columns.columnOf(number)).expression() instanceof Aggregation sum && sum.by().mode() == LabelChoice.Mode.ONLY) {
+      running.makeCells(q, sum);
     }
   }
 

@@ -37,10 +37,11 @@ record ExactWindow(
     }
     Real covered = seconds(end).minus(seconds(start));
     Real length = Real.of((double) call.window().toSeconds());
+    Real stretch = covered.isBelow(length) ? length.dividedBy(covered) : ONE;
     return switch (call.function()) {
       case RATE, IRATE -> steps(ExactWindow::rise, true).dividedBy(covered);
-      case INCREASE -> steps(ExactWindow::rise, true).times(length).dividedBy(covered);
-      case DELTA -> steps((a, b) -> b.minus(a), false).times(length).dividedBy(covered);
+      case INCREASE -> steps(ExactWindow::rise, true).times(stretch);
+      case DELTA -> steps((a, b) -> b.minus(a), false).times(stretch);
       case IDELTA -> steps((a, b) -> b.minus(a), false);
       case CHANGES -> steps((a, b) -> a.equals(b) ? ZERO : ONE, false);
       case RESETS -> steps((a, b) -> b.isBelow(a) ? ONE : ZERO, false);

@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 

@@ -47,7 +47,7 @@ class InstrumentsTest {
     histogram.observe(0, 2);
     histogram.observe(-2);
 
-    assertThat(read("wait_bucket")).isEqualTo("[le, 0.5]=3.0 [le, 1]=4.0 [le, +Inf]=4.0");
+    assertThat(read("wait_bucket")).isEqualTo("[le, 0.5]=3.0 [le, 1.0]=4.0 [le, +Inf]=4.0");
     assertThat(read("wait_sum")).isEqualTo("-1.0");
     assertThat(read("wait"))
         .startsWith("[bucket, -2.0,-1.834")

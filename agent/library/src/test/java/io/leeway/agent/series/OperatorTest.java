@@ -67,7 +67,7 @@ class OperatorTest extends StoreFixture {
   @Test
   void aBucketThatOnlySomeOfTheAddedHistogramsHaveIsUnknown() {
     String[] page = {"x j a le 1 2", "x j a le +Inf 3", "x j b le +Inf 4"};
-    assertThat(evaluate(sum(X, "le"), page)).isEqualTo("[1]=-Infinity..Infinity? [+Inf]=7.0");
+    assertThat(evaluate(sum(X, "le"), page)).isEqualTo("[1.0]=-Infinity..Infinity? [+Inf]=7.0");
   }
 
   @Test
@@ -102,11 +102,11 @@ class OperatorTest extends StoreFixture {
   }
 
   @Test
-  void aValueThatIsNoNumberLeavesOnlyItsOwnKeyOpenAndMaxPassesOverIt() {
+  void aValueThatIsNoNumberIsReportedBelowAllNumbersAndMaxPassesOverIt() {
     ServerExpression share = Binary.of(Operator.DIVIDE, X, Y);
     String[] page = {"x k a 0", "y k a 0", "x k b 1", "y k b 2"};
 
-    assertThat(evaluate(sum(share, "k"), page)).isEqualTo("[a]=-Infinity..Infinity [b]=0.5");
+    assertThat(evaluate(sum(share, "k"), page)).isEqualTo("[a]=-Infinity.." + -0x1p1023 + " [b]=0.5");
     assertThat(evaluate(Aggregation.of(Aggregation.Function.MAX, share), page)).isEqualTo("0.5");
   }
 

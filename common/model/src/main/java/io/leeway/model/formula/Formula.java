@@ -17,6 +17,7 @@ public sealed interface Formula
         Formula.Absent,
         Formula.Relabel,
         Arithmetic,
+        Tie,
         SetOperation,
         MathFunction,
         GroupAggregate,

@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import java.util.SortedSet;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayDeque;
@@ -47,26 +48,68 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
    * highest before it, and each count here allows for that.
    */
   static Histogram ofClassic(double q, Map<String, Sample> counts) {
+    NavigableMap<Double, List<Sample>> byEdge = byEdge(counts);
+    List<Range> cumulative = new ArrayList<>();
+    double most = -INFINITY;
+    for (List<Sample> spellings : byEdge.values()) {
+      Range count = sumOf(spellings);
+      most = Math.max(most, count.hi());
+      cumulative.add(areCertain(spellings) ? new Range(count.lo(), most) : Range.ALL);
+    }
+    return of(q, true, bucketsUpTo(byEdge.navigableKeySet()), cumulative);
+  }
+
+  /**
+   * Takes a classic histogram's total, and the count above each finite edge. A high quantile's
+   * remainders are then differences of small counts, so their doubt is small too. A count that is
+   * more than one before it is allowed for as in {@link #ofClassic}.
+   */
+  static Histogram ofCountsAbove(double q, Map<String, Sample> counts) {
+    NavigableMap<Double, List<Sample>> byEdge = byEdge(counts);
+    List<Bucket> buckets = bucketsUpTo(byEdge.navigableKeySet());
+    List<Sample> totals = byEdge.pollLastEntry().getValue();
+    Range total = areCertain(totals) ? sumOf(totals) : Range.ALL;
+    List<Range> above = new ArrayList<>();
+    double least = INFINITY;
+    for (List<Sample> spellings : byEdge.values()) {
+      Range count = sumOf(spellings);
+      least = areCertain(spellings) ? Math.min(least, count.lo()) : least;
+      above.add(areCertain(spellings) ? new Range(least, count.hi()) : Range.ALL);
+      total = Math.max(0, count.lo()) > total.hi() ? Range.ALL : total;
+    }
+    Range aboveAll = new Range(Math.min(least, 0), 0);
+    above.add(aboveAll);
+    Range share = Range.exactly(q);
+    Range raised = aboveAll.negated().times(share);
+    Range beyondRank = total.times(share.plus(Range.exactly(-1))).plus(raised);
+    List<Range> remainders = new ArrayList<>(List.of(total.times(share).plus(raised)));
+    above.forEach(count -> remainders.add(count.plus(beyondRank)));
+    return new Histogram(q, true, buckets, remainders);
+  }
+
+  /** Puts spellings of one edge, as 1 and 1.0, together. The last edge is always infinite. */
+  private static NavigableMap<Double, List<Sample>> byEdge(Map<String, Sample> counts) {
     NavigableMap<Double, List<Sample>> byEdge = new TreeMap<>();
-    // Spellings of one edge, as 1 and 1.0, are added up.
     counts.forEach(
         (edge, count) -> byEdge.computeIfAbsent(parse(edge), it -> new ArrayList<>()).add(count));
     byEdge.remove(Double.NaN);
     byEdge.putIfAbsent(INFINITY, List.of(Sample.possible(null)));
+    return byEdge;
+  }
+
+  /** As in Prometheus, a first bucket that ends above zero begins at zero. */
+  private static List<Bucket> bucketsUpTo(SortedSet<Double> edges) {
     List<Bucket> buckets = new ArrayList<>();
-    List<Range> cumulative = new ArrayList<>();
-    // As in Prometheus, a first bucket that ends above zero begins at zero.
-    double lowerEdge = byEdge.firstKey() > 0 ? 0 : -INFINITY;
-    double most = -INFINITY;
-    for (Map.Entry<Double, List<Sample>> edge : byEdge.entrySet()) {
-      Range count = sumOf(edge.getValue());
-      most = Math.max(most, count.hi());
-      boolean isCertain = edge.getValue().stream().allMatch(it -> it.presence() == Truth.TRUE);
-      cumulative.add(isCertain ? new Range(count.lo(), most) : Range.ALL);
-      buckets.add(new Bucket(new Range(lowerEdge, edge.getKey()), Interpolation.LINEAR));
-      lowerEdge = edge.getKey();
+    double lowerEdge = edges.first() > 0 ? 0 : -INFINITY;
+    for (double edge : edges) {
+      buckets.add(new Bucket(new Range(lowerEdge, edge), Interpolation.LINEAR));
+      lowerEdge = edge;
     }
-    return of(q, true, buckets, cumulative);
+    return buckets;
+  }
+
+  private static boolean areCertain(List<Sample> counts) {
+    return counts.stream().allMatch(count -> count.presence() == Truth.TRUE);
   }
 
   /** Takes the count of each bucket by the text of its span. */

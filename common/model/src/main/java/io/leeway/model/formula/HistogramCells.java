@@ -1,5 +1,11 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.expression.ServerExpressionCodec;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Aggregation;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
@@ -97,13 +103,43 @@ public final class HistogramCells {
   }
 
   /**
+   * Returns what agents are to report for a quantile of this sum of buckets. The counts up to a high
+   * edge are nearly all of them, so the doubt about a rate would swamp their differences. The counts
+   * above the edges are asked for instead.
+   */
+  public static ServerExpression reportFor(double q, Aggregation sum) {
+    if (q < 0.5
+        || !sum.by().keeps(HistogramQuantile.EDGE)
+        || sum.parts().stream().noneMatch(WindowCall.class::isInstance)
+        || !keepsEveryBucket(sum.operand())) {
+      return sum;
+    }
+    try {
+      Aggregation above =
+          new Aggregation(sum.function(), sum.by(), Call.of(Call.Function.ABOVE, sum.operand()));
+      ServerExpressionCodec.encode(above);
+      return above;
+    } catch (IllegalArgumentException tooLarge) {
+      return sum;
+    }
+  }
+
+  /** A filter may drop the total from which a histogram's other counts would be subtracted. */
+  private static boolean keepsEveryBucket(ServerExpression buckets) {
+    return buckets.parts().stream()
+        .noneMatch(part -> part instanceof Binary it && it.operator().isComparison());
+  }
+
+  /**
    * Returns the cells of some servers' histograms.
    *
-   * @param buckets the exact sum of the servers' buckets, whose keys have these labels
+   * @param buckets the exact sum of the servers' buckets, as this expression gives them
    * @param window the buckets that do not reach into this range are left out
    */
   public static KeyedSummary of(
-      KeyedSummary buckets, List<String> labels, double q, Range window, int servers) {
+      KeyedSummary buckets, Aggregation sum, double q, Range window, int servers) {
+    List<String> labels = sum.by().labels();
+    boolean areAbove = sum.operand() instanceof Call call && call.function() == Call.Function.ABOVE;
     int index = labels.indexOf(HistogramQuantile.bucketLabel(labels));
     if (buckets.unlisted() != null || index < 0) {
       return new KeyedSummary(List.of(), new KeyedValue(Key.NONE, -INFINITY, INFINITY, 0, servers));
@@ -112,7 +148,9 @@ public final class HistogramCells {
     KeyedSummary counts = HistogramQuantile.doubtPartialBuckets(buckets, labels);
     for (Map.Entry<Key, Map<String, Sample>> one : byHistogram(counts, labels).entrySet()) {
       boolean exists = one.getValue().values().stream().anyMatch(it -> it.exists() == Truth.TRUE);
-      Histogram histogram = Histogram.of(q, labels, one.getValue());
+      // A count with an open end may be a NaN, and so may be anything.
+      one.getValue().replaceAll((edge, it) -> it.orZero().isOpen() ? it.withRange(Range.ALL) : it);
+      Histogram histogram = areAbove ? Histogram.ofCountsAbove(q, one.getValue()) : Histogram.of(q, labels, one.getValue());
       for (Map.Entry<String, Range> cell : of(histogram, window).entrySet()) {
         Key key = one.getKey().with(index, cell.getKey());
         Range value = cell.getValue();

@@ -1,5 +1,6 @@
 package io.leeway.model.formula;
 
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.keyed.Key;
@@ -20,7 +21,7 @@ import java.util.function.UnaryOperator;
  */
 public record HistogramQuantile(double q, Formula operand, boolean isOfCells) implements Formula {
   /** The label of a classic bucket, which counts all observations up to this edge. */
-  public static final String EDGE = "le";
+  public static final String EDGE = NumericLabels.EDGE;
 
   /** The label of an exponential bucket, which counts those between two edges, as in "1,2". */
   public static final String SPAN = "bucket";

@@ -80,7 +80,7 @@ public record Sample(@Nullable Range range, Truth exists, Truth passes, boolean 
     return new Sample(range, otherExists, otherPasses, isNaN);
   }
 
-  Sample asNaN() {
+  public Sample asNaN() {
     return new Sample(null, exists, passes, true);
   }
 }

@@ -112,6 +112,16 @@ final class Cursor {
     return word;
   }
 
+  /** Reads the name of a metric or a label, which may be any text if it is in quotes. */
+  String name(String what) {
+    int column = column();
+    String name = seesString() ? string(what) : identifier(what);
+    if (name.isEmpty()) {
+      throw new QuerySyntaxException(column, "expected " + what + ", but found an empty string");
+    }
+    return name;
+  }
+
   BigDecimal number(String what) {
     int start = column() - 1;
     int end = skipDigits(skipSign(start));

@@ -30,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  * aggregate  = name [grouping] "(" [number ","] expression ")" [grouping]
  * grouping   = ("by" | "without") labels
  * call       = name "(" [expression {"," expression}] ")"
- * series     = name [selector] ["[" time "]"] ["offset" time]
+ * series     = (name [selector] | selector) ["[" time "]"] ["offset" time]
  * selector   = "{" [matcher {"," matcher} [","]] "}"
- * matcher    = label ("=" | "!=" | "=~" | "!~") string
+ * matcher    = label ("=" | "!=" | "=~" | "!~") string | string
+ * label      = name | string
  * </pre>
  */
 final class ExpressionParser {
@@ -130,10 +131,15 @@ final class ExpressionParser {
       return seriesNamedByLabel(column);
     }
     String name = cursor.identifier("a metric, an aggregate or a number");
-    Aggregate aggregate = Aggregate.named(name);
+    boolean keepsZero = name.equalsIgnoreCase(Reduce.COUNT_OR_ZERO);
+    Aggregate aggregate = keepsZero ? Aggregate.COUNT : Aggregate.named(name);
     LabelChoice by = aggregate == null ? null : labelChoice("by", "without");
     if (aggregate != null && (by != null || cursor.seesSymbol("("))) {
-      return refuseSubquery(aggregate(column, aggregate, by));
+      Reduce reduce = aggregate(column, aggregate, by);
+      if (keepsZero && !Shapes.isCondition(reduce.operand())) {
+        throw reduce.refusal(name + " is of a condition: write count(...) or vector(0)");
+      }
+      return refuseSubquery(keepsZero ? reduce.with(Syntax.Zero.KEPT) : reduce);
     }
     return cursor.seesSymbol("(")
         ? refuseSubquery(call(column, name))
@@ -242,7 +248,7 @@ final class ExpressionParser {
           if (labels.size() == MAX_LABELS) {
             throw cursor.expected("at most " + MAX_LABELS + " labels");
           }
-          labels.add(cursor.identifier("a label's name"));
+          labels.add(cursor.name("a label's name"));
         });
     return List.copyOf(labels);
   }
@@ -264,7 +270,11 @@ final class ExpressionParser {
   }
 
   private Matcher matcher() {
-    String label = cursor.identifier("a label's name");
+    boolean isQuoted = cursor.seesString();
+    String label = cursor.name("a label's name");
+    if (isQuoted && (cursor.seesSymbol(",") || cursor.seesSymbol("}"))) {
+      return new Matcher("__name__", Matcher.Operator.EQUALS, label);
+    }
     for (Matcher.Operator operator : MATCHER_OPERATORS) {
       if (cursor.takeSymbol(operator.symbol())) {
         int column = cursor.column();

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.Texts;
 import com.google.re2j.PatternSyntaxException;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelMatcher;
@@ -142,7 +143,7 @@ public final class Matcher {
 
   @Override
   public String toString() {
-    return label + operator.symbol + quoted(value) + (passesAbsent ? " or absent" : "");
+    return Texts.name(label) + operator.symbol + quoted(value) + (passesAbsent ? " or absent" : "");
   }
 
   /** The same test for an agent, which may know the label by another name. */

@@ -7,6 +7,8 @@ public enum Need {
 
   /** The query says what the lack of series means, as with {@code or vector(0)}. */
   OPTIONAL,
+  /** The query does not name the term, which only settles {@link Ties}. */
+  WITNESS,
 
   /**
    * The term is no part of the formula. It counts, by a label, the series of the servers that lack

@@ -60,6 +60,27 @@ public record Query(
         : QuerySyntaxException.at(1, () -> new QueryParser(toString(), true).query(false, schema));
   }
 
+  /**
+   * Returns the query that means what this text did in the releases whose counts gave a comparison
+   * their zero. Each count for which that makes a difference becomes {@code count_or_zero}.
+   */
+  public Query keepingZeros() {
+    Syntax syntax = expression.syntax();
+    Syntax kept = ZeroCounts.marked(syntax, this::hasLostItsZero, Syntax.Zero.KEPT);
+    return kept.equals(syntax)
+        ? this
+        : parseStored(storedText().replace(syntax.toString(), kept.toString()));
+  }
+
+  private boolean hasLostItsZero(Syntax.Reduce count) {
+    if (count.zero() != Syntax.Zero.COMPARED || !expression.isAnswerable()) {
+      return false;
+    }
+    Syntax unmarked =
+        ZeroCounts.marked(expression.syntax(), it -> it.column() == count.column(), Syntax.Zero.SHOWN);
+    return !Splitter.split(unmarked, expression.schema()).formula().equals(expression.formula());
+  }
+
   public Query withoutTolerance() {
     return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates);
   }

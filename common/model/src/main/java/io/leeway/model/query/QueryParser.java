@@ -58,7 +58,7 @@ final class QueryParser {
    * @param given the schema to use, or null for the one that the text has
    */
   Query query(boolean wasStored, @Nullable Schema given) {
-    Syntax syntax = expressions.expression();
+    Syntax syntax = ZeroCounts.markCompared(expressions.expression());
     long forUs = forUs(syntax);
     Bound bound = bound(syntax);
     Tolerance tolerance = cursor.takeKeyword("tolerate") ? tolerance() : Tolerance.NONE;
@@ -75,7 +75,7 @@ final class QueryParser {
     Expression expression;
     try {
       threshold =
-          Splitter.isAlertOnEachServer(syntax, schema) ? null : Constants.thresholdOf(syntax);
+          Splitter.isAlertOnEachServer(syntax, schema) || !Ties.witnessesOf(syntax).isEmpty() ? null : Constants.thresholdOf(syntax);
       expression = Splitter.split(threshold == null ? syntax : syntax.operands().get(0), schema);
     } catch (QuerySyntaxException refusal) {
       Syntax series =

@@ -51,13 +51,16 @@ final class ServerPart {
    * that has two series with equal labels reports it as unknown.
    */
   Term termOfEachSeries(Reduction reduction) {
+    // The function decides only at which end of a ranking a NaN is put.
+    Aggregation.Function alone =
+        reduction.combination().direction() > 0 ? Aggregation.Function.MAX : Aggregation.Function.MIN;
     Supplier<ServerExpression> each =
-        () -> new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, of(syntax));
+        () -> new Aggregation(alone, LabelChoice.ALL, of(syntax));
     List<String> known = Shapes.labelsOf(syntax);
     if (reduction instanceof TopK && known != null && known.contains(Schema.INSTANCE)) {
       // An agent leaves its server's labels out of a key, unless they are asked for by name.
       LabelChoice by = LabelChoice.only(known);
-      return term(reduction, () -> new Aggregation(Aggregation.Function.MAX, by, each.get()));
+      return term(reduction, () -> new Aggregation(alone, by, each.get()));
     }
     return term(reduction, each);
   }

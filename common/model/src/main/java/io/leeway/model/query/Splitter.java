@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.model.formula.Tie;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Arithmetic;
@@ -85,7 +86,7 @@ final class Splitter {
       return new Formula.Fixed(Constants.valueOf(syntax));
     } else if (syntax instanceof Reduce reduce) {
       Formula aggregate = aggregate(reduce, need);
-      return hasZerosToDrop(reduce)
+      return ZeroCounts.areDropped(reduce, root, isInnermost(reduce))
           ? new Arithmetic(Operator.GREATER, aggregate, new Formula.Fixed(0))
           : aggregate;
     } else if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.SET) {
@@ -134,33 +135,6 @@ final class Splitter {
     return new SetOperation(infix.operator(), left, right, matchedLabels(infix, left, right));
   }
 
-  /**
-   * Whether it is a count that can come to 0 where PromQL has no such group, and that must not show
-   * the zero. A count of a condition shows it, unless something depends on which groups there are.
-   */
-  private boolean hasZerosToDrop(Reduce reduce) {
-    if (reduce.aggregate() != Aggregate.COUNT) {
-      return false;
-    }
-    return Shapes.isCondition(reduce.operand())
-        ? partsThatShowZeros(root).noneMatch(reduce::equals)
-        : !isInnermost(reduce);
-  }
-
-  private static Stream<Syntax> partsThatShowZeros(Syntax syntax) {
-    Stream<Syntax> inner = syntax.operands().stream();
-    if (syntax instanceof Reduce reduce) {
-      boolean zerosChangeNothing =
-          List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.TOPK).contains(reduce.aggregate());
-      inner = inner.filter(operand -> zerosChangeNothing && operand instanceof Reduce);
-    } else if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.SET) {
-      inner = inner.filter(Shapes::isCondition);
-    } else if (Shapes.isCallOf(syntax, "absent") || Shapes.isCallOf(syntax, "scalar")) {
-      inner = Stream.empty();
-    }
-    return Stream.concat(Stream.of(syntax), inner.flatMap(Splitter::partsThatShowZeros));
-  }
-
   private Formula arithmetic(Infix infix, Need need) {
     Operator operator = infix.operator();
     if (operator == Operator.MODULO || operator == Operator.POWER) {
@@ -172,11 +146,19 @@ final class Splitter {
       checkMatching(infix, left, right);
     } else if (operator.kind() == Operator.Kind.FILTER && Shapes.isScalar(infix.left())) {
       // The result is the value of the series, on whichever side they are.
-      String symbol = operator.symbol();
-      String mirrored = symbol.contains("<") ? symbol.replace('<', '>') : symbol.replace('>', '<');
-      return new Arithmetic(Operator.of(mirrored), right, left);
+      return withTies(infix, new Arithmetic(operator.mirrored(), right, left));
     }
-    return new Arithmetic(operator, left, right);
+    return withTies(infix, new Arithmetic(operator, left, right));
+  }
+
+  private Formula withTies(Infix infix, Arithmetic plain) {
+    try {
+      List<Formula> witnesses =
+          Ties.witnessesOf(infix).stream().map(sum -> terms.add(sum, Need.WITNESS)).toList();
+      return witnesses.isEmpty() ? plain : new Tie(plain, witnesses);
+    } catch (QuerySyntaxException tooLargeForAgents) {
+      return plain;
+    }
   }
 
   /** Refuses what PromQL would answer with nothing, or with an error for some values. */

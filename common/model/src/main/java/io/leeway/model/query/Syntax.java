@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import java.util.function.UnaryOperator;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
@@ -32,6 +33,17 @@ public sealed interface Syntax {
   private void addPartsTo(Stream.Builder<Syntax> parts) {
     parts.add(this);
     operands().forEach(operand -> operand.addPartsTo(parts));
+  }
+
+  /** Returns it with a change made to each of its parts, from the inside out. */
+  default Syntax rewritten(UnaryOperator<Syntax> change) {
+    List<Syntax> inner = operands().stream().map(operand -> operand.rewritten(change)).toList();
+    if (this instanceof Reduce reduce) {
+      return change.apply(reduce.with(reduce.by(), inner.get(0)));
+    } else if (this instanceof Infix infix) {
+      return change.apply(infix.with(inner.get(0), inner.get(1)));
+    }
+    return change.apply(this instanceof Apply call ? new Apply(column(), call.function(), inner) : this);
   }
 
   /** How tightly its text holds together. */
@@ -75,6 +87,16 @@ public sealed interface Syntax {
     }
   }
 
+  /** What a count gives when its series all fail their test. {@link ZeroCounts} has the rule. */
+  enum Zero {
+    /** It gives 0 wherever that is only a value. */
+    SHOWN,
+    /** It feeds a comparison, and so has no result. */
+    COMPARED,
+    /** It was written {@code count_or_zero}, and always gives 0. */
+    KEPT
+  }
+
   /** A number. */
   record Literal(int column, BigDecimal value) implements Syntax {
     public Literal {
@@ -105,8 +127,7 @@ public sealed interface Syntax {
       implements Syntax {
     @Override
     public String toString() {
-      return metric
-          + selector
+      return Texts.selector(metric, selector.toString())
           + (window.isZero() ? "" : "[" + Texts.duration(window) + "]")
           + (offset.isZero() ? "" : " offset " + Texts.duration(offset));
     }
@@ -123,22 +144,32 @@ public sealed interface Syntax {
 
   /** An aggregate. Only a quantile and a ranking have a parameter. */
   record Reduce(
-      int column, Aggregate aggregate, @Nullable Literal parameter, LabelChoice by, Syntax operand)
+      int column, Aggregate aggregate, @Nullable Literal parameter, LabelChoice by, Syntax operand, Zero zero)
       implements Syntax {
+    static final String COUNT_OR_ZERO = "count_or_zero";
+
+    Reduce(int column, Aggregate aggregate, @Nullable Literal parameter, LabelChoice by, Syntax operand) {
+      this(column, aggregate, parameter, by, operand, Zero.SHOWN);
+    }
+
     @Override
     public List<Syntax> operands() {
       return List.of(operand);
     }
 
     Reduce with(LabelChoice otherBy, Syntax otherOperand) {
-      return new Reduce(column, aggregate, parameter, otherBy, otherOperand);
+      return new Reduce(column, aggregate, parameter, otherBy, otherOperand, zero);
     }
+
+ Reduce with(Zero mark) {
+ return new Reduce(column, aggregate, parameter, by, operand, mark);
+ }
 
     @Override
     public String toString() {
       String first = parameter == null ? "" : parameter + ", ";
       String grouping = by.equals(LabelChoice.NONE) ? "" : " " + by.text("by", "without");
-      return aggregate + "(" + first + operand + ")" + grouping;
+      return (zero == Zero.KEPT ? COUNT_OR_ZERO : aggregate.toString()) + "(" + first + operand + ")" + grouping;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.HistogramQuantile;
@@ -89,7 +91,7 @@ final class Terms {
   }
 
   Expression expression(Syntax syntax, Formula formula) {
-    if (uses.stream().filter(use -> use.need() != Need.GUARD).count() > MAX_TERMS) {
+    if (uses.stream().filter(use -> use.need() != Need.GUARD && use.need() != Need.WITNESS).count() > MAX_TERMS) {
       throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
     }
     return new Expression(syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by);
@@ -138,7 +140,8 @@ final class Terms {
     if (buckets instanceof Formula.Leaf leaf
         && terms.get(leaf.term()).reduction() == Reduction.SUM) {
       Term sum = terms.get(leaf.term());
-      terms.set(leaf.term(), new Term(new HistogramSum(q), sum.expression(), sum.selector()));
+      ServerExpression report = HistogramCells.reportFor(q, (Aggregation) sum.expression());
+ terms.set(leaf.term(), new Term(new HistogramSum(q), report, sum.selector()));
       return new HistogramQuantile(q, buckets, true);
     }
     return new HistogramQuantile(q, buckets, false);

@@ -77,7 +77,7 @@ class SplitterTest {
         sum(count((load / on (instance) count by (instance) (cpu)) > bool 2))
 
       free{site="a"} < 1 or errors > 0
-        bottomk(100, max without () ((free{site="a"} < 1) or (errors > 0)))
+        bottomk(100, min without () ((free{site="a"} < 1) or (errors > 0)))
         sum(count(free < bool 1){site="a"})
         sum(count(errors > bool 0))
 

@@ -47,7 +47,7 @@ public record LabelMatcher(String label, Kind kind, String value) {
   }
 
   public String text() {
-    return label + kind.symbol() + Texts.quoted(value);
+    return Texts.name(label) + kind.symbol() + Texts.quoted(value);
   }
 
   private Predicate<String> matching(IntConsumer meter) {

@@ -54,6 +54,10 @@ public enum Operator {
     throw new IllegalArgumentException("there is no operator " + symbol);
   }
 
+  public boolean isComparison() {
+ return kind == Kind.FILTER || kind == Kind.BOOL;
+ }
+
   /** Returns the comparison that says the same with its operands swapped. */
   public Operator mirrored() {
     return of(symbol.contains("<") ? symbol.replace('<', '>') : symbol.replace('>', '<'));

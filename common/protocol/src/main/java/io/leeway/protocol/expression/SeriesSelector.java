@@ -153,8 +153,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   String text(String window) {
     String labels = matchers.stream().map(LabelMatcher::text).collect(joining(", ", "{", "}"));
-    return metric
-        + (matchers.isEmpty() ? "" : labels)
+    return Texts.selector(metric, matchers.isEmpty() ? "" : labels)
         + window
         + (offset.isZero() ? "" : " offset " + Texts.duration(offset));
   }

@@ -17,7 +17,20 @@ public final class Texts {
   }
 
   static void checkName(String name) {
-    require(NAME.matcher(name).matches(), quoted(name) + " is not the name of a metric or label");
+    require(!name.isEmpty() && !name.contains("\n"), quoted(name) + " is not the name of a metric or label");
+  }
+
+  /** Spells the name of a label, in quotes if Prometheus 3 needs them. */
+  public static String name(String name) {
+    return NAME.matcher(name).matches() ? name : quoted(name);
+  }
+
+  /** Spells a metric with its tests, which are in braces if there are any. */
+  public static String selector(String metric, String tests) {
+    if (NAME.matcher(metric).matches()) {
+      return metric + tests;
+    }
+    return "{" + quoted(metric) + (tests.isEmpty() ? "}" : ", " + tests.substring(1));
   }
 
   static List<String> sortedNames(List<String> names) {
@@ -26,7 +39,7 @@ public final class Texts {
   }
 
   static String list(List<String> names) {
-    return "(" + String.join(", ", names) + ")";
+    return "(" + String.join(", ", names.stream().map(Texts::name).toList()) + ")";
   }
 
   static String quoted(String text) {

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.model.reduction.TopK;
+import io.leeway.protocol.keyed.ReportedNaN;
+import java.util.HashSet;
+import java.util.Set;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
@@ -33,9 +37,10 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         !term.isOfHistogram()
             && term.keys().contains(HistogramQuantile.EDGE)
             && expression.formula().parts().anyMatch(HistogramQuantile.class::isInstance);
+    Set<Key> doubted = expression.isRanking() ? Set.of() : keysThatMayBeNaN(result, term);
     UnaryOperator<KeyedSummary> prepare =
         summary ->
-            isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary;
+            opened(isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary, doubted);
     boolean averages = aggregate == Aggregate.AVG;
     Vector overAll =
         vectorOf(prepare.apply(result.overAll()), term, averages ? result.members() : 1);
@@ -114,18 +119,55 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   private static Vector vectorOf(KeyedSummary summary, Term term, int divisor) {
     if (!term.hasKeys()) {
       KeyedValue only = summary.get(Key.NONE);
-      return Vector.of(only == null ? null : sampleOf(only, divisor));
+      return Vector.of(only == null ? null : sampleOf(only, term, divisor));
     }
     Map<Labels, Sample> listed = new HashMap<>(2 * summary.listed().size());
     for (KeyedValue value : summary.listed()) {
-      listed.put(term.labelsOf(value.key().values()), sampleOf(value, divisor));
+      listed.put(term.labelsOf(value.key().values()), sampleOf(value, term, divisor));
     }
     return new Vector(
-        listed, summary.unlisted() == null ? null : sampleOf(summary.unlisted(), divisor));
+        listed, summary.unlisted() == null ? null : sampleOf(summary.unlisted(), term, divisor));
   }
 
-  private static Sample sampleOf(KeyedValue value, int divisor) {
+  private static Sample sampleOf(KeyedValue value, Term term, int divisor) {
     Range range = divisor == 1 ? value.range() : value.range().dividedBy(divisor);
-    return value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
+    Sample sample = value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
+    return carriesNaN(term) && ReportedNaN.of(term.expression()).isIn(range) ? sample.asNaN() : sample;
+  }
+
+  /**
+   * Returns the keys whose filters leave it open whether they are numbers. That matters to a
+   * comparison, but not to a ranking, in which they are behind either way.
+   */
+  private static Set<Key> keysThatMayBeNaN(TermResult result, Term term) {
+    if (!carriesNaN(term) || term.reduction() instanceof TopK) {
+      return Set.of();
+    }
+    ReportedNaN nan = ReportedNaN.of(term.expression());
+    Set<Key> keys = new HashSet<>();
+    for (KeyedValue value : result.overReported().listed()) {
+      if (nan.mayBeIn(value.range()) && !nan.isIn(value.range())) {
+        keys.add(value.key());
+      }
+    }
+    return keys;
+  }
+
+  private static boolean carriesNaN(Term term) {
+    return !term.isOfGauge() && !term.isOfHistogram();
+  }
+
+  /** Lets these keys have any value. */
+  private static KeyedSummary opened(KeyedSummary summary, Set<Key> keys) {
+    if (keys.isEmpty()) {
+      return summary;
+    }
+    List<KeyedValue> listed = new ArrayList<>(summary.listed());
+    listed.replaceAll(
+        it ->
+            keys.contains(it.key())
+                ? new KeyedValue(it.key(), Range.ALL.lo(), Range.ALL.hi(), it.surely(), it.possibly())
+                : it);
+    return new KeyedSummary(listed, summary.unlisted());
   }
 }

@@ -53,6 +53,9 @@ final class ExporterFleet {
   private final Writes writes = new Writes(world);
   private final Map<SourceHost, Scrape> pages = new LinkedHashMap<>();
 
+  /** How long it takes to read a page. */
+ long readUs;
+
   ExporterFleet(int coordinators) {
     for (int added = 0; added < coordinators; added++) {
       world.addCoordinator(CLOCK_ERROR_US, Allocator.PRICED, host -> DEAF).start();
@@ -122,7 +125,7 @@ final class ExporterFleet {
 
   void runBeats(int beats) {
     for (int beat = 0; beat < beats; beat++) {
-      pages.forEach(SourceHost::publish);
+      pages.forEach((server, page) -> server.publish(page, readUs));
       long nowUs = world.timeline().nowUs();
       world.timeline().runUntil(Timetable.DEFAULT.beatAfter(nowUs) + READ_AFTER_US);
     }

@@ -102,7 +102,6 @@ class HistogramEdgesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 607: equal rates are rounded apart, so no bucket is known to be empty")
   void theGreatestObservationIsBoundedThoughTheTopBucketsAreEmpty() {
     fleet.put("max", "histogram_quantile(1, sum by (le) (rate(waits[10s]))) within 5%");
 

@@ -1,0 +1,175 @@
+package io.leeway.model.query;
+
+import io.leeway.model.query.Syntax.Apply;
+import io.leeway.model.query.Syntax.Infix;
+import io.leeway.model.query.Syntax.Reduce;
+import io.leeway.model.query.Syntax.Series;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Matching;
+import io.leeway.protocol.expression.Operator;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the comparisons of sums of rates whose two sides can stay exactly equal, as those of {@code
+ * sum(failed) / sum(all) >= 1} do in an outage. No interval of a rate is a single number, so
+ * intervals cannot decide these. A <i>witness</i> is a sum that is exactly zero only in such a tie.
+ */
+final class Ties {
+  private static final List<String> RATES = List.of("rate", "irate", "increase", "delta");
+
+  /** This label keeps the series of two rates apart, so that {@code or} drops none of them. */
+  private static final String SIDE = "__side__";
+
+  private final Infix comparison;
+  private final List<Reduce> sums;
+
+  private Ties(Infix comparison) {
+    this.comparison = comparison;
+    this.sums = comparison.parts().filter(Ties::isSumOfRates).map(Reduce.class::cast).toList();
+  }
+
+  /** Returns the witnesses of a comparison of two different sums of rates. Most have none. */
+  static List<Reduce> witnessesOf(Syntax syntax) {
+    return syntax instanceof Infix infix && infix.operator().isComparison()
+        ? new Ties(infix).witnesses()
+        : List.of();
+  }
+
+  private List<Reduce> witnesses() {
+    if (sums.stream().map(Reduce::toString).distinct().count() != 2
+        || sums.stream().map(Reduce::by).distinct().count() != 1) {
+      return List.of();
+    }
+    Reduce first = sums.get(0);
+    List<Reduce> seconds = sums.stream().filter(sum -> !isFirst(sum)).toList();
+    List<Reduce> witnesses = new ArrayList<>();
+    // Where one sum is zero, intervals are in doubt only if the other is used twice.
+    if (seconds.size() > 1 && areSidesEqualFor(0, 1)) {
+      witnesses.add(first);
+    }
+    if (sums.size() - seconds.size() > 1 && areSidesEqualFor(1, 0)) {
+      witnesses.add(seconds.get(0));
+    }
+    Reduce difference = areSidesEqualFor(1, 1) ? differenceOf(first, seconds.get(0)) : null;
+    if (difference != null) {
+      witnesses.add(difference);
+    }
+    return List.copyOf(witnesses);
+  }
+
+  /**
+   * Returns whether the sides are equal whenever the two sums are in this proportion. The sides are
+   * quotients of polynomials, so they are if they agree at more points than there are sums.
+   */
+  private boolean areSidesEqualFor(double first, double second) {
+    return IntStream.rangeClosed(0, sums.size())
+        .<ToDoubleFunction<Syntax>>mapToObj(
+            power -> sum -> Math.scalb(isFirst(sum) ? first : second, power))
+        .allMatch(
+            ofSum -> valueOf(comparison.left(), ofSum) - valueOf(comparison.right(), ofSum) == 0);
+  }
+
+  private boolean isFirst(Syntax sum) {
+    return sum.toString().equals(sums.get(0).toString());
+  }
+
+  /** Returns NaN for anything but arithmetic on numbers and sums of rates. */
+  private static double valueOf(Syntax part, ToDoubleFunction<Syntax> ofSum) {
+    if (part instanceof Syntax.Literal number) {
+      return number.value().doubleValue();
+    } else if (!(part instanceof Infix infix)) {
+      return isSumOfRates(part) ? ofSum.applyAsDouble(part) : Double.NaN;
+    } else if (infix.operator().kind() == Operator.Kind.ARITHMETIC) {
+      return infix.operator().calculate(valueOf(infix.left(), ofSum), valueOf(infix.right(), ofSum));
+    } else {
+      boolean keepsLeft =
+          infix.operator().kind() == Operator.Kind.FILTER && Constants.isConstant(infix.right());
+      return keepsLeft ? valueOf(infix.left(), ofSum) : Double.NaN;
+    }
+  }
+
+  private static boolean isSumOfRates(Syntax part) {
+    return part instanceof Reduce sum
+        && sum.aggregate() == Aggregate.SUM
+        && sum.by().mode() == LabelChoice.Mode.ONLY
+        && sum.operand() instanceof Apply call
+        && RATES.contains(call.function())
+        && call.operands().size() == 1
+        && call.operands().get(0) instanceof Series;
+  }
+
+  /**
+   * Returns the difference of two sums, which each agent takes page by page so that the doubt about
+   * a reading's time cancels. It returns null if the two are not of the same readings, or if the
+   * difference could have members that neither sum has.
+   */
+  private static @Nullable Reduce differenceOf(Reduce first, Reduce second) {
+    Series one = seriesOf(first);
+    Series other = seriesOf(second);
+    List<Matcher> either = testsOfEither(one.selector().matchers(), other.selector().matchers());
+    if (either == null
+        || !((Apply) first.operand()).function().equals(((Apply) second.operand()).function())
+        || !one.window().equals(other.window())
+        || !one.offset().equals(other.offset())) {
+      return null;
+    }
+    int column = first.column();
+    Syntax minusOne = new Syntax.Literal(column, BigDecimal.ONE.negate());
+    List<Syntax> arguments = new ArrayList<>();
+    arguments.add(
+        new Infix(column, Operator.MULTIPLY, minusOne, rateOf(second, either), Matching.DEFAULT));
+    Stream.of(SIDE, "2", SIDE, "").forEach(text -> arguments.add(new Syntax.Text(column, text)));
+    Syntax negated = new Apply(column, "label_replace", arguments);
+    Syntax both = new Infix(column, Operator.OR, rateOf(first, either), negated, Matching.DEFAULT);
+    List<String> ofPage = new ArrayList<>(first.by().labels());
+    ofPage.addAll(List.of(Schema.INSTANCE, "job"));
+    return first.with(first.by(), first.with(LabelChoice.only(ofPage), both));
+  }
+
+  /**
+   * Returns tests which, with those that two selectors share, pass just what either selector does.
+   * It returns null unless one selector is the narrower, or they differ in one label's value.
+   */
+  private static @Nullable List<Matcher> testsOfEither(List<Matcher> one, List<Matcher> other) {
+    if (one.containsAll(other) || other.containsAll(one)) {
+      return List.of();
+    }
+    List<Matcher> unshared =
+        Stream.concat(one.stream(), other.stream())
+            .filter(test -> !one.contains(test) || !other.contains(test))
+            .toList();
+    List<String> values = new ArrayList<>();
+    for (Matcher test : unshared) {
+      String value = test.onlyValue();
+      if (value == null || !value.matches("[\\w:/-]*") || !test.label().equals(unshared.get(0).label())) {
+        return null;
+      }
+      values.add(value);
+    }
+    return List.of(
+        new Matcher(unshared.get(0).label(), Matcher.Operator.MATCHES, String.join("|", values)));
+  }
+
+  private static Syntax rateOf(Reduce sum, List<Matcher> added) {
+    return sum.operand()
+        .rewritten(
+            part -> {
+              if (!(part instanceof Series it)) {
+                return part;
+              }
+              List<Matcher> tests = new ArrayList<>(it.selector().matchers());
+              tests.addAll(added);
+              return new Series(it.column(), it.metric(), new Selector(tests), it.window(), it.offset());
+            });
+  }
+
+  private static Series seriesOf(Reduce sum) {
+    return (Series) sum.operand().operands().get(0);
+  }
+}
