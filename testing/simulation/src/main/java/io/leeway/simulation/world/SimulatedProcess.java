@@ -28,6 +28,7 @@ final class SimulatedProcess {
   private boolean alive = true;
   private int pauses;
   private long pausedAtUs;
+  private long endedUs = NEVER;
   private boolean batchOpen;
   private long wantedAtUs = NEVER;
   private long timerAtUs = NEVER;
@@ -57,6 +58,10 @@ final class SimulatedProcess {
   /** When its latest pause began. */
   long pausedAtUs() {
     return pausedAtUs;
+  }
+
+  long endedUs() {
+    return endedUs;
   }
 
   void start(StateMachine started) {
@@ -107,6 +112,7 @@ final class SimulatedProcess {
 
   void kill(boolean closeSockets) {
     alive = false;
+    endedUs = Math.min(endedUs, timeline.nowUs());
     if (closeSockets) {
       List.copyOf(sockets).forEach(Socket::abort);
     }
