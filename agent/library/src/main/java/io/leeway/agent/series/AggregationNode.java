@@ -116,11 +116,20 @@ final class AggregationNode extends Node {
 
   private void finish(int group) {
     switch (aggregation.function()) {
-      case SUM, MIN, MAX -> {}
+      case MIN, MAX -> {}
+ case SUM -> cancelDoubts(group);
       case COUNT -> values.set(group, Range.exactly(counts[group]));
       case GROUP -> values.set(group, Arithmetic.ONE);
       case AVG, STDVAR -> values.set(group, mean(group));
       case STDDEV -> values.set(group, Arithmetic.standardDeviation(mean(group)));
+    }
+  }
+
+  /** Rates of one span may have opposite signs, and their doubts then cancel. */
+  private void cancelDoubts(int group) {
+    Span span = values.spanOf(group);
+    if (span != null && counts[group] > 1) {
+      values.setQuotient(group, values.amountOf(group), span, values.get(group));
     }
   }
 

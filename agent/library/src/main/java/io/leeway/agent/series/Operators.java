@@ -63,9 +63,8 @@ final class Operators {
           default -> null;
         };
     if (kept != null && Arithmetic.isFinite(result)) {
-      results.set(at, apply(operator, lefts.amountOf(left), rights.amountOf(right)));
-      results.divide(at, kept);
-      results.narrow(at, result.lo(), result.hi());
+Range amount = apply(operator, lefts.amountOf(left), rights.amountOf(right));
+ results.setQuotient(at, amount, kept, result);
       return;
     }
     if (isShared && (operator == Operator.DIVIDE || operator.kind() != Operator.Kind.ARITHMETIC)) {

@@ -109,6 +109,13 @@ final class Values {
     }
   }
 
+  /** Sets a value to an amount over a span, given another range that holds it. */
+  void setQuotient(int index, Range amount, Span span, Range known) {
+    set(index, amount);
+    divide(index, span);
+    narrow(index, known.lo(), known.hi());
+  }
+
   /** Cuts a quotient down to what it shares with another range that holds it. */
   void narrow(int index, double lo, double hi) {
     Span span = spanOf(index);

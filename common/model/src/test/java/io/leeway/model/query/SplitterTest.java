@@ -28,7 +28,7 @@ class SplitterTest {
         sum(sum(rate(http_requests_total[10s])){region="eu-west"})
 
       histogram_quantile(0.99, sum by (le, region) (rate(request_duration_seconds_bucket[30s]))) within 5%
-        histogram_quantile(0.99, sum by (le) (rate(request_duration_seconds_bucket[30s])))
+        histogram_quantile(0.99, sum by (le) (above(rate(request_duration_seconds_bucket[30s]))))
         for each [region]
 
       topk(10, sum by (customer) (rate(bytes_sent_total[10s]))) within 2%

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 
 /** The commands of a script, each carried out on a simulated cluster. */
 final class Script {
-  private static final Pattern SERIES = Pattern.compile("(\\w+)(?:\\{(\\w+)=(.*)})?=(.+)");
+  private static final Pattern SERIES = Pattern.compile("([^{=]+)(?:\\{([^=]+)=(.*)})?=(.+)");
 
   private final Installation cluster = new Installation();
   private String refusal = "";
