@@ -39,7 +39,6 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.WallClock;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
@@ -133,30 +132,12 @@ public final class CoordinatorApi {
    * @param key the same for each retry of one write, so that it takes effect only once
    */
   public void submit(String key, Command command, Consumer<Outcome> done) {
-    propose(WriteKey.unchecked(key), command, done);
+    submit(WriteKey.unchecked(key), command, done);
   }
 
   /** Changes the catalog unless that might undo a later write, and calls back once. */
   public void submit(WriteKey key, Command command, Consumer<Outcome> done) {
-    if (catalog().version() >= Versions.V6) {
-      propose(key, command, done);
-      return;
-    }
-    // A copy that is behind would write an old version, which has no room for the key's check.
-    whenCurrent(
-        current -> {
-          if (current) {
-            propose(key, command, done);
-          } else {
-            done.accept(
-                Outcome.failed(
-                    Outcome.Kind.UNCERTAIN,
-                    "cannot reach the catalog; retry, and check that most catalog members are running"));
-          }
-        });
-  }
 
-  private void propose(WriteKey key, Command command, Consumer<Outcome> done) {
     if (!health.trustsClock()) {
 
       done.accept(
@@ -266,8 +247,7 @@ public final class CoordinatorApi {
 
   /**
    * The last beat, or the later instant of a {@link #recordRead recorded read}, by the earliest and
-   * by the latest that the time may be. A catalog before version 6 records no reads, so then any
-   * instant up to the present may have been read.
+   * by the latest that the time may be.
    */
   public TimeInterval lastInstantOf(String queryId) {
     return readOrder.lastInstantOf(queryId);

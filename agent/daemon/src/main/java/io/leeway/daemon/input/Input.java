@@ -2,8 +2,10 @@ package io.leeway.daemon.input;
 
 import io.leeway.agent.series.SeriesStore;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Something to read numbers from. It holds nothing until opened, and one thread reads it. */
 public interface Input extends AutoCloseable {
@@ -24,6 +26,19 @@ public interface Input extends AutoCloseable {
   default Map<String, Double> limits() {
     return Map.of();
   }
+
+  /** How often it is read, if that is not at the agent's interval. */
+  default Optional<Duration> interval() {
+    return Optional.empty();
+  }
+
+  /** The longest that a read may take, if that is not its interval. */
+  default Optional<Duration> timeout() {
+    return Optional.empty();
+  }
+
+  /** Throws if what it reads does not answer. It needs no opening, and disturbs no other agent. */
+  default void check() throws IOException {}
 
   /** Takes what it must hold from the start, such as a port. */
   default void open() throws IOException {}
