@@ -1,5 +1,6 @@
 package io.leeway.daemon.fuzz;
 
+import io.leeway.protocol.keyed.ReportedNaN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -184,6 +185,9 @@ class ExactReferenceTest {
   }
 
   private static boolean holds(KeyedValue value, Real truth) {
+ if (Stream.of(ReportedNaN.values()).anyMatch(nan -> nan.isIn(value.range()))) {
+ return truth.isNaN();
+ }
     return truth.isFinite()
         ? !truth.isBelow(Real.of(value.lo())) && !Real.of(value.hi()).isBelow(truth)
         : Double.isInfinite(value.lo()) && Double.isInfinite(value.hi());

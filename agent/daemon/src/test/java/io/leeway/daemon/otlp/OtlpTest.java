@@ -302,7 +302,7 @@ class OtlpTest extends OtlpFixture {
         {'name':'wait','histogram':{'aggregationTemporality':2,'dataPoints':[{'timeUnixNano':'9000000000',
           'count':'7','explicitBounds':[0.5,1],'bucketCounts':['1','2','4']}]}}
         """);
-    assertThat(probe.read(buckets)).isEqualTo("[0.5]=1.0 [1]=3.0 [+Inf]=7.0");
+    assertThat(probe.read(buckets)).isEqualTo("[0.5]=1.0 [1.0]=3.0 [+Inf]=7.0");
   }
 
   @Test

@@ -50,24 +50,24 @@ final class SetNode extends Node {
     if (binary.operator() == Operator.OR) {
       markOccupied(left, leftGroups);
       values.copy(0, left.values, 0, leftGroups.length);
+ values.copy(leftGroups.length, right.values, 0, rightGroups.length);
       for (int i = 0; i < rightGroups.length; i++) {
-        Range value = keptIf(Occupied.NO, rightGroups[i], right.values.find(i));
-        values.set(leftGroups.length + i, value);
+keepIf(Occupied.NO, rightGroups[i], leftGroups.length + i);
       }
     } else {
       markOccupied(right, rightGroups);
+ values.copy(0, left.values, 0, leftGroups.length);
       Occupied wanted = binary.operator() == Operator.AND ? Occupied.YES : Occupied.NO;
       for (int i = 0; i < leftGroups.length; i++) {
-        values.set(i, keptIf(wanted, leftGroups[i], left.values.find(i)));
+        keepIf(wanted, leftGroups[i], i);
       }
     }
   }
 
-  private @Nullable Range keptIf(Occupied wanted, int group, @Nullable Range value) {
-    if (value != null && occupied[group] == Occupied.PERHAPS) {
-      return Arithmetic.UNKNOWN;
+  private void keepIf(Occupied wanted, int group, int index) {
+    if (values.isPresent(index) && occupied[group] != wanted) {
+      values.set(index, occupied[group] == Occupied.PERHAPS ? Arithmetic.UNKNOWN : null);
     }
-    return occupied[group] == wanted ? value : null;
   }
 
   private void markOccupied(Node side, int[] groups) {

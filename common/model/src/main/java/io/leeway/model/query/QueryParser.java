@@ -118,7 +118,7 @@ final class QueryParser {
     List<String> labels = new ArrayList<>();
     cursor.expectSymbol("(");
     while (!cursor.takeSymbol(")")) {
-      labels.add(cursor.identifier("a label's name"));
+      labels.add(cursor.name("a label's name"));
     }
     return Schema.ofSeries(labels);
   }
