@@ -34,8 +34,8 @@ public record LabelMatcher(String label, Kind kind, String value) {
   }
 
   /**
-   * Returns the test of the label's value, which tells the meter how many steps it takes. One of the
-   * {@link NumericLabels} matches in any spelling.
+   * Returns the test of the label's value, which tells the meter how many steps it takes. One of
+   * the {@link NumericLabels} matches in any spelling.
    */
   public Predicate<String> compile(IntConsumer meter) {
     return switch (kind) {

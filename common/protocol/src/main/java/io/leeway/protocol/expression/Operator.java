@@ -55,8 +55,8 @@ public enum Operator {
   }
 
   public boolean isComparison() {
- return kind == Kind.FILTER || kind == Kind.BOOL;
- }
+    return kind == Kind.FILTER || kind == Kind.BOOL;
+  }
 
   /** Returns the comparison that says the same with its operands swapped. */
   public Operator mirrored() {

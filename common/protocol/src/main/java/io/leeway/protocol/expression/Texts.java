@@ -17,7 +17,9 @@ public final class Texts {
   }
 
   static void checkName(String name) {
-    require(!name.isEmpty() && !name.contains("\n"), quoted(name) + " is not the name of a metric or label");
+    require(
+        !name.isEmpty() && !name.contains("\n"),
+        quoted(name) + " is not the name of a metric or label");
   }
 
   /** Spells the name of a label, in quotes if Prometheus 3 needs them. */
