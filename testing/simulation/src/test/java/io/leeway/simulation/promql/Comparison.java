@@ -186,7 +186,7 @@ final class Comparison {
 
   /** The row "a count of series that all fail their test". */
   private boolean isZeroCount(Result group) {
-    return query.toString().startsWith("count(") && holds(group.range(), 0);
+    return query.alert() == null && query.toString().startsWith("count(") && holds(group.range(), 0);
   }
 
   /** The row "a sum or a count of a gauge that no server is selected for". */

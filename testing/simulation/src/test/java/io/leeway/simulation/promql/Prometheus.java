@@ -32,7 +32,7 @@ final class Prometheus implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final long FIRST_INSTANT_S = 1_700_006_400;
 
-  /** Longer than the lookback and than any window, so that a query sees one fleet. */
+  /** The gap between two fleets' samples is longer than the lookback, so a query sees one fleet. */
   private static final long APART_S = 10;
 
   private final List<Long> seeds;
@@ -74,12 +74,17 @@ final class Prometheus implements AutoCloseable {
 
   /** Each series' value by its labels, without the metric's name. Empty if the query fails. */
   Optional<Map<Map<String, String>, Double>> query(RandomFleet fleet, String text) {
+ return query(fleet, text, 0);
+ }
+
+ /** Asks about one second of the fleet's histories. */
+ Optional<Map<Map<String, String>, Double>> query(RandomFleet fleet, String text, int second) {
     JsonNode data;
     try {
       HttpURLConnection request =
           open(
               "/api/v1/query?time="
-                  + instantOf(fleet)
+                  + (instantOf(fleet) + second)
                   + "&query="
                   + URLEncoder.encode(text, UTF_8));
       try (InputStream body =
@@ -103,6 +108,12 @@ final class Prometheus implements AutoCloseable {
     return data.isMissingNode() ? Optional.empty() : Optional.of(vector);
   }
 
+  boolean isVersion2() throws IOException {
+    try (InputStream body = open("/api/v1/status/buildinfo").getInputStream()) {
+      return JSON.readTree(body).path("data").path("version").asText().startsWith("2.");
+    }
+  }
+
   @Override
   public void close() {
     process.destroyForcibly().onExit().join();
@@ -114,6 +125,12 @@ final class Prometheus implements AutoCloseable {
       fleet.servers().stream()
           .flatMap(server -> server.scraped().stream())
           .forEach(series -> lines.add(lineOf(series) + " " + instantOf(fleet)));
+      for (RandomFleet.Server server : fleet.servers()) {
+        for (int second = 0; second < server.history().size(); second++) {
+          long instant = instantOf(fleet) + second;
+          server.scraped(second).forEach(series -> lines.add(lineOf(series) + " " + instant));
+        }
+      }
     }
     lines.add("# EOF");
     return lines;
@@ -128,7 +145,8 @@ final class Prometheus implements AutoCloseable {
   }
 
   private long instantOf(RandomFleet fleet) {
-    return FIRST_INSTANT_S + APART_S * seeds.indexOf(fleet.seed());
+    int seconds = fleet.servers().get(0).history().size();
+    return FIRST_INSTANT_S + (APART_S + seconds) * seeds.indexOf(fleet.seed());
   }
 
   private boolean isReady() {

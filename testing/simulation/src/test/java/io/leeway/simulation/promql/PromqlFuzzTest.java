@@ -1,5 +1,7 @@
 package io.leeway.simulation.promql;
 
+import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 class PromqlFuzzTest {
   private static final long FIRST_SEED = Long.getLong("promql.seed", 1);
   private static final int SEEDS = Integer.getInteger("promql.seeds", 100);
+  private static final int MOVING_SEEDS = Math.max(1, SEEDS / 10);
   private static final int SEEDS_PER_PROMETHEUS = 500;
   private static final int QUERIES_PER_SEED = 50;
   private static final int FAILURES_SHOWN = 12;
@@ -39,12 +42,23 @@ class PromqlFuzzTest {
   /** A change that only refused queries, or made them unknown, must not pass. */
   private static final double LEAST_SHARE_COMPARED = 0.33;
 
+  private static final String REPORT =
+      """
+      %s
+        differences: %s
+        Prometheus:  %s
+        Leeway:      %s
+        replay:      mvn -Dquick -pl testing/simulation -am test -Dtest=PromqlFuzzTest \
+      -Dsurefire.failIfNoSpecifiedTests=false -Dpromql.seeds=1 -Dpromql.seed=%d
+      """;
+
   private enum Outcome {
     REFUSED,
     FAILED_IN_PROMETHEUS,
     EMPTY_IN_PROMETHEUS,
     NOT_BOUNDED,
-    VALUES_COMPARED
+    VALUES_COMPARED,
+ DIFFERENT
   }
 
   private final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
@@ -73,6 +87,50 @@ class PromqlFuzzTest {
         .isGreaterThan((int) (LEAST_SHARE_COMPARED * SEEDS * QUERIES_PER_SEED));
   }
 
+  @Test
+  void soItIsOverWindowsOfSeriesThatMove(@TempDir Path folder) throws IOException, InterruptedException {
+    assumeTrue(Prometheus.isInstalled(), "needs prometheus and promtool on the PATH");
+    List<RandomFleet> fleets =
+        LongStream.range(FIRST_SEED, FIRST_SEED + MOVING_SEEDS)
+            .mapToObj(seed -> RandomFleet.of(seed).withHistories())
+            .toList();
+    try (Prometheus prometheus = new Prometheus(fleets, folder)) {
+      assumeTrue(prometheus.isVersion2(), "Prometheus 3 has no window with a sample at each end");
+      fleets.forEach(fleet -> follow(fleet, prometheus));
+    }
+
+    int answers = outcomes.values().stream().mapToInt(Integer::intValue).sum();
+    System.out.println("Of " + answers + " answers: " + outcomes);
+    assertThat(failures.size()).as(this::shortestFailures).isZero();
+    assertThat(outcomes.getOrDefault(Outcome.VALUES_COMPARED, 0)).isGreaterThan(answers / 2);
+    assertThat(outcomes.getOrDefault(Outcome.NOT_BOUNDED, 0)).isLessThan(answers / 5);
+  }
+
+  private void follow(RandomFleet fleet, Prometheus prometheus) {
+    RandomWindows promql = new RandomWindows(new SeededRandom(new SplittableRandom(~fleet.seed())));
+    SimulatedFleet cluster = new SimulatedFleet(fleet);
+    int windowS = fleet.seed() % 3 == 0 ? 60 : 120;
+    Map<StandingQuery, Question> asked = new LinkedHashMap<>();
+    for (int i = 0; i < QUERIES_PER_SEED; i++) {
+      Question question = promql.next();
+      String text = RandomWindows.withWindows(question, windowS, windowS).text();
+      asked.put(requireNonNull(cluster.put(text + " within 5% or 0.05"), text), question);
+    }
+    for (int second : RandomHistories.comparedSeconds().toArray()) {
+      cluster.runPastSecond(second);
+      asked.forEach(
+          (standing, question) -> {
+            // A window starts at a kept sample, which may be a second off. Leeway takes a step from
+            // that sample, but does not count it.
+            List<Question> readings =
+                Stream.of(windowS, windowS - 1, windowS + 1)
+                    .map(it -> RandomWindows.withWindows(question, it, it - 1))
+                    .toList();
+            count(compare(fleet, prometheus, second, readings, standing, cluster.answerTo(standing)));
+          });
+    }
+  }
+
   /** Each query is compared with all the servers there, and again with one of them dead. */
   private void ask(RandomFleet fleet, Prometheus prometheus) {
     RandomPromql promql = new RandomPromql(new SeededRandom(new SplittableRandom(~fleet.seed())));
@@ -90,13 +148,13 @@ class PromqlFuzzTest {
     cluster.runBeats(6);
     accepted.forEach(
         (standing, question) ->
-            count(compare(fleet, prometheus, question, standing, cluster.answerTo(standing))));
+            count(compare(fleet, prometheus, 0, List.of(question), standing, cluster.answerTo(standing))));
     cluster.killLastServer();
     cluster.runBeats(2);
     accepted.keySet().removeIf(standing -> hasNaN(standing, fleet, prometheus));
     accepted.forEach(
         (standing, question) ->
-            compare(fleet, prometheus, question, standing, cluster.answerTo(standing)));
+            compare(fleet, prometheus, 0, List.of(question), standing, cluster.answerTo(standing)));
   }
 
   /** The row "a missing server's NaN". Only NaN differs from itself. */
@@ -110,48 +168,40 @@ class PromqlFuzzTest {
     outcomes.merge(outcome, 1, Integer::sum);
   }
 
+  /** The answer must agree with Prometheus on one of these readings of its query. */
   private Outcome compare(
       RandomFleet fleet,
       Prometheus prometheus,
-      Question question,
+      int second,
+      List<Question> readings,
       StandingQuery standing,
       Answer answer) {
-    Optional<Map<Map<String, String>, Double>> result = prometheus.query(fleet, question.text());
-    if (result.isEmpty()) {
-      return Outcome.FAILED_IN_PROMETHEUS;
+    List<String> reports = new ArrayList<>();
+    for (Question question : readings) {
+      Optional<Map<Map<String, String>, Double>> result = prometheus.query(fleet, question.text(), second);
+      if (result.isEmpty()) {
+        return Outcome.FAILED_IN_PROMETHEUS;
+      }
+      Comparison comparison = new Comparison(fleet, standing.query(), answer);
+      String ranked = question.ranked();
+      comparison.compareWith(
+          result.get(), ranked == null ? Map.of() : prometheus.query(fleet, ranked, second).orElseThrow());
+      if (ranked == null && question.text().contains(RandomFleet.HISTOGRAM)) {
+        // A bucket must hold the real quantile, which finer buckets come closer to.
+        prometheus
+            .query(fleet, question.text().replace(RandomFleet.HISTOGRAM, RandomFleet.FINE_HISTOGRAM))
+            .ifPresent(comparison::compareBucketsWith);
+      }
+      if (!comparison.differences().isEmpty()) {
+        reports.add(REPORT.formatted(question.text(), comparison.differences(), result.get(), textOf(answer), fleet.seed()));
+      } else if (comparison.hasComparedValues()) {
+        return Outcome.VALUES_COMPARED;
+      } else {
+        return result.get().isEmpty() ? Outcome.EMPTY_IN_PROMETHEUS : Outcome.NOT_BOUNDED;
+      }
     }
-    Comparison comparison = new Comparison(fleet, standing.query(), answer);
-    String ranked = question.ranked();
-    comparison.compareWith(
-        result.get(), ranked == null ? Map.of() : prometheus.query(fleet, ranked).orElseThrow());
-    if (ranked == null && question.text().contains(RandomFleet.HISTOGRAM)) {
-      // A bucket must hold the real quantile, which finer buckets come closer to.
-      prometheus
-          .query(fleet, question.text().replace(RandomFleet.HISTOGRAM, RandomFleet.FINE_HISTOGRAM))
-          .ifPresent(comparison::compareBucketsWith);
-    }
-    if (!comparison.differences().isEmpty()) {
-      String report =
-          """
-          %s
-            differences: %s
-            Prometheus:  %s
-            Leeway:      %s
-            replay:      mvn -Dquick -pl testing/simulation -am test -Dtest=PromqlFuzzTest \
-          -Dsurefire.failIfNoSpecifiedTests=false -Dpromql.seeds=1 -Dpromql.seed=%d
-          """
-              .formatted(
-                  question.text(),
-                  comparison.differences(),
-                  result.get(),
-                  textOf(answer),
-                  fleet.seed());
-      failures.putIfAbsent(question.text(), report);
-    }
-    if (comparison.hasComparedValues()) {
-      return Outcome.VALUES_COMPARED;
-    }
-    return result.get().isEmpty() ? Outcome.EMPTY_IN_PROMETHEUS : Outcome.NOT_BOUNDED;
+    failures.putIfAbsent(readings.get(0).text(), reports.get(0));
+    return Outcome.DIFFERENT;
   }
 
   private String shortestFailures() {

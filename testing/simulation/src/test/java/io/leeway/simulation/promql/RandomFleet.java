@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * A few servers whose series never change, so that both systems see the same values whenever they
- * sample. Every server has a {@code site}, most have a {@code pool}, and one has a {@code rack}.
+ * A few servers whose series never change, but for those of their {@link RandomHistories}.
+ * Every server has a {@code site}, most have a {@code pool}, and one has a {@code rack}.
  */
 record RandomFleet(long seed, List<Server> servers) {
   /** A declared gauge. */
@@ -29,16 +29,21 @@ record RandomFleet(long seed, List<Server> servers) {
       List.of(0., 0., 1., 1., 2., 3., 8., 100., .5, -1., -4.);
   private static final List<Double> NOT_FINITE =
       List.of(Double.NaN, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
-  private static final List<String> EDGES = List.of("0.01", "0.1", "0.5", "0.52", "2", "+Inf");
+  private static final List<String> EDGES = List.of("0.01", "0.1", "0.5", "0.52", "2.0", "+Inf");
 
   record Series(String metric, Map<String, String> labels, double value) {}
 
-  /** Its pages are by the job of the input that reads each. */
+  /**
+ * One server.
+ *
+ * @param pages its steady series, by the job of the input that reads them
+ * @param history its other series, at each second
+ */
   record Server(
       String id,
       Map<String, String> labels,
       Map<String, Double> gauges,
-      Map<String, List<Series>> pages) {
+      Map<String, List<Series>> pages, List<List<Series>> history) {
 
     /** Its series as Prometheus stores them, if it scrapes each page as a target. */
     List<Series> scraped() {
@@ -47,6 +52,11 @@ record RandomFleet(long seed, List<Server> servers) {
       all.add(scraped(new Series(LOAD, Map.of(), gauges.getOrDefault(LOAD, 0.0)), ""));
       return all;
     }
+
+    /** Its series that move, as Prometheus stores them at one second. */
+ List<Series> scraped(int second) {
+ return history.get(second).stream().map(series -> scraped(series, "")).toList();
+ }
 
     private Series scraped(Series series, String job) {
       Map<String, String> target = new TreeMap<>(labels);
@@ -66,6 +76,18 @@ record RandomFleet(long seed, List<Server> servers) {
     Generator generator = new Generator(new SeededRandom(new SplittableRandom(seed)));
     return new RandomFleet(
         seed, IntStream.range(0, 3 + (int) (seed & 1)).mapToObj(generator::server).toList());
+  }
+
+  /** Returns a fleet with the same servers, each of which has a history in place of its pages. */
+  RandomFleet withHistories() {
+    SeededRandom random = new SeededRandom(new SplittableRandom(seed));
+    boolean isOutage = random.of(0.3);
+    List<Server> moving = new ArrayList<>();
+    for (Server it : servers) {
+      List<List<Series>> history = RandomHistories.of(random, isOutage);
+      moving.add(new Server(it.id(), it.labels(), it.gauges(), Map.of(), history));
+    }
+    return new RandomFleet(seed, moving);
   }
 
   private static final class Generator {
@@ -95,7 +117,7 @@ record RandomFleet(long seed, List<Server> servers) {
       first.add(new Series(INFLIGHT, Map.of("code", pick("x", "y")), inflight));
       first.add(new Series("info", Map.of("disk", pick("x", "y")), 1));
       return new Server(
-          "s" + index, labels, Map.of(LOAD, random.pick(VALUES), INFLIGHT, inflight), pages);
+          "s" + index, labels, Map.of(LOAD, random.pick(VALUES), INFLIGHT, inflight), pages, List.of());
     }
 
     private List<Series> page() {

@@ -35,6 +35,11 @@ final class SimulatedFleet {
   private static final long CLOCK_ERROR_US = 1_000;
   private static final long PAGE_EVERY_US = 900_000;
   private static final long REST_US = 1_000_000;
+  private static final long SECOND_US = 1_000_000;
+
+ /** A history that starts this long after a beat has no sample near any later one. */
+ private static final long AFTER_BEAT_US = 100_000;
+
   private static final List<String> GAUGES = List.of(RandomFleet.LOAD, RandomFleet.INFLIGHT);
 
   private static final class NoClients implements AnswerListener {
@@ -50,6 +55,10 @@ final class SimulatedFleet {
 
   private final World world;
   private final Writes writes;
+
+ /** The servers' histories begin at this time. */
+ private final long startUs;
+
   private final List<SourceHost> sources = new ArrayList<>();
 
   SimulatedFleet(RandomFleet fleet) {
@@ -60,6 +69,7 @@ final class SimulatedFleet {
     }
     runBeats(2);
     GAUGES.forEach(name -> submit(new Command.DeclareMetric(new Metric(name, "", -4, 100, 0.01))));
+    startUs = Timetable.DEFAULT.beatAfter(world.timeline().nowUs()) + AFTER_BEAT_US;
     fleet.servers().forEach(this::enrol);
     runBeats(4);
   }
@@ -89,6 +99,11 @@ final class SimulatedFleet {
     }
   }
 
+  /** Runs on past the beat at which this second's samples are the latest. There must be one. */
+  void runPastSecond(int second) {
+    world.timeline().runUntil(startUs + (second + 1) * SECOND_US - AFTER_BEAT_US + REST_US);
+  }
+
   private void submit(Command command) {
     List<Outcome> outcomes = new ArrayList<>();
     writes.submit(command, outcomes::add);
@@ -113,15 +128,33 @@ final class SimulatedFleet {
     host.start();
     server.gauges().forEach((name, value) -> host.set(GAUGES.indexOf(name), value));
     server.pages().forEach((job, page) -> addInput(host, job, page));
+    if (!server.history().isEmpty()) {
+      replay(host, server.history());
+    }
+  }
+
+  /** Publishes a page at each second, as if it had taken 20 ms to read. */
+  private void replay(SourceHost host, List<List<Series>> history) {
+    FeedConfig config =
+        FeedConfig.of(Duration.ofSeconds(3)).withNewCounters(FeedConfig.NewCounters.MAY_BE_OLD);
+    Feed feed = host.source().series().addFeed(config);
+    for (int second = 0; second < history.size(); second++) {
+      Scrape scrape = scrapeOf(history.get(second));
+      long atUs = startUs + second * SECOND_US;
+      world.timeline().at(atUs, () -> feed.publish(scrape, atUs - 20_000, 20_000));
+    }
+  }
+
+  private static Scrape scrapeOf(List<Series> page) {
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true);
+    page.forEach(series -> scrape.add(series.metric(), Labels.of(series.labels()), series.value()));
+    return scrape.build();
   }
 
   private void addInput(SourceHost host, String job, List<Series> page) {
     FeedConfig config = FeedConfig.of(Duration.ofSeconds(3)).withLabels(Labels.of("job", job));
     Feed feed = host.source().series().addFeed(config);
-    Scrape.Builder builder = new Scrape.Builder(metric -> true);
-    page.forEach(
-        series -> builder.add(series.metric(), Labels.of(series.labels()), series.value()));
-    Scrape scrape = builder.build();
+    Scrape scrape = scrapeOf(page);
     world.timeline().every(PAGE_EVERY_US, () -> feed.publish(scrape, world.timeline().nowUs()));
   }
 
