@@ -73,6 +73,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RosterScanner scanner;
   private final RoundTrip writeTime = new RoundTrip();
   private Catalog catalog;
+  private volatile long writeSequence;
   private long ticket;
   private int urgentInFlight;
   private long appendAgainAtUs;
@@ -107,6 +108,11 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** The local copy, which may lack the latest entries. */
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** The local copy's {@link Catalog#writeSequence}. Any thread may call this. */
+  public long writeSequence() {
+    return writeSequence;
   }
 
   /** Whether it has just applied slow entries, which would explain a late confirmation. */
@@ -298,6 +304,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
     catalog = Catalog.fromSnapshot(snapshot, scanner);
+    writeSequence = catalog.writeSequence();
     compaction.onSnapshot();
     observer.onReplaced();
     waits.poll(catalog, clock.monotonicUs());
@@ -311,6 +318,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
     for (Request request : entry.requests()) {
       Outcome outcome = catalog.apply(request, entry.stampUs());
       outcomes.add(outcome);
+      writeSequence = catalog.writeSequence();
       observer.onApplied(AsOwner.carriedOut(request.command(), outcome));
       long nowUs = clock.monotonicUs();
       if (nowUs - beganAtUs > CatalogTimes.HEAVY_ENTRY_US) {

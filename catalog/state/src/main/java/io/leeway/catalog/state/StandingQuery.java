@@ -11,9 +11,16 @@ import io.leeway.protocol.wire.WireWriter;
  *
  * @param sinceUs when its expression was registered; no earlier instant is answered
  * @param owner as in {@link Command.PutQuery}
+ * @param changedBy the name of the token that changed it last, or empty if that is not known
  */
 public record StandingQuery(
-    String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
+    String id,
+    Query query,
+    long revision,
+    long sinceUs,
+    String owner,
+    Metadata metadata,
+    String changedBy) {
   /** The owner of the rankings that coordinators register to find the servers behind an alert. */
   public static final String RANKING_OWNER = "(alerting)";
 
@@ -22,6 +29,11 @@ public record StandingQuery(
 
   public StandingQuery(String id, Query query, long revision, long sinceUs, String owner) {
     this(id, query, revision, sinceUs, owner, Metadata.NONE);
+  }
+
+  public StandingQuery(
+      String id, Query query, long revision, long sinceUs, String owner, Metadata metadata) {
+    this(id, query, revision, sinceUs, owner, metadata, "");
   }
 
   public StandingQuery {
@@ -35,7 +47,7 @@ public record StandingQuery(
   }
 
   StandingQuery withSince(long instantUs) {
-    return new StandingQuery(id, query, revision, instantUs, owner, metadata);
+    return new StandingQuery(id, query, revision, instantUs, owner, metadata, changedBy);
   }
 
   /** Whether the coordinators registered it for an alert, and will delete it again. */
@@ -44,12 +56,13 @@ public record StandingQuery(
   }
 
   public StandingQuery withQuery(Query other) {
-    return new StandingQuery(id, other, revision, sinceUs, owner, metadata);
+    return new StandingQuery(id, other, revision, sinceUs, owner, metadata, changedBy);
   }
 
   void write(WireWriter out) {
     out.text(id).text(query.storedText()).unsigned(revision).signed(sinceUs).text(owner);
     metadata.write(out);
+    out.text(changedBy);
   }
 
   static StandingQuery read(WireReader in) {
@@ -59,6 +72,7 @@ public record StandingQuery(
         in.unsigned(),
         in.signed(),
         in.text(),
-        Metadata.read(in));
+        Metadata.read(in),
+        in.text());
   }
 }
