@@ -131,11 +131,17 @@ final class Comparison {
       require(values.size() == group.ranking().size(), labels + " has too many or too few leaders");
       for (double value : values) {
         require(
-            group.ranking().stream().anyMatch(leader -> holds(leader.range(), value)),
+            group.ranking().stream().anyMatch(leader -> holds(leader.range(), value)) || (isCutOffInDoubt(group) && holds(group.range(), value)),
             "no leader has the value " + value);
       }
       valuesCompared++;
     }
+  }
+
+  /** Among values that move, a ranking may say that the last place is too close to call. */
+  private boolean isCutOffInDoubt(Result group) {
+    return !fleet.servers().get(0).history().isEmpty()
+        && group.ranking().stream().anyMatch(it -> it.worstRank() > group.ranking().size());
   }
 
   private boolean isIn(Map<String, String> group, Map<String, String> series) {

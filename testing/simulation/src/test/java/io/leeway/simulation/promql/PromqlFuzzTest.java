@@ -44,7 +44,7 @@ class PromqlFuzzTest {
 
   private static final String REPORT =
       """
-      %s
+      %s, at second %d
         differences: %s
         Prometheus:  %s
         Leeway:      %s
@@ -193,7 +193,7 @@ class PromqlFuzzTest {
             .ifPresent(comparison::compareBucketsWith);
       }
       if (!comparison.differences().isEmpty()) {
-        reports.add(REPORT.formatted(question.text(), comparison.differences(), result.get(), textOf(answer), fleet.seed()));
+        reports.add(REPORT.formatted(question.text(), second, comparison.differences(), result.get(), textOf(answer), fleet.seed()));
       } else if (comparison.hasComparedValues()) {
         return Outcome.VALUES_COMPARED;
       } else {
