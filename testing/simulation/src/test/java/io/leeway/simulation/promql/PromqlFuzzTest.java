@@ -126,7 +126,9 @@ class PromqlFuzzTest {
                 Stream.of(windowS, windowS - 1, windowS + 1)
                     .map(it -> RandomWindows.withWindows(question, it, it - 1))
                     .toList();
-            count(compare(fleet, prometheus, second, readings, standing, cluster.answerTo(standing)));
+            Answer answer = cluster.answerTo(standing);
+ assertThat(cluster.secondOf(answer)).isBetween(second - 2, second + 1);
+ count(compare(fleet, prometheus, cluster.secondOf(answer), readings, standing, answer));
           });
     }
   }

@@ -104,6 +104,11 @@ final class SimulatedFleet {
     world.timeline().runUntil(startUs + (second + 1) * SECOND_US - AFTER_BEAT_US + REST_US);
   }
 
+  /** Returns the second of the histories whose samples an answer is about. */
+  int secondOf(Answer answer) {
+    return (int) ((answer.timestampUs() - startUs) / SECOND_US);
+  }
+
   private void submit(Command command) {
     List<Outcome> outcomes = new ArrayList<>();
     writes.submit(command, outcomes::add);
