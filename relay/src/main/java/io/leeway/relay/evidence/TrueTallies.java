@@ -1,7 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.Aggregation;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,6 +13,8 @@ import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -213,7 +213,9 @@ public final class TrueTallies {
   private void finish(int number) {
     Running running = requireNonNull(bySubject[number]);
     Double q = running.subject.question().histogramQuantile();
-    if (q != null && columns.all().get(columns.columnOf(number)).expression() instanceof Aggregation sum && sum.by().mode() == LabelChoice.Mode.ONLY) {
+    if (q != null
+        && columns.all().get(columns.columnOf(number)).expression() instanceof Aggregation sum
+        && sum.by().mode() == LabelChoice.Mode.ONLY) {
       running.makeCells(q, sum);
     }
   }

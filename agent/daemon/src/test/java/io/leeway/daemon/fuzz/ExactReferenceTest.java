@@ -1,6 +1,5 @@
 package io.leeway.daemon.fuzz;
 
-import io.leeway.protocol.keyed.ReportedNaN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -12,6 +11,7 @@ import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.ReportedNaN;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -185,9 +185,9 @@ class ExactReferenceTest {
   }
 
   private static boolean holds(KeyedValue value, Real truth) {
- if (Stream.of(ReportedNaN.values()).anyMatch(nan -> nan.isIn(value.range()))) {
- return truth.isNaN();
- }
+    if (Stream.of(ReportedNaN.values()).anyMatch(nan -> nan.isIn(value.range()))) {
+      return truth.isNaN();
+    }
     return truth.isFinite()
         ? !truth.isBelow(Real.of(value.lo())) && !Real.of(value.hi()).isBelow(truth)
         : Double.isInfinite(value.lo()) && Double.isInfinite(value.hi());

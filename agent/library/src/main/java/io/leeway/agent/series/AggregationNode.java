@@ -1,6 +1,7 @@
 package io.leeway.agent.series;
 
 import static io.leeway.protocol.expression.NumericLabels.EDGE;
+
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Unknown;
@@ -117,7 +118,7 @@ final class AggregationNode extends Node {
   private void finish(int group) {
     switch (aggregation.function()) {
       case MIN, MAX -> {}
- case SUM -> cancelDoubts(group);
+      case SUM -> cancelDoubts(group);
       case COUNT -> values.set(group, Range.exactly(counts[group]));
       case GROUP -> values.set(group, Arithmetic.ONE);
       case AVG, STDVAR -> values.set(group, mean(group));

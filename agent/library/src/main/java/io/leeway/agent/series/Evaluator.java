@@ -64,8 +64,8 @@ final class Evaluator {
   }
 
   long wallUs() {
- return clock.wallUs();
- }
+    return clock.wallUs();
+  }
 
   /** Returns the feeds, and takes no lock to do so. */
   List<Feed> feeds() {

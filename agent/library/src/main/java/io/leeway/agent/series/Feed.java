@@ -54,8 +54,7 @@ public final class Feed implements AutoCloseable {
 
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
-    evaluator.publish(
-        this, scrape, contextOf(earliestUs, doubtUs, true));
+    evaluator.publish(this, scrape, contextOf(earliestUs, doubtUs, true));
   }
 
   /**
@@ -92,7 +91,8 @@ public final class Feed implements AutoCloseable {
   }
 
   private ScrapeContext contextOf(long atUs, long doubtUs, boolean isWhole) {
-    return new ScrapeContext(this, atUs, doubtUs, evaluator.wallUs(), config.newCounters(), isWhole);
+    return new ScrapeContext(
+        this, atUs, doubtUs, evaluator.wallUs(), config.newCounters(), isWhole);
   }
 
   /** Returns whether the input may have a metric that it has not had before. */

@@ -4,10 +4,8 @@ import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Matching.Cardinality;
 import io.leeway.protocol.expression.Unknown;
-import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Arithmetic or a comparison between two sets of series. It has a series for each on the "many"

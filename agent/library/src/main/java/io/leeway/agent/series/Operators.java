@@ -63,8 +63,8 @@ final class Operators {
           default -> null;
         };
     if (kept != null && Arithmetic.isFinite(result)) {
-Range amount = apply(operator, lefts.amountOf(left), rights.amountOf(right));
- results.setQuotient(at, amount, kept, result);
+      Range amount = apply(operator, lefts.amountOf(left), rights.amountOf(right));
+      results.setQuotient(at, amount, kept, result);
       return;
     }
     if (isShared && (operator == Operator.DIVIDE || operator.kind() != Operator.Kind.ARITHMETIC)) {

@@ -1,11 +1,11 @@
 package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Clock;
 import java.util.ArrayList;
@@ -37,13 +37,13 @@ final class ResultLog {
   }
 
   private final Clock clock;
- private final ReportedNaN nan;
+  private final ReportedNaN nan;
 
   /** Oldest first. */
   private final List<Result> results = new ArrayList<>(0);
 
   ResultLog(ServerExpression expression, Clock clock) {
- this.nan = ReportedNaN.of(expression);
+    this.nan = ReportedNaN.of(expression);
     this.clock = clock;
   }
 

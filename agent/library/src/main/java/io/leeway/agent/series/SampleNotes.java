@@ -54,7 +54,8 @@ final class SampleNotes {
 
   /** Returns a sample's own timestamp, or {@link #NO_STAMP}. */
   long stampUs(int series) {
-    Long stampUs = hasStamps() && series < indexes.length ? family.stampsUs().get(indexes[series]) : null;
+    Long stampUs =
+        hasStamps() && series < indexes.length ? family.stampsUs().get(indexes[series]) : null;
     return stampUs == null ? NO_STAMP : stampUs;
   }
 

@@ -64,7 +64,7 @@ final class SelectedSeries {
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
   Change take(Scrape samples, ScrapeContext scrape) {
- Family family = samples.family(selection.metric());
+    Family family = samples.family(selection.metric());
     if (family.isWithheld()) {
       problem = family.problem();
       return Change.VALUES;

@@ -37,10 +37,7 @@ final class SelectorNode extends Node {
         // An input that was in doubt may turn out to have no bearing, which is a change too.
         changed |= problem != null;
         boolean mayBeOld = scrape.mayBeOld().contains(selection.metric());
-        note(
-            selected.take(
-                scrape,
-                mayBeOld ? context.withCountersThatMayBeOld() : context));
+        note(selected.take(scrape, mayBeOld ? context.withCountersThatMayBeOld() : context));
       }
     }
   }

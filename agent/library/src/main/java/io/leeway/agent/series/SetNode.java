@@ -2,10 +2,8 @@ package io.leeway.agent.series;
 
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Operator;
-import io.leeway.protocol.number.Range;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** {@code and}, {@code unless} and {@code or}. The last has the left's series, then the right's. */
 final class SetNode extends Node {
@@ -50,13 +48,13 @@ final class SetNode extends Node {
     if (binary.operator() == Operator.OR) {
       markOccupied(left, leftGroups);
       values.copy(0, left.values, 0, leftGroups.length);
- values.copy(leftGroups.length, right.values, 0, rightGroups.length);
+      values.copy(leftGroups.length, right.values, 0, rightGroups.length);
       for (int i = 0; i < rightGroups.length; i++) {
-keepIf(Occupied.NO, rightGroups[i], leftGroups.length + i);
+        keepIf(Occupied.NO, rightGroups[i], leftGroups.length + i);
       }
     } else {
       markOccupied(right, rightGroups);
- values.copy(0, left.values, 0, leftGroups.length);
+      values.copy(0, left.values, 0, leftGroups.length);
       Occupied wanted = binary.operator() == Operator.AND ? Occupied.YES : Occupied.NO;
       for (int i = 0; i < leftGroups.length; i++) {
         keepIf(wanted, leftGroups[i], i);

@@ -1,7 +1,7 @@
 package io.leeway.agent.series;
 
-import io.leeway.protocol.number.Range;
 import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.number.Range;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,7 @@ final class SlidingWindow implements Stage {
   @Override
   public void rearrange(int[] origins) {
     panes.rearrange(origins);
- stamps.rearrange(origins);
+    stamps.rearrange(origins);
     back = back.rearranged(origins, fields);
     open = open.rearranged(origins, fields);
   }
@@ -74,7 +74,7 @@ final class SlidingWindow implements Stage {
   private @Nullable Unknown advanceTo(ScrapeContext scrape) {
     if (panes.size() == 0) {
       originUs = scrape.atUs();
- wallOriginUs = scrape.wallUs();
+      wallOriginUs = scrape.wallUs();
     }
     Unknown problem = panes.advanceTo(scrape);
     if (panes.size() <= 1 || panes.timeUs(1) > frontEndUs) {

@@ -6,7 +6,6 @@ import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ final class StepWindow implements Stage {
   private final boolean isOfCounters;
   private final long lengthUs;
   private final Scale scale;
- private final Stamps stamps = new Stamps();
+  private final Stamps stamps = new Stamps();
   private final Checkpoints past;
   private Values totals = Values.NONE;
   private double[] lastValues = {};
@@ -77,7 +76,7 @@ final class StepWindow implements Stage {
    * @param isOfCounters whether a series that is new has risen from zero
    */
   StepWindow(long lengthUs, Step step, boolean isOfCounters, Scale scale) {
- this.lengthUs = lengthUs;
+    this.lengthUs = lengthUs;
     this.step = step;
     this.isOfCounters = isOfCounters;
     this.scale = scale;

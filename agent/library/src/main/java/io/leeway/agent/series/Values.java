@@ -1,8 +1,8 @@
 package io.leeway.agent.series;
 
-import java.util.Objects;
 import io.leeway.protocol.number.Range;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,8 +73,8 @@ final class Values {
       highs = lows.clone();
     }
     if (spans != null) {
- spans[index] = null;
- }
+      spans[index] = null;
+    }
     highs[index] = hi;
     // A NaN from outside could have any bits, and must not be taken for the marker.
     lows[index] = Double.isNaN(lo) ? Double.NaN : lo;

@@ -1,11 +1,11 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.StepWindow.Scale;
 import static io.leeway.agent.series.Arithmetic.ONE;
 import static io.leeway.agent.series.Arithmetic.UNKNOWN;
 import static io.leeway.agent.series.Arithmetic.ZERO;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.leeway.agent.series.StepWindow.Scale;
 import io.leeway.agent.series.Summary.Fold;
 import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.number.Range;

@@ -23,7 +23,8 @@ class CounterReadingsTest extends StoreFixture {
     feed.close();
     feed =
         store.addFeed(
-            FeedConfig.of(Duration.ofMinutes(2)).withNewCounters(FeedConfig.NewCounters.MAY_BE_OLD));
+            FeedConfig.of(Duration.ofMinutes(2))
+                .withNewCounters(FeedConfig.NewCounters.MAY_BE_OLD));
   }
 
   @ParameterizedTest

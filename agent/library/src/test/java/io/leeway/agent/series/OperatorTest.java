@@ -106,7 +106,8 @@ class OperatorTest extends StoreFixture {
     ServerExpression share = Binary.of(Operator.DIVIDE, X, Y);
     String[] page = {"x k a 0", "y k a 0", "x k b 1", "y k b 2"};
 
-    assertThat(evaluate(sum(share, "k"), page)).isEqualTo("[a]=-Infinity.." + -0x1p1023 + " [b]=0.5");
+    assertThat(evaluate(sum(share, "k"), page))
+        .isEqualTo("[a]=-Infinity.." + -0x1p1023 + " [b]=0.5");
     assertThat(evaluate(Aggregation.of(Aggregation.Function.MAX, share), page)).isEqualTo("0.5");
   }
 

@@ -20,7 +20,8 @@ class SharedSpanTest extends StoreFixture {
 
   @ParameterizedTest
   @CsvSource({"RATE, 10", "RATE, 300", "IRATE, 10", "INCREASE, 10", "INCREASE, 300"})
-  void equalRisesGiveEqualRatesWheneverTheirWindowsBegan(WindowCall.Function function, int seconds) {
+  void equalRisesGiveEqualRatesWheneverTheirWindowsBegan(
+      WindowCall.Function function, int seconds) {
     ServerExpression all = sum(over(function, seconds));
     ServerExpression failed = sum(WindowCall.of(function, Y, Duration.ofSeconds(seconds)));
     ServerExpression percent =

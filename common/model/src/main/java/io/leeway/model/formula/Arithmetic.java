@@ -22,10 +22,10 @@ public record Arithmetic(Operator operator, Formula left, Formula right, List<St
   @Override
   public Vector compute(Inputs inputs) {
     return between(left.evaluate(inputs), right.evaluate(inputs));
- }
+  }
 
- /** Applies the operator to the results of the operands. */
- Vector between(Vector lefts, Vector rights) {
+  /** Applies the operator to the results of the operands. */
+  Vector between(Vector lefts, Vector rights) {
     return left.labels().size() >= right.labels().size()
         ? join(lefts, rights, right.labels(), this::apply)
         : join(rights, lefts, left.labels(), (many, one) -> apply(one, many));

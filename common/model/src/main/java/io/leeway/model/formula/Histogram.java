@@ -1,6 +1,5 @@
 package io.leeway.model.formula;
 
-import java.util.SortedSet;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayDeque;
@@ -10,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 

@@ -1,14 +1,14 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.WindowCall;
-import io.leeway.protocol.expression.ServerExpressionCodec;
-import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.Call;
-import io.leeway.protocol.expression.Binary;
-import io.leeway.protocol.expression.Aggregation;
 import io.leeway.model.formula.Bucket.Interpolation;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.ServerExpressionCodec;
+import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -103,9 +103,9 @@ public final class HistogramCells {
   }
 
   /**
-   * Returns what agents are to report for a quantile of this sum of buckets. The counts up to a high
-   * edge are nearly all of them, so the doubt about a rate would swamp their differences. The counts
-   * above the edges are asked for instead.
+   * Returns what agents are to report for a quantile of this sum of buckets. The counts up to a
+   * high edge are nearly all of them, so the doubt about a rate would swamp their differences. The
+   * counts above the edges are asked for instead.
    */
   public static ServerExpression reportFor(double q, Aggregation sum) {
     if (q < 0.5
@@ -150,7 +150,10 @@ public final class HistogramCells {
       boolean exists = one.getValue().values().stream().anyMatch(it -> it.exists() == Truth.TRUE);
       // A count with an open end may be a NaN, and so may be anything.
       one.getValue().replaceAll((edge, it) -> it.orZero().isOpen() ? it.withRange(Range.ALL) : it);
-      Histogram histogram = areAbove ? Histogram.ofCountsAbove(q, one.getValue()) : Histogram.of(q, labels, one.getValue());
+      Histogram histogram =
+          areAbove
+              ? Histogram.ofCountsAbove(q, one.getValue())
+              : Histogram.of(q, labels, one.getValue());
       for (Map.Entry<String, Range> cell : of(histogram, window).entrySet()) {
         Key key = one.getKey().with(index, cell.getKey());
         Range value = cell.getValue();

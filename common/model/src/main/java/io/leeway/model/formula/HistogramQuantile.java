@@ -1,8 +1,8 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;

@@ -89,7 +89,7 @@ public final class Sensitivity {
     } else if (formula instanceof Arithmetic arithmetic) {
       shareBetween(arithmetic, allowed);
     } else if (formula instanceof Tie tie) {
- share(tie.comparison(), allowed);
+      share(tie.comparison(), allowed);
     } else if (formula instanceof MathFunction function) {
       Vector operand = resultOf(function.operand());
       allowed.replaceAll((group, width) -> width / function.slopeAt(sizeOf(operand, group)));

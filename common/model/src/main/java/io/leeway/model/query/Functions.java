@@ -49,7 +49,7 @@ final class Functions {
             call.function(),
             "use one of " + Arrays.toString(Aggregate.values()) + ", or see docs/queries.md");
     return Arrays.stream(Call.Function.values())
-.filter(function -> function != Call.Function.ABOVE)
+        .filter(function -> function != Call.Function.ABOVE)
         .filter(function -> function.text().equals(call.function()))
         .findAny()
         .orElseThrow(() -> call.refusal(call.function() + " is not supported: " + advice));

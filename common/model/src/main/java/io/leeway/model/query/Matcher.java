@@ -1,9 +1,9 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.Texts;
 import com.google.re2j.PatternSyntaxException;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.Texts;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.regex.Pattern;

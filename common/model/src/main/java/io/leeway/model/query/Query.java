@@ -77,7 +77,8 @@ public record Query(
       return false;
     }
     Syntax unmarked =
-        ZeroCounts.marked(expression.syntax(), it -> it.column() == count.column(), Syntax.Zero.SHOWN);
+        ZeroCounts.marked(
+            expression.syntax(), it -> it.column() == count.column(), Syntax.Zero.SHOWN);
     return !Splitter.split(unmarked, expression.schema()).formula().equals(expression.formula());
   }
 

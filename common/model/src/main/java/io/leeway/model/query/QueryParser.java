@@ -75,7 +75,9 @@ final class QueryParser {
     Expression expression;
     try {
       threshold =
-          Splitter.isAlertOnEachServer(syntax, schema) || !Ties.witnessesOf(syntax).isEmpty() ? null : Constants.thresholdOf(syntax);
+          Splitter.isAlertOnEachServer(syntax, schema) || !Ties.witnessesOf(syntax).isEmpty()
+              ? null
+              : Constants.thresholdOf(syntax);
       expression = Splitter.split(threshold == null ? syntax : syntax.operands().get(0), schema);
     } catch (QuerySyntaxException refusal) {
       Syntax series =

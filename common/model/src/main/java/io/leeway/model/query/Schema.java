@@ -1,7 +1,7 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.Texts;
 import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.Texts;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,11 @@ public record Schema(
   /** How it is written after a query. A correction is never written. */
   String clause() {
     Schema written = asStored();
-    return written.ofGauges ? "" : " series (" + String.join(" ", written.seriesLabels.stream().map(Texts::name).toList()) + ")";
+    return written.ofGauges
+        ? ""
+        : " series ("
+            + String.join(" ", written.seriesLabels.stream().map(Texts::name).toList())
+            + ")";
   }
 
   /** Whether agents must look at the label only because some servers lack it. */

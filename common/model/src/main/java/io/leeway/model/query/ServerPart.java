@@ -53,9 +53,10 @@ final class ServerPart {
   Term termOfEachSeries(Reduction reduction) {
     // The function decides only at which end of a ranking a NaN is put.
     Aggregation.Function alone =
-        reduction.combination().direction() > 0 ? Aggregation.Function.MAX : Aggregation.Function.MIN;
-    Supplier<ServerExpression> each =
-        () -> new Aggregation(alone, LabelChoice.ALL, of(syntax));
+        reduction.combination().direction() > 0
+            ? Aggregation.Function.MAX
+            : Aggregation.Function.MIN;
+    Supplier<ServerExpression> each = () -> new Aggregation(alone, LabelChoice.ALL, of(syntax));
     List<String> known = Shapes.labelsOf(syntax);
     if (reduction instanceof TopK && known != null && known.contains(Schema.INSTANCE)) {
       // An agent leaves its server's labels out of a key, unless they are asked for by name.

@@ -40,7 +40,9 @@ final class Shapes {
 
   private static boolean staysOnServer(Syntax syntax, Schema schema) {
     if (syntax instanceof Reduce reduce) {
-      return reduce.parameter() == null && reduce.zero() != Syntax.Zero.KEPT && schema.keepsServersApart(reduce.by());
+      return reduce.parameter() == null
+          && reduce.zero() != Syntax.Zero.KEPT
+          && schema.keepsServersApart(reduce.by());
     } else if (syntax instanceof Infix infix) {
       return schema.keepsServersApart(infix.matching().on());
     }

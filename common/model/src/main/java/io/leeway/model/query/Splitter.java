@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import io.leeway.model.formula.Tie;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.formula.Arithmetic;
@@ -9,6 +8,7 @@ import io.leeway.model.formula.GroupAggregate;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.MathFunction;
 import io.leeway.model.formula.SetOperation;
+import io.leeway.model.formula.Tie;
 import io.leeway.model.query.Syntax.Apply;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;

@@ -1,6 +1,5 @@
 package io.leeway.model.query;
 
-import java.util.function.UnaryOperator;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Matching;
 import io.leeway.protocol.expression.Operator;
@@ -9,6 +8,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,8 @@ public sealed interface Syntax {
     } else if (this instanceof Infix infix) {
       return change.apply(infix.with(inner.get(0), inner.get(1)));
     }
-    return change.apply(this instanceof Apply call ? new Apply(column(), call.function(), inner) : this);
+    return change.apply(
+        this instanceof Apply call ? new Apply(column(), call.function(), inner) : this);
   }
 
   /** How tightly its text holds together. */
@@ -144,11 +145,21 @@ public sealed interface Syntax {
 
   /** An aggregate. Only a quantile and a ranking have a parameter. */
   record Reduce(
-      int column, Aggregate aggregate, @Nullable Literal parameter, LabelChoice by, Syntax operand, Zero zero)
+      int column,
+      Aggregate aggregate,
+      @Nullable Literal parameter,
+      LabelChoice by,
+      Syntax operand,
+      Zero zero)
       implements Syntax {
     static final String COUNT_OR_ZERO = "count_or_zero";
 
-    Reduce(int column, Aggregate aggregate, @Nullable Literal parameter, LabelChoice by, Syntax operand) {
+    Reduce(
+        int column,
+        Aggregate aggregate,
+        @Nullable Literal parameter,
+        LabelChoice by,
+        Syntax operand) {
       this(column, aggregate, parameter, by, operand, Zero.SHOWN);
     }
 
@@ -161,15 +172,20 @@ public sealed interface Syntax {
       return new Reduce(column, aggregate, parameter, otherBy, otherOperand, zero);
     }
 
- Reduce with(Zero mark) {
- return new Reduce(column, aggregate, parameter, by, operand, mark);
- }
+    Reduce with(Zero mark) {
+      return new Reduce(column, aggregate, parameter, by, operand, mark);
+    }
 
     @Override
     public String toString() {
       String first = parameter == null ? "" : parameter + ", ";
       String grouping = by.equals(LabelChoice.NONE) ? "" : " " + by.text("by", "without");
-      return (zero == Zero.KEPT ? COUNT_OR_ZERO : aggregate.toString()) + "(" + first + operand + ")" + grouping;
+      return (zero == Zero.KEPT ? COUNT_OR_ZERO : aggregate.toString())
+          + "("
+          + first
+          + operand
+          + ")"
+          + grouping;
     }
   }
 

@@ -1,9 +1,8 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.Arithmetic;
 import io.leeway.model.formula.Formula;
+import io.leeway.model.formula.HistogramCells;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Ranking;
 import io.leeway.model.metric.Threshold;
@@ -18,6 +17,7 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,7 +91,8 @@ final class Terms {
   }
 
   Expression expression(Syntax syntax, Formula formula) {
-    if (uses.stream().filter(use -> use.need() != Need.GUARD && use.need() != Need.WITNESS).count() > MAX_TERMS) {
+    if (uses.stream().filter(use -> use.need() != Need.GUARD && use.need() != Need.WITNESS).count()
+        > MAX_TERMS) {
       throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
     }
     return new Expression(syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by);
@@ -141,7 +142,7 @@ final class Terms {
         && terms.get(leaf.term()).reduction() == Reduction.SUM) {
       Term sum = terms.get(leaf.term());
       ServerExpression report = HistogramCells.reportFor(q, (Aggregation) sum.expression());
- terms.set(leaf.term(), new Term(new HistogramSum(q), report, sum.selector()));
+      terms.set(leaf.term(), new Term(new HistogramSum(q), report, sum.selector()));
       return new HistogramQuantile(q, buckets, true);
     }
     return new HistogramQuantile(q, buckets, false);

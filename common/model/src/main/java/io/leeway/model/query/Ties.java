@@ -86,7 +86,9 @@ final class Ties {
     } else if (!(part instanceof Infix infix)) {
       return isSumOfRates(part) ? ofSum.applyAsDouble(part) : Double.NaN;
     } else if (infix.operator().kind() == Operator.Kind.ARITHMETIC) {
-      return infix.operator().calculate(valueOf(infix.left(), ofSum), valueOf(infix.right(), ofSum));
+      return infix
+          .operator()
+          .calculate(valueOf(infix.left(), ofSum), valueOf(infix.right(), ofSum));
     } else {
       boolean keepsLeft =
           infix.operator().kind() == Operator.Kind.FILTER && Constants.isConstant(infix.right());
@@ -147,7 +149,9 @@ final class Ties {
     List<String> values = new ArrayList<>();
     for (Matcher test : unshared) {
       String value = test.onlyValue();
-      if (value == null || !value.matches("[\\w:/-]*") || !test.label().equals(unshared.get(0).label())) {
+      if (value == null
+          || !value.matches("[\\w:/-]*")
+          || !test.label().equals(unshared.get(0).label())) {
         return null;
       }
       values.add(value);
@@ -165,7 +169,8 @@ final class Ties {
               }
               List<Matcher> tests = new ArrayList<>(it.selector().matchers());
               tests.addAll(added);
-              return new Series(it.column(), it.metric(), new Selector(tests), it.window(), it.offset());
+              return new Series(
+                  it.column(), it.metric(), new Selector(tests), it.window(), it.offset());
             });
   }
 

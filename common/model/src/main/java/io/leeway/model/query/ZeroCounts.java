@@ -1,9 +1,9 @@
 package io.leeway.model.query;
 
+import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Syntax.Infix;
 import io.leeway.model.query.Syntax.Reduce;
 import io.leeway.model.query.Syntax.Zero;
-import io.leeway.model.metric.Threshold;
 import io.leeway.protocol.expression.Operator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -64,7 +64,9 @@ final class ZeroCounts {
         : syntax.operands().stream().flatMap(ZeroCounts::comparedParts);
   }
 
-  /** Leaves out the counts whose zero makes the whole zero, and so fails as an empty result does. */
+  /**
+   * Leaves out the counts whose zero makes the whole zero, and so fails as an empty result does.
+   */
   private static Stream<Syntax> partsBesideFactors(Syntax syntax) {
     if (syntax instanceof Reduce reduce && reduce.aggregate() == Aggregate.COUNT) {
       return aggregatesIn(reduce.operand());

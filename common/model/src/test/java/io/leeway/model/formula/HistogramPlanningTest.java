@@ -1,11 +1,11 @@
 package io.leeway.model.formula;
 
-import io.leeway.protocol.expression.SeriesSelector;
-import io.leeway.protocol.expression.LabelChoice;
-import io.leeway.protocol.expression.Aggregation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.number.Range;
@@ -25,7 +25,13 @@ class HistogramPlanningTest {
       buckets.add(KeyedValue.of(Key.of(edge == BUCKETS ? "+Inf" : "" + edge), edge, edge));
     }
     KeyedSummary honest =
-        HistogramCells.of(new KeyedSummary(buckets, null), new Aggregation(Aggregation.Function.SUM, LabelChoice.only(LABELS), SeriesSelector.of("waits")), 0.5, Range.ALL, 1);
+        HistogramCells.of(
+            new KeyedSummary(buckets, null),
+            new Aggregation(
+                Aggregation.Function.SUM, LabelChoice.only(LABELS), SeriesSelector.of("waits")),
+            0.5,
+            Range.ALL,
+            1);
     String last = textOf(honest.listed().get(honest.listed().size() - 1));
     String toTheEnd = last.substring(last.lastIndexOf(','));
     List<KeyedValue> overlapping =

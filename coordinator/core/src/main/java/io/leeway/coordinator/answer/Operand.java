@@ -1,9 +1,5 @@
 package io.leeway.coordinator.answer;
 
-import io.leeway.model.reduction.TopK;
-import io.leeway.protocol.keyed.ReportedNaN;
-import java.util.HashSet;
-import java.util.Set;
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
@@ -14,13 +10,17 @@ import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Term;
+import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.keyed.Key;
 import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** One term's result, as a formula reads it: over all its members, and over those that reported. */
@@ -40,7 +40,9 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     Set<Key> doubted = expression.isRanking() ? Set.of() : keysThatMayBeNaN(result, term);
     UnaryOperator<KeyedSummary> prepare =
         summary ->
-            opened(isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary, doubted);
+            opened(
+                isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary,
+                doubted);
     boolean averages = aggregate == Aggregate.AVG;
     Vector overAll =
         vectorOf(prepare.apply(result.overAll()), term, averages ? result.members() : 1);
@@ -132,7 +134,9 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   private static Sample sampleOf(KeyedValue value, Term term, int divisor) {
     Range range = divisor == 1 ? value.range() : value.range().dividedBy(divisor);
     Sample sample = value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
-    return carriesNaN(term) && ReportedNaN.of(term.expression()).isIn(range) ? sample.asNaN() : sample;
+    return carriesNaN(term) && ReportedNaN.of(term.expression()).isIn(range)
+        ? sample.asNaN()
+        : sample;
   }
 
   /**
@@ -166,7 +170,8 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     listed.replaceAll(
         it ->
             keys.contains(it.key())
-                ? new KeyedValue(it.key(), Range.ALL.lo(), Range.ALL.hi(), it.surely(), it.possibly())
+                ? new KeyedValue(
+                    it.key(), Range.ALL.lo(), Range.ALL.hi(), it.surely(), it.possibly())
                 : it);
     return new KeyedSummary(listed, summary.unlisted());
   }

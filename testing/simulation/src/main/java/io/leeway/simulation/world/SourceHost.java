@@ -85,11 +85,11 @@ public final class SourceHost extends Host {
   }
 
   public void publish(Scrape scrape) {
- publish(scrape, 0);
- }
+    publish(scrape, 0);
+  }
 
- /** Publishes a scrape that has taken so long to read. */
- public void publish(Scrape scrape, long readUs) {
+  /** Publishes a scrape that has taken so long to read. */
+  public void publish(Scrape scrape, long readUs) {
     if (feed != null) {
       feed.publish(scrape, timeline.nowUs() - readUs, readUs);
     }

@@ -131,7 +131,8 @@ final class Comparison {
       require(values.size() == group.ranking().size(), labels + " has too many or too few leaders");
       for (double value : values) {
         require(
-            group.ranking().stream().anyMatch(leader -> holds(leader.range(), value)) || (isCutOffInDoubt(group) && holds(group.range(), value)),
+            group.ranking().stream().anyMatch(leader -> holds(leader.range(), value))
+                || (isCutOffInDoubt(group) && holds(group.range(), value)),
             "no leader has the value " + value);
       }
       valuesCompared++;
@@ -192,7 +193,9 @@ final class Comparison {
 
   /** The row "a count of series that all fail their test". */
   private boolean isZeroCount(Result group) {
-    return query.alert() == null && query.toString().startsWith("count(") && holds(group.range(), 0);
+    return query.alert() == null
+        && query.toString().startsWith("count(")
+        && holds(group.range(), 0);
   }
 
   /** The row "a sum or a count of a gauge that no server is selected for". */

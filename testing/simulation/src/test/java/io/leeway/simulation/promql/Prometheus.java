@@ -74,11 +74,11 @@ final class Prometheus implements AutoCloseable {
 
   /** Each series' value by its labels, without the metric's name. Empty if the query fails. */
   Optional<Map<Map<String, String>, Double>> query(RandomFleet fleet, String text) {
- return query(fleet, text, 0);
- }
+    return query(fleet, text, 0);
+  }
 
- /** Asks about one second of the fleet's histories. */
- Optional<Map<Map<String, String>, Double>> query(RandomFleet fleet, String text, int second) {
+  /** Asks about one second of the fleet's histories. */
+  Optional<Map<Map<String, String>, Double>> query(RandomFleet fleet, String text, int second) {
     JsonNode data;
     try {
       HttpURLConnection request =

@@ -1,6 +1,5 @@
 package io.leeway.simulation.promql;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import io.leeway.simulation.trial.SeededRandom;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -58,7 +58,7 @@ class PromqlFuzzTest {
     EMPTY_IN_PROMETHEUS,
     NOT_BOUNDED,
     VALUES_COMPARED,
- DIFFERENT
+    DIFFERENT
   }
 
   private final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
@@ -88,7 +88,8 @@ class PromqlFuzzTest {
   }
 
   @Test
-  void soItIsOverWindowsOfSeriesThatMove(@TempDir Path folder) throws IOException, InterruptedException {
+  void soItIsOverWindowsOfSeriesThatMove(@TempDir Path folder)
+      throws IOException, InterruptedException {
     assumeTrue(Prometheus.isInstalled(), "needs prometheus and promtool on the PATH");
     List<RandomFleet> fleets =
         LongStream.range(FIRST_SEED, FIRST_SEED + MOVING_SEEDS)
@@ -127,8 +128,8 @@ class PromqlFuzzTest {
                     .map(it -> RandomWindows.withWindows(question, it, it - 1))
                     .toList();
             Answer answer = cluster.answerTo(standing);
- assertThat(cluster.secondOf(answer)).isBetween(second - 2, second + 1);
- count(compare(fleet, prometheus, cluster.secondOf(answer), readings, standing, answer));
+            assertThat(cluster.secondOf(answer)).isBetween(second - 2, second + 1);
+            count(compare(fleet, prometheus, cluster.secondOf(answer), readings, standing, answer));
           });
     }
   }
@@ -150,7 +151,14 @@ class PromqlFuzzTest {
     cluster.runBeats(6);
     accepted.forEach(
         (standing, question) ->
-            count(compare(fleet, prometheus, 0, List.of(question), standing, cluster.answerTo(standing))));
+            count(
+                compare(
+                    fleet,
+                    prometheus,
+                    0,
+                    List.of(question),
+                    standing,
+                    cluster.answerTo(standing))));
     cluster.killLastServer();
     cluster.runBeats(2);
     accepted.keySet().removeIf(standing -> hasNaN(standing, fleet, prometheus));
@@ -180,22 +188,32 @@ class PromqlFuzzTest {
       Answer answer) {
     List<String> reports = new ArrayList<>();
     for (Question question : readings) {
-      Optional<Map<Map<String, String>, Double>> result = prometheus.query(fleet, question.text(), second);
+      Optional<Map<Map<String, String>, Double>> result =
+          prometheus.query(fleet, question.text(), second);
       if (result.isEmpty()) {
         return Outcome.FAILED_IN_PROMETHEUS;
       }
       Comparison comparison = new Comparison(fleet, standing.query(), answer);
       String ranked = question.ranked();
       comparison.compareWith(
-          result.get(), ranked == null ? Map.of() : prometheus.query(fleet, ranked, second).orElseThrow());
+          result.get(),
+          ranked == null ? Map.of() : prometheus.query(fleet, ranked, second).orElseThrow());
       if (ranked == null && question.text().contains(RandomFleet.HISTOGRAM)) {
         // A bucket must hold the real quantile, which finer buckets come closer to.
         prometheus
-            .query(fleet, question.text().replace(RandomFleet.HISTOGRAM, RandomFleet.FINE_HISTOGRAM))
+            .query(
+                fleet, question.text().replace(RandomFleet.HISTOGRAM, RandomFleet.FINE_HISTOGRAM))
             .ifPresent(comparison::compareBucketsWith);
       }
       if (!comparison.differences().isEmpty()) {
-        reports.add(REPORT.formatted(question.text(), second, comparison.differences(), result.get(), textOf(answer), fleet.seed()));
+        reports.add(
+            REPORT.formatted(
+                question.text(),
+                second,
+                comparison.differences(),
+                result.get(),
+                textOf(answer),
+                fleet.seed()));
       } else if (comparison.hasComparedValues()) {
         return Outcome.VALUES_COMPARED;
       } else {

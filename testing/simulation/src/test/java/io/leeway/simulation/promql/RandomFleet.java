@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * A few servers whose series never change, but for those of their {@link RandomHistories}.
- * Every server has a {@code site}, most have a {@code pool}, and one has a {@code rack}.
+ * A few servers whose series never change, but for those of their {@link RandomHistories}. Every
+ * server has a {@code site}, most have a {@code pool}, and one has a {@code rack}.
  */
 record RandomFleet(long seed, List<Server> servers) {
   /** A declared gauge. */
@@ -34,16 +34,17 @@ record RandomFleet(long seed, List<Server> servers) {
   record Series(String metric, Map<String, String> labels, double value) {}
 
   /**
- * One server.
- *
- * @param pages its steady series, by the job of the input that reads them
- * @param history its other series, at each second
- */
+   * One server.
+   *
+   * @param pages its steady series, by the job of the input that reads them
+   * @param history its other series, at each second
+   */
   record Server(
       String id,
       Map<String, String> labels,
       Map<String, Double> gauges,
-      Map<String, List<Series>> pages, List<List<Series>> history) {
+      Map<String, List<Series>> pages,
+      List<List<Series>> history) {
 
     /** Its series as Prometheus stores them, if it scrapes each page as a target. */
     List<Series> scraped() {
@@ -54,9 +55,9 @@ record RandomFleet(long seed, List<Server> servers) {
     }
 
     /** Its series that move, as Prometheus stores them at one second. */
- List<Series> scraped(int second) {
- return history.get(second).stream().map(series -> scraped(series, "")).toList();
- }
+    List<Series> scraped(int second) {
+      return history.get(second).stream().map(series -> scraped(series, "")).toList();
+    }
 
     private Series scraped(Series series, String job) {
       Map<String, String> target = new TreeMap<>(labels);
@@ -117,7 +118,11 @@ record RandomFleet(long seed, List<Server> servers) {
       first.add(new Series(INFLIGHT, Map.of("code", pick("x", "y")), inflight));
       first.add(new Series("info", Map.of("disk", pick("x", "y")), 1));
       return new Server(
-          "s" + index, labels, Map.of(LOAD, random.pick(VALUES), INFLIGHT, inflight), pages, List.of());
+          "s" + index,
+          labels,
+          Map.of(LOAD, random.pick(VALUES), INFLIGHT, inflight),
+          pages,
+          List.of());
     }
 
     private List<Series> page() {

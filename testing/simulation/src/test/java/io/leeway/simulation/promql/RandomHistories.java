@@ -1,7 +1,7 @@
 package io.leeway.simulation.promql;
 
-import io.leeway.simulation.trial.SeededRandom;
 import io.leeway.simulation.promql.RandomFleet.Series;
+import io.leeway.simulation.trial.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

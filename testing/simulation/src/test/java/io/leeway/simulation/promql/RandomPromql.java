@@ -50,9 +50,9 @@ final class RandomPromql {
           case 2 -> condition(ofEachServer(depth));
           case 3 -> condition(overServers(depth, labels()));
           case 4 -> {
- String count = "count" + list(" by", labels()) + " (" + counted(depth) + ")";
- yield random.of(0.5) ? count : condition(random.of(0.5) ? count : ofEachValue(count));
- }
+            String count = "count" + list(" by", labels()) + " (" + counted(depth) + ")";
+            yield random.of(0.5) ? count : condition(random.of(0.5) ? count : ofEachValue(count));
+          }
           case 5 -> absence(depth);
           case 6 -> histogramQuantile(random.of(0.7) ? List.of() : labels());
           default -> overServers(depth, labels());

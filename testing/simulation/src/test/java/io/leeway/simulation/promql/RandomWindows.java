@@ -1,7 +1,7 @@
 package io.leeway.simulation.promql;
 
-import io.leeway.simulation.trial.SeededRandom;
 import io.leeway.simulation.promql.RandomPromql.Question;
+import io.leeway.simulation.trial.SeededRandom;
 import java.util.List;
 
 /** Random PromQL about {@link RandomHistories}, in the forms that dashboards and rules use. */
@@ -90,7 +90,11 @@ final class RandomWindows {
   }
 
   private String condition(String operand) {
-    return "(" + operand + ")" + pick(" > ", " < ", " >= ", " <= ", " == ") + pick("0", "1", "1", "2");
+    return "("
+        + operand
+        + ")"
+        + pick(" > ", " < ", " >= ", " <= ", " == ")
+        + pick("0", "1", "1", "2");
   }
 
   private String pick(String... choices) {

@@ -37,8 +37,8 @@ final class SimulatedFleet {
   private static final long REST_US = 1_000_000;
   private static final long SECOND_US = 1_000_000;
 
- /** A history that starts this long after a beat has no sample near any later one. */
- private static final long AFTER_BEAT_US = 100_000;
+  /** A history that starts this long after a beat has no sample near any later one. */
+  private static final long AFTER_BEAT_US = 100_000;
 
   private static final List<String> GAUGES = List.of(RandomFleet.LOAD, RandomFleet.INFLIGHT);
 
@@ -56,8 +56,8 @@ final class SimulatedFleet {
   private final World world;
   private final Writes writes;
 
- /** The servers' histories begin at this time. */
- private final long startUs;
+  /** The servers' histories begin at this time. */
+  private final long startUs;
 
   private final List<SourceHost> sources = new ArrayList<>();
 

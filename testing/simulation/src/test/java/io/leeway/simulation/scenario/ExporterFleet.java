@@ -54,7 +54,7 @@ final class ExporterFleet {
   private final Map<SourceHost, Scrape> pages = new LinkedHashMap<>();
 
   /** How long it takes to read a page. */
- long readUs;
+  long readUs;
 
   ExporterFleet(int coordinators) {
     for (int added = 0; added < coordinators; added++) {
