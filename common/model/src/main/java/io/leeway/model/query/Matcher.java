@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import com.google.re2j.PatternSyntaxException;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.Texts;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -142,7 +143,7 @@ public final class Matcher {
 
   @Override
   public String toString() {
-    return label + operator.symbol + quoted(value) + (passesAbsent ? " or absent" : "");
+    return Texts.name(label) + operator.symbol + quoted(value) + (passesAbsent ? " or absent" : "");
   }
 
   /** The same test for an agent, which may know the label by another name. */
