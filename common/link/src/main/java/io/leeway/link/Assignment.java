@@ -7,6 +7,7 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -41,6 +42,9 @@ public record Assignment(
       List<String> series,
       long salt,
       long fingerprintOfLabels) {
+    /** Stands at each position that no source has. */
+    public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
+
     /** Of a source that has lost no gauge, and has no series of a declared metric. */
     public Enrolled(String id, long fingerprint, Limits limits) {
       this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
@@ -53,8 +57,13 @@ public record Assignment(
           && fingerprintOfLabels != stated.fingerprintOfLabels();
     }
 
+    public boolean isVacant() {
+      return id.isEmpty();
+    }
+
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
+
       out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
@@ -68,6 +77,15 @@ public record Assignment(
           in.unsigned(),
           in.unsigned());
     }
+  }
+
+  /** Returns the positions that have sources. */
+  public BitSet occupied() {
+    BitSet occupied = new BitSet();
+    for (int position = 0; position < sources.size(); position++) {
+      occupied.set(position, !sources.get(position).isVacant());
+    }
+    return occupied;
   }
 
   public Assignment withSources(List<Enrolled> roster) {
