@@ -52,12 +52,33 @@ final class RandomLogs {
   }
 
   private Request next(int step) {
-    Command command = step % 6 == 0 ? commands.ofEpisodes(catalog) : commands.ofAnyone();
-    if (command.minVersion() > catalog.version() || movesRostersStart(command)) {
+    Command command =
+        switch (step % 6) {
+          case 0 -> commands.ofEpisodes(catalog);
+          case 2, 4 -> commands.ofAnyone();
+          default -> commands.ofUsers();
+        };
+    if (command.minVersion() > catalog.version()
+        || movesRostersStart(command)
+        || isNeverProposed(command)) {
       return next(step + 1);
     }
     WriteKey key = step % 2 == 0 ? WriteKey.unchecked("") : commands.key(catalog.writeSequence());
     return new Request(key, command);
+  }
+
+  /**
+   * No coordinator names a deleted metric, another zone's stand-in or one source twice, or expires
+   * a window early.
+   */
+  private boolean isNeverProposed(Command command) {
+    String text = command.toString();
+    return text.contains("__deleted")
+        || (command instanceof Command.Enrol enrol
+            && text.replace("@" + enrol.zone() + "~", "").contains("@"))
+        || text.matches(".*(Member\\[id=[^,]*,).*\\1.*")
+        || (command instanceof FleetChange.ExpireMaintenance expire
+            && expire.byUs() > nowUs);
   }
 
   /** The converter counts a window from its command's time, wherever the roster's start was. */

@@ -150,7 +150,7 @@ private final Set<String> draining = new HashSet<>();
 
   boolean forgetRelay(String zone, String relay) {
     List<String> known = relaysByZone.getOrDefault(zone, List.of());
-    relaysByZone.replace(zone, known.stream().filter(id -> !id.equals(relay)).toList());
+    relaysByZone.remove(zone); recordRelays(zone, known.stream().filter(id -> !id.equals(relay)).toList());
     return known.contains(relay);
   }
 }

@@ -39,7 +39,7 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 33 -> restoreMaintenance(OldWindows.Window.read(in));
       case 34 -> retireSilent(in.texts(), readDate());
       case 35 -> certain(List.of("retirements"), now -> catalog.fleet().unconfirmedRetirements().clear());
-      case 36 -> changeInventory(readSources(), catalog.fleet()::expect);
+      case 36 -> expect(readSources());
       case 37 -> changeInventory(in.texts(), catalog.fleet()::stopExpecting);
       case 50 -> deleteMetric(in.text());
       case 60 -> recordRelays(Fields.readMap(in, WireReader::texts));
@@ -147,11 +147,11 @@ case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now ->
   }
 
   private OldCommand enrol(String zone, List<OldSource> sources, long dateUs) {
-    return certain(sources.stream().map(source -> "source " + source.id()).toList(), now -> {
+    return new OldCommand(sources.stream().map(source -> "source " + source.id()).toList(), false, now -> {
+if (zone.startsWith(OldFleet.NOT_ENROLLED)) { return false; }
       List<String> joined = catalog.fleet().enrol(zone, sources, dateUs, now);
       if (now.version() >= 6) {
-        catalog.windows().onJoined(joined, zone);
-      }
+        catalog.windows().onJoined(joined, zone); } return true;
     });
   }
 
@@ -163,7 +163,9 @@ case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now ->
     return certain(NO_SUBJECT, now -> catalog.fleet().retireSilent(catalog.windows().withoutThoseHeld(ids), dateUs, now));
   }
 
-  private static <T> OldCommand changeInventory(List<T> items, Consumer<T> change) {
+  private OldCommand expect(List<OldSource> sources) { return certain(INVENTORY, now -> sources.forEach(source -> catalog.fleet().expect(source, now))); }
+
+private static <T> OldCommand changeInventory(List<T> items, Consumer<T> change) {
     return certain(INVENTORY, now -> items.forEach(change));
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.catalog.old;
 
+import java.util.Comparator;
 import io.leeway.protocol.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 import java.util.stream.LongStream;
@@ -86,7 +87,7 @@ public final class OldEpisodes {
   OldEpisodes() {}
 
   public List<Episode> openOf(String query) {
-    return of(query).byGroup.values().stream().filter(Episode::isOpen).toList();
+    return of(query).byGroup.values().stream().filter(Episode::isOpen).sorted(Comparator.comparing(episode -> episode.group.toString())).toList();
   }
 
   /** Returns when groups fired that have no episodes of their own, if any may still be open. */

@@ -17,13 +17,13 @@ import java.util.Map;
 import java.util.List;
 /** The latest roster of an old catalog, with its inventory and its automatic retirements. */
 public final class OldFleet {
-  private static final String NOT_ENROLLED = "(not enrolled)";
+  static final String NOT_ENROLLED = "(not enrolled)";
   private static final int MAX_IN_ZONE = 20_000;
   private static final int RETIRED_PERCENT_OF_ZONE = 5;
   private static final int RETIRED_PERCENT_OF_FLEET = 1;
 
   private final OldMetrics metrics;
-  private final Map<String, Map<String, OldSource>> zones = new LinkedHashMap<>();
+  private final Map<String, SortedMap<String, OldSource>> zones = new LinkedHashMap<>();
   private final Map<String, String> zoneBySource = new HashMap<>();
   private final SortedMap<String, OldSource> inventory = new TreeMap<>();
   private final Map<String, String> zoneByUnconfirmedRetirement = new TreeMap<>();
@@ -104,7 +104,7 @@ int size() {
   }
 
   int sizeOf(String zone) {
-    return zones.getOrDefault(zone, Map.of()).size();
+    return zones.getOrDefault(zone, Collections.emptySortedMap()).size();
   }
 
   boolean has(String id) {
@@ -136,14 +136,14 @@ int size() {
     for (OldSource applicant : applicants) {
       String id = applicant.id();
       boolean fits = isEnrolled(id) ? zoneOf(id).equals(zone) : sizeOf(zone) < MAX_IN_ZONE;
-      if (isRepeated(applicant, dateUs, now) || !fits || zone.startsWith(NOT_ENROLLED)) {
+      if (isRepeated(applicant, dateUs, now) || !fits ) {
         continue;
       }
       if (!isEnrolled(id)) {
         metrics.onEnrolment(id, has(id));
         joined.add(id);
       }
-      place(applicant, zone);
+      place(applicant, zone, now);
       zoneByUnconfirmedRetirement.remove(id);
     }
     return joined;
@@ -154,13 +154,17 @@ int size() {
   }
 
   /** A server and the stand-in for its refused labels replace each other, and pass on their gauges. */
-  private void place(OldSource applicant, String zone) {
+  private void place(OldSource applicant, String zone, Occasion now) {
     String server = OldSource.serverOf(applicant.id());
     String standIn = OldSource.relabelledId(server, zone);
     String earlier = has(standIn) ? standIn : server;
-    put(zone, isEnrolled(earlier) ? applicant.succeeding(entryOf(earlier), metrics::isDeclared) : applicant);
-    if (applicant.id().equals(server)) {
-      remove(standIn);
+    OldSource entry = isEnrolled(earlier) ? applicant.succeeding(entryOf(earlier), metrics::isDeclared) : applicant;
+if (entry.equals(open(zone).get(entry.id()))) { return; }
+put(zone, entry);
+    if (now.version() < 6) { return; }
+if (applicant.id().equals(server)) {
+      String prefix = OldSource.standInPrefix(server, zone) + "~";
+List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).forEach(this::remove);
     } else if (zoneOf(server).equals(zone)) {
       withdraw(server);
     }
@@ -172,9 +176,9 @@ int size() {
     if (live.salt() != 0 && live.salt() != saved.salt()) {
       return saved;
     }
-    return live.hasAnyMetric() || live.gauges().containsAll(saved.gauges())
+    return live.hasAnyMetric() || live.allGauges().containsAll(saved.allGauges())
         ? live
-        : new OldSource(live.id(), live.labels(), live.limits(), false, saved.gauges(), saved.formerGauges(), live.salt());
+        : new OldSource(live.id(), live.labels(), live.limits(), saved.hasAnyMetric(), saved.gauges(), saved.formerGauges(), live.salt());
   }
 
   boolean retire(List<String> sources, long dateUs, Occasion now) {
@@ -216,9 +220,9 @@ int size() {
     });
   }
 
-  void expect(OldSource expected) {
+  void expect(OldSource expected, Occasion now) {
     String id = expected.id();
-    if (isRetired(id)) {
+    if (isRetired(id) && now.version() >= 6) {
       SortedMap<String, String> own = new TreeMap<>(entryOf(id).labels());
       own.keySet().removeAll(requireNonNull(inventory.get(id)).labels().keySet());
       put(NOT_ENROLLED, entryOf(id).withLabels(expected.labels(), own));
@@ -258,7 +262,7 @@ int size() {
     return requireNonNull(open(zoneOf(id)).get(id));
   }
 
-  private Map<String, OldSource> open(String zone) {
+  private SortedMap<String, OldSource> open(String zone) {
     return zones.computeIfAbsent(zone, first -> new TreeMap<>());
   }
 

@@ -57,7 +57,7 @@ public final class OldMetrics {
   }
 
   boolean isDeclared(String name) {
-    return indexOf(name) >= 0;
+    return indexOf(name) >= 0 && !name.equals(DELETED.name());
   }
 
   /** Declares a metric, and marks the heard sources as unchecked on each side that is narrower. */

@@ -128,14 +128,14 @@ private final Set<String> inexactlyDated = new HashSet<>();
   /** Before version 6, only queries of gauges kept a metric from being deleted. */
   boolean anyUses(String metric, Occasion now) {
     return byId.values().stream()
-        .filter(query -> query.text().contains(metric) && (now.version() >= 6 || query.isOfGauges()))
-        .anyMatch(query -> OldQuery.parse(query.text()).expression().metrics().contains(metric));
+        .filter(query -> query.text().contains(metric) )
+        .map(query -> now.version() >= 6 ? OldQuery.parse(query.text()).expression().metrics() : query.gauges()).anyMatch(names -> names.contains(metric));
   }
 
   /** From version 5 on, a put with too many groups or too costly a pattern never reached the log. */
   private boolean isWithinLimits(OldQuery put, Query query, Occasion now) {
     return hasRoomFor(put)
-        && (!put.isOfGauges() || query.expression().metrics().stream().allMatch(metrics::isDeclared))
+        && put.gauges().stream().allMatch(metrics::isDeclared)
         && (now.version() >= 5 || (hasFewGroups(put, query.expression().by(), now) && put.selectors().stream().allMatch(selector -> isCheap(selector, now))))
         && (query.everyUs() >= now.beatUs() || fitsPollingBudget(put.id(), new Polling(put.selectors(), query.everyUs()), now));
   }

@@ -1,5 +1,6 @@
 package io.leeway.catalog.old;
 
+import io.leeway.model.query.Term;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Matcher;
 import io.leeway.protocol.wire.WireReader;
@@ -29,14 +30,13 @@ public record OldQuery(String id, String text, long revision, long sinceUs, Stri
     return version >= 5 ? in.labels() : new TreeMap<>();
   }
 
-  /** Returns the query of today that means what an old stored text did. */
-  public static Query parse(String text) {
+  /** Parses an old stored text. */
+public static Query parse(String text) {
     return Query.parseStored(text);
   }
 
-  boolean isOfGauges() {
-    return !SERIES_CLAUSE.matcher(text).find();
-  }
+  /** Returns the gauges that relays summarised for the query, which had to be declared. */
+List<String> gauges() { return parse(text).expression().terms().stream().filter(Term::isOfGauge).map(Term::metric).toList(); }
 
   /** Returns the tests by which each of the query's terms chose its servers. */
   List<List<Matcher>> selectors() {

@@ -60,8 +60,10 @@ public record OldSource(String id, SortedMap<String, String> labels, Map<String,
     return end > 0 && id.endsWith(RELABELLED) ? id.substring(0, end) : id;
   }
 
-  static String relabelledId(String server, String zone) {
-    return server + "@" + zone.replace("%", "%25").replace("@", "%40").replace("~", "%7E") + RELABELLED;
+  static String relabelledId(String server, String zone) { return standInPrefix(server, zone) + RELABELLED; }
+
+/** Returns how the id of each stand-in of a server begins, up to its first tilde. */
+static String standInPrefix(String server, String zone) { return server + "@" + zone.replace("%", "%25").replace("@", "%40").replace("~", "%7E");
   }
 
   /** Before version 5, {@code instance} was a label like any other. */
@@ -81,9 +83,11 @@ public record OldSource(String id, SortedMap<String, String> labels, Map<String,
     return new OldSource(id, both, limits, hasAnyMetric, gauges, formerGauges, salt);
   }
 
-  /** Returns the source with the declared gauges that it has lost since an earlier entry. */
+  List<String> allGauges() { return Stream.concat(gauges.stream(), formerGauges.stream()).toList(); }
+
+/** Returns the source with the declared gauges that it has lost since an earlier entry. */
   OldSource succeeding(OldSource earlier, Predicate<String> isDeclared) {
-    List<String> lost = Stream.concat(earlier.gauges.stream(), earlier.formerGauges.stream()).filter(name -> isDeclared.test(name) && !gauges.contains(name)).sorted().toList();
+    List<String> lost = earlier.allGauges().stream().filter(name -> isDeclared.test(name) && !gauges.contains(name)).sorted().toList();
     return new OldSource(id, labels, limits, hasAnyMetric, gauges, lost, salt);
   }
 }

@@ -127,7 +127,7 @@ public final class Converter {
 
   /** Returns the query of today that means what a stored text of an earlier version did. */
   public static Query queryOf(String text) {
-    return OldQuery.parse(text);
+    return OldQuery.parse(text).keepingZeros();
   }
 
   /** Returns today's entries for old ones. A server that was refused applies again if it is running. */

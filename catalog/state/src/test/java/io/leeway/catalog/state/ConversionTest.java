@@ -61,8 +61,8 @@ class ConversionTest {
   private static void assertSame(OldCatalog replayed, OldCatalog expected, String where) {
     List<Function<OldCatalog, Object>> parts = List.of(
         old -> old.metrics().declared(),
-        old -> List.copyOf(old.queries().all()).stream().map(OldQuery::text).toList(),
-        old -> old.fleet().enrolled().values().stream().map(List::copyOf).toList(),
+        old -> old.queries().all().stream().map(OldQuery::text).toList(),
+        old -> old.fleet().enrolled().values().stream().map(Converter::membersOf).toList(),
         old -> old.fleet().retired(),
         old -> old.windows().all().stream().map(OldWindows.Window::name).toList(),
         OldCatalog::writeSequence,
