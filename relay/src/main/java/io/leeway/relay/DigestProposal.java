@@ -113,6 +113,7 @@ final class DigestProposal implements DigestChecker.Proposal {
           Kind.PROBED,
           truth.listed(number),
           tally.unknown(),
+          tally.extraSeries(),
           peak,
           KeyedValueCodec.MOST_BITS);
     }
@@ -133,6 +134,7 @@ final class DigestProposal implements DigestChecker.Proposal {
             Kind.CHANGES,
             new KeyedSummary(changes, null),
             tally.unknown(),
+            tally.extraSeries(),
             peak,
             bitsFor(changes, rule))
         : whole(number, peak, rule);
@@ -145,6 +147,7 @@ final class DigestProposal implements DigestChecker.Proposal {
         Kind.WHOLE,
         values,
         truth.of(number).unknown(),
+        truth.of(number).extraSeries(),
         peak,
         bitsFor(values.listed(), rule));
   }

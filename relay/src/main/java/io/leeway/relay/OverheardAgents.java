@@ -2,18 +2,13 @@ package io.leeway.relay;
 
 import io.leeway.link.Assignment;
 import io.leeway.link.RosterRequests;
-import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.MetricList;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.relay.SourceState.Incarnation;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * The agents that say hello to a standby. One of them may be unable to reach the active relay, and
@@ -29,9 +23,7 @@ import java.util.stream.IntStream;
  *
  * <p>It applies at once for a server that is not enrolled. It relabels none, since the active relay
  * may know better. An enrolled one that goes on saying hello is passed on as a twin instead, which
- * gives it a stand-in if the roster describes it otherwise, and keeps it from being retired. A
- * hello names no series, so an agent that is stranded is also sent the declared metrics, and asked
- * which it has.
+ * gives it a stand-in if the roster describes it otherwise, and keeps it from being retired.
  */
 final class OverheardAgents {
   private static final int MAX_AGENTS = 2 * Zone.MAX_SOURCES;
@@ -45,7 +37,6 @@ final class OverheardAgents {
     private final long firstHeardAtUs;
     private long heardAtUs;
     private long passedOnAtUs = Long.MIN_VALUE / 2;
-    private long askedAtUs = Long.MIN_VALUE / 2;
 
     Caller(Incarnation run, long nowUs) {
       this.run = run;
@@ -54,7 +45,6 @@ final class OverheardAgents {
   }
 
   private final SourceTable sourceTable;
-  private final DatagramPort port;
 
   /** In the order in which they were last heard. */
   private final Map<String, Caller> callers = new LinkedHashMap<>();
@@ -62,12 +52,11 @@ final class OverheardAgents {
   private final Map<String, Caller> unsent = new LinkedHashMap<>();
   private long sentAtUs = Long.MIN_VALUE / 2;
 
-  OverheardAgents(SourceTable sourceTable, DatagramPort port) {
-    this.port = port;
+  OverheardAgents(SourceTable sourceTable) {
     this.sourceTable = sourceTable;
   }
 
-  void onHello(InetSocketAddress from, Hello hello, long salt, Assignment assignment, long nowUs) {
+  void onHello(Hello hello, long salt, Assignment assignment, long nowUs) {
     String id = hello.source();
     forgetBefore(nowUs - assignment.timetable().leaseUs() * LEASES_UNTIL_STRANDED);
     Caller caller = callers.remove(id);
@@ -85,35 +74,6 @@ final class OverheardAgents {
     if (isNews(caller, assignment, nowUs)) {
       caller.passedOnAtUs = nowUs;
       unsent.put(id, caller);
-    }
-    long leaseUs = assignment.timetable().leaseUs();
-    if (nowUs - caller.firstHeardAtUs >= LEASES_UNTIL_STRANDED * leaseUs
-        && nowUs - caller.askedAtUs >= leaseUs) {
-      caller.askedAtUs = nowUs;
-      List<String> names = metricsOf(assignment);
-      MetricList.split(id, MetricList.idOf(names), names).forEach(piece -> port.send(from, piece));
-    }
-  }
-
-  /** Takes an agent's reply to the list of metrics, and passes it on if it names other series. */
-  void onNotice(SeriesNotice notice, long salt, Assignment assignment) {
-    Caller caller = callers.get(notice.source());
-    List<String> names = metricsOf(assignment);
-    if (caller == null
-        || caller.run.id() != notice.incarnation()
-        || caller.run.member().salt() != salt
-        || notice.held().listId() != MetricList.idOf(names)) {
-      return;
-    }
-    Member before = caller.run.member();
-    caller.run =
-        caller.run.withSeries(
-            IntStream.range(0, names.size())
-                .filter(notice.held().places()::get)
-                .mapToObj(names::get)
-                .toList());
-    if (!caller.run.member().equals(before)) {
-      unsent.put(notice.source(), caller);
     }
   }
 
@@ -158,10 +118,6 @@ final class OverheardAgents {
     long patienceUs = assignment.timetable().beatUs() / 4;
     return (position < 0 || callingForUs >= patienceUs)
         && nowUs - caller.passedOnAtUs >= patienceUs;
-  }
-
-  private static List<String> metricsOf(Assignment assignment) {
-    return assignment.metrics().stream().map(Metric::name).toList();
   }
 
   private int positionOf(String id) {

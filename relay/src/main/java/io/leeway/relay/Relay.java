@@ -22,7 +22,6 @@ import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.KeyPool;
@@ -65,7 +64,6 @@ public final class Relay implements StateMachine, Link.Listener {
   private final RosterBatcher rosterBatcher;
   private final UnclaimedStandIns standIns;
   private final StandbyCheck standbyCheck;
-  private final DeclaredMetrics declared;
   private final StallWatch stalls;
 
   /** The latest one. Agents are still served by it while the link is down. */
@@ -91,7 +89,6 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.standbyCheck = new StandbyCheck(port);
-    this.declared = new DeclaredMetrics(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time, port);
@@ -143,9 +140,6 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
-    } else if (datagram instanceof SeriesNotice notice && sender != null) {
-      declared.onNotice(sender, notice, now.monotonicUs());
-      rosterBatcher.onAgentHeard(sender, assignment, now.monotonicUs());
     }
   }
 
@@ -280,7 +274,6 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(report.sentAtUs(), nowUs);
-    declared.onHeld(source, report.held(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     SourceReport said =
         new SourceReport(
@@ -379,7 +372,6 @@ public final class Relay implements StateMachine, Link.Listener {
       sourceTable.onOwnerChanged(nowUs);
     }
     List<SourceState> dropped = sourceTable.assign(next.sources(), nowUs);
-    declared.follow(next, sourceTable.all(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());

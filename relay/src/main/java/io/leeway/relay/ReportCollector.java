@@ -403,7 +403,7 @@ final class ReportCollector {
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
+    Presence presence = filed.presence(twins, complete);
     Digest digest = digests().next(presence, likely, nowUs);
     List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
     uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));

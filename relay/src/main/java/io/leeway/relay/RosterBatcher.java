@@ -11,7 +11,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ReportTimes;
@@ -51,7 +50,7 @@ final class RosterBatcher {
     this.zone = zone;
     this.sourceTable = sourceTable;
     this.uplink = uplink;
-    this.overheard = new OverheardAgents(sourceTable, port);
+    this.overheard = new OverheardAgents(sourceTable);
   }
 
   /** Another relay may have heard newer labels than any that this one heard earlier. */
@@ -103,8 +102,6 @@ final class RosterBatcher {
       long nowUs) {
     if (datagram instanceof Hello hello) {
       onOverheardHello(from, hello, salt, assignment, nowUs);
-    } else if (datagram instanceof SeriesNotice notice && assignment != null) {
-      overheard.onNotice(notice, salt, assignment);
     }
   }
 
@@ -119,7 +116,7 @@ final class RosterBatcher {
       sourceTable.locate(source, from, nowUs);
     }
     if (assignment != null) {
-      overheard.onHello(from, hello, salt, assignment, nowUs);
+      overheard.onHello(hello, salt, assignment, nowUs);
     }
   }
 

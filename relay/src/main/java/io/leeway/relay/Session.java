@@ -1,13 +1,8 @@
 package io.leeway.relay;
 
 import io.leeway.link.Assignment;
-import io.leeway.link.evidence.NewSeries;
 import io.leeway.relay.evidence.DigestChecker;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One assignment on one link. It inherits nothing from earlier sessions.
@@ -31,23 +26,5 @@ record Session(
   static Session of(
       Assignment assignment, SourceTable sources, ReportSchedule slots, DigestChecker checker) {
     return new Session(assignment, sources.roster(), slots, checker, sources.newcomers());
-  }
-
-  /** Finds the sources that have told of series which the assignment does not list. */
-  List<NewSeries> newSeries() {
-    Map<String, BitSet> byMetric = new HashMap<>();
-    for (int position = 0; position < roster.size(); position++) {
-      for (String name : roster.get(position).seriesBeyond(assignment.sources().get(position))) {
-        byMetric.computeIfAbsent(name, first -> new BitSet()).set(position);
-      }
-    }
-    List<NewSeries> all = new ArrayList<>();
-    for (int metric = 0; metric < assignment.metrics().size(); metric++) {
-      BitSet sources = byMetric.get(assignment.metrics().get(metric).name());
-      if (sources != null) {
-        all.add(new NewSeries(metric, sources));
-      }
-    }
-    return all;
   }
 }

@@ -6,7 +6,6 @@ import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Datagram;
-import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
@@ -50,20 +49,15 @@ final class SourceState {
               hello.source(),
               hello.labels(),
               hello.limits(),
-              MemberMetrics.of(hello.gauges()),
+              MemberMetrics.of(hello.gauges()).withInputs(hello.hasInputs()),
               salt);
       return new Incarnation(
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
 
-    Incarnation withSeries(List<String> series) {
-      return new Incarnation(id, member.withSeries(series), fingerprint, gauges, expressions);
-    }
-
     /** Whether the roster has all that this run has said of itself. */
     boolean isAs(Assignment.Enrolled enrolled) {
-      return enrolled.fingerprint() == fingerprint
-          && enrolled.series().containsAll(member.metrics().series());
+      return enrolled.fingerprint() == fingerprint;
     }
 
     Incarnation withoutExpressions() {
@@ -84,7 +78,6 @@ final class SourceState {
   private @Nullable Incarnation current;
   private @Nullable Incarnation previous;
 
-  private @Nullable HeldSeries held;
   private long agentClockUs;
   private long heardAtUs;
 
@@ -252,22 +245,8 @@ final class SourceState {
       others.add(previous, heardAtUs);
     }
     current = newcomer;
-    held = null;
     leaving = false;
     canEcho = false;
-  }
-
-  /** Returns what the present run last said of its series, or null if it has said nothing. */
-  @Nullable HeldSeries held() {
-    return held;
-  }
-
-  /** Takes what the present run says of its series, and their names if its list is known. */
-  void onHeld(HeldSeries said, @Nullable List<String> names) {
-    held = said;
-    if (names != null) {
-      current = requireNonNull(current).withSeries(names);
-    }
   }
 
   TwinDetector twins() {
@@ -430,19 +409,6 @@ final class SourceState {
   /** Whether it is on the roster as its agent describes it, and means to stay. */
   boolean agreesWith(List<Assignment.Enrolled> roster) {
     return position >= 0 && !leaving && current != null && current.isAs(roster.get(position));
-  }
-
-  /** Returns the declared metrics that it has as series, and is applying to be listed with. */
-  List<String> seriesBeyond(Assignment.Enrolled enrolled) {
-    if (current == null
-        || leaving
-        || current.isAs(enrolled)
-        || current.fingerprint() != enrolled.fingerprint()) {
-      return List.of();
-    }
-    return current.member().metrics().series().stream()
-        .filter(name -> !enrolled.series().contains(name))
-        .toList();
   }
 
   /** Whether its only agent was last heard with another description than the roster has. */

@@ -161,10 +161,8 @@ final class SourceTable {
       }
       int position = source.position();
       // Two agents with one id may not retire or relabel it. They may enrol it, so that answers
-      // show the conflict, and for the same reason they may add to its series.
-      if (position >= 0
-          && source.twins().mayBeTwinned(nowUs)
-          && source.seriesBeyond(enrolled.get(position)).isEmpty()) {
+      // show the conflict.
+      if (position >= 0 && source.twins().mayBeTwinned(nowUs)) {
         continue;
       }
       if (source.isLeaving()) {

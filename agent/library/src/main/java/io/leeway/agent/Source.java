@@ -6,16 +6,13 @@ import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Fragment;
-import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
-import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Move;
 import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Reading;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
@@ -54,11 +51,15 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
-  private final DeclaredSeries declaredSeries;
-  private final long incarnation;
+
   private final long lookAheadUs;
 
   private final Runnable wakeUp;
+
+  private long incarnation;
+
+  /** Whether this run has said hello as one without inputs. */
+  private boolean deniedInputs;
 
   private InetSocketAddress relay;
   private Timetable timetable = Timetable.DEFAULT;
@@ -120,8 +121,7 @@ public final class Source implements StateMachine {
         predecessor == null
             ? new SeriesStore(clock, config.id(), config.labels())
             : predecessor.series;
-    this.declaredSeries = new DeclaredSeries(series);
-    series.whenMetricsGrow(wakeUp);
+    series.whenAnInputIsAdded(wakeUp);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
     this.lookAheadUs =
@@ -226,12 +226,7 @@ public final class Source implements StateMachine {
       obey(order);
     } else if (datagram instanceof ExpressionOrder order && order.incarnation() == incarnation) {
       expressions.obey(order);
-    } else if (datagram instanceof MetricList piece) {
-      // A standby asks an agent that no relay has answered, and whose reports it does not get.
-      if (declaredSeries.onPiece(piece) && !answered) {
-        port.send(
-            from, new SeriesNotice(id(), incarnation, clock.monotonicUs(), declaredSeries.find()));
-      }
+
     } else if (datagram instanceof MovePause) {
       filters.forEach(Filter::pause);
     } else if (datagram instanceof StandbyReply && from.equals(relay)) {
@@ -243,16 +238,19 @@ public final class Source implements StateMachine {
 
   @Override
   public long poll() {
+    if (deniedInputs && series.hasInputs()) {
+      // A run never changes what it has said of itself, so another takes its place.
+      incarnation = random.nextLong();
+      deniedInputs = false;
+      expressions.onNewReader();
+      sendHello(relays);
+    }
     if (leaving && leftAtUs == NEVER) {
       leftAtUs = clock.monotonicUs();
     }
     TimeFix now = time.read();
     if (now == null) {
       return pollHello();
-    }
-    HeldSeries news = declaredSeries.poll();
-    if (news != null) {
-      port.send(relay, new SeriesNotice(id(), incarnation, now.monotonicUs(), news));
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
@@ -410,8 +408,7 @@ public final class Source implements StateMachine {
             leaving,
             readings,
             expressions.read(fromUs, untilUs),
-            time.date(instantUs, now),
-            declaredSeries.held());
+            time.date(instantUs, now));
     Fragment.split(report, reportsSent++).forEach(piece -> port.send(relay, piece));
   }
 
@@ -449,6 +446,7 @@ public final class Source implements StateMachine {
   }
 
   private Hello hello() {
+    deniedInputs |= !series.hasInputs();
     return new Hello(
         id(),
         incarnation,
@@ -456,6 +454,7 @@ public final class Source implements StateMachine {
         leaving,
         config.labels(),
         config.gauges(),
-        config.limits());
+        config.limits(),
+        !deniedInputs);
   }
 }

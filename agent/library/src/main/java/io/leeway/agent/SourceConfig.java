@@ -61,7 +61,7 @@ public record SourceConfig(
     if (maxAgeUs <= 0 || historySlots < 4) {
       throw new IllegalArgumentException("the maximum age must be over 0, and the slots 4 or more");
     }
-    Hello largest = new Hello(id, 0, Long.MIN_VALUE, false, labels, gauges, limits);
+    Hello largest = new Hello(id, 0, Long.MIN_VALUE, false, labels, gauges, limits, true);
     if (Datagram.WIRE.encode(largest).length > Datagram.MAX_BYTES) {
       throw new IllegalArgumentException(
           "the id, labels, limits and gauge names must fit "

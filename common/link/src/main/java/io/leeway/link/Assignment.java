@@ -42,7 +42,6 @@ public record Assignment(
    * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
    *
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
-   * @param series the declared metrics that it is known to have as series
    * @param salt that of the key that it enrolled with
    * @param fingerprintOfLabels zero if the zone's owner has version 5, and so does not tell it
    */
@@ -51,12 +50,11 @@ public record Assignment(
       long fingerprint,
       Limits limits,
       List<String> lostGauges,
-      List<String> series,
       long salt,
       long fingerprintOfLabels) {
-    /** Of a source that has lost no gauge, and has no series of a declared metric. */
+    /** Of a source that has lost no gauge. */
     public Enrolled(String id, long fingerprint, Limits limits) {
-      this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
+      this(id, fingerprint, limits, List.of(), 0, 0);
     }
 
     /** Whether the roster chose it as a member by labels that its agent no longer has. */
@@ -69,7 +67,7 @@ public record Assignment(
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
       if (out.version() >= Versions.V6) {
-        out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
+        out.texts(lostGauges).unsigned(salt).unsigned(fingerprintOfLabels);
       }
     }
 
@@ -78,7 +76,6 @@ public record Assignment(
           in.text(),
           in.unsigned(),
           Limits.read(in),
-          in.version() >= Versions.V6 ? in.texts() : List.of(),
           in.version() >= Versions.V6 ? in.texts() : List.of(),
           in.version() >= Versions.V6 ? in.unsigned() : 0,
           in.version() >= Versions.V6 ? in.unsigned() : 0);

@@ -45,7 +45,7 @@ record CatalogChangeRouter(
     Failover failover,
     RelayManager relayManager) {
   void onApplied(Command command) {
-    replica.catalog().lastCorrected().forEach(this::syncQuery);
+    replica.catalog().lastCompiled().forEach(this::syncQuery);
     if (replica.catalog().rosters().latest().version() == replica.catalog().revision()) {
       latestAnswers.onRosterChanged(replica.catalog().queries());
     }
@@ -101,8 +101,7 @@ record CatalogChangeRouter(
     StandingQuery query = replica.catalog().queries().get(id);
     if (query != null) {
       LiveQuery known = registry.query(id);
-      if (known != null
-          && !known.standing().query().asStored().asksTheSameAs(query.query().asStored())) {
+      if (known != null && !known.standing().query().meansTheSameAs(query.query())) {
         latestAnswers.withdraw(query);
       }
       LiveQuery live = registry.put(query);

@@ -299,7 +299,12 @@ public final class TrackedZone {
   private GroupFilter groupOf(@Nullable Subject subject, Target target) {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
-    IntStream members = Objects.requireNonNull(subject).sources().stream();
+    IntStream members =
+        Objects.requireNonNull(subject).sources().stream()
+            .filter(
+                source ->
+                    subject.variants().stream()
+                        .noneMatch(other -> other.sources().contains(source)));
     return new GroupFilter(subject.combination(), values(metric, members), target);
   }
 

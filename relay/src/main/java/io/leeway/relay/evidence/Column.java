@@ -38,7 +38,6 @@ final class Column {
 
   private final @Nullable KeyValidator validator;
   private final @Nullable String gauge;
-  private final boolean isCorrected;
   private final @Nullable EncodedExpression screen;
 
   Column(EncodedExpression encoded) {
@@ -46,17 +45,8 @@ final class Column {
     this.expression = decode(encoded);
     this.validator = expression == null ? null : new KeyValidator(expression);
     this.gauge = gaugeIn(expression);
-    this.isCorrected =
-        expression != null
-            && expression.parts().stream()
-                .anyMatch(part -> part instanceof SeriesSelector series && series.isCorrected());
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);
-  }
-
-  /** Whether agents are asked for it only because some server lacks a label or a gauge. */
-  boolean isCorrected() {
-    return isCorrected;
   }
 
   /** Returns its {@linkplain Screens screen}, if it has one. */

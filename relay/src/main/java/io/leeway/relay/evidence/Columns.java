@@ -4,31 +4,40 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Variant;
+import io.leeway.model.roster.Positions;
 import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.keyed.EncodedReadings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The expressions that a layout's subjects ask for, and which of them each source is asked. Older
- * subjects come first, but those of {@linkplain Column#isCorrected corrected} queries have only the
- * room that is left, since they were admitted without these expressions.
+ * subjects come first. A server that lacks a label or a gauge may be asked for more than admission
+ * counted, so expressions that stand for a gauge or have a screen get only the room that is left.
  */
 public final class Columns {
+  /** Stands for a column that there is not. */
+  static final int NONE = -1;
+
+  /** The columns that some sources of a subject are read from, as in a {@link Variant}. */
+  record Choice(Positions sources, int column, boolean standsForGauge, int countColumn) {}
+
   /** A member of a gauge's subject is also in a filter, which follows it between beats. */
   private static final int BYTES_PER_MEMBER_OF_A_GAUGE = 16;
 
   private final List<Column> columns = new ArrayList<>();
   private final Map<Long, Integer> indexById = new HashMap<>();
-  private final int[] columnBySubject;
+
+  /** By subject: its variants, and last what its other sources are asked. */
+  private final Choice[][] choicesBySubject;
 
   /** By an expression's id, the token of the oldest subject that needs it. */
   private final Map<Long, Integer> tokenById = new HashMap<>();
@@ -46,30 +55,27 @@ public final class Columns {
    * decode.
    */
   Columns(Layout layout, int sources, @Nullable Columns earlier) {
-    this.columnBySubject = new int[layout.size()];
+    this.choicesBySubject = new Choice[layout.size()][];
     this.orderedBySource = new BitSet[sources];
     this.orderedCounts = new int[sources];
     Arrays.setAll(orderedBySource, source -> new BitSet());
-    Map<Integer, BitSet> correctedBySource = new TreeMap<>();
+    Map<Integer, BitSet> deferredBySource = new TreeMap<>();
     for (int number : layout.numbers()) {
       Subject subject = requireNonNull(layout.subject(number));
-      int index = indexOf(subject.question().expression(), earlier);
-      columnBySubject[number] = index;
-      Column column = columns.get(index);
-      tokenById.putIfAbsent(column.encoded().id(), layout.token(number));
+      choicesBySubject[number] = choicesOf(subject, layout.token(number), earlier);
+      boolean isOfGauge = !columns.get(columnOf(number)).isEvaluatedByAgents();
       memberBytes +=
           (long) subject.sources().size()
-              * (column.isEvaluatedByAgents() ? Integer.BYTES : BYTES_PER_MEMBER_OF_A_GAUGE);
-      for (int at = 0; column.isEvaluatedByAgents() && at < subject.sources().size(); at++) {
+              * (isOfGauge ? BYTES_PER_MEMBER_OF_A_GAUGE : Integer.BYTES);
+      boolean asksAgents = !isOfGauge || !subject.variants().isEmpty();
+      for (int at = 0; asksAgents && at < subject.sources().size(); at++) {
         int source = subject.sources().get(at);
-        if (column.isCorrected()) {
-          correctedBySource.computeIfAbsent(source, first -> new BitSet()).set(index);
-        } else {
-          order(source, index);
-        }
+        Choice choice = choiceOf(number, source);
+        want(source, choice.column, choice.standsForGauge, deferredBySource);
+        want(source, choice.countColumn, choice.standsForGauge, deferredBySource);
       }
     }
-    correctedBySource.forEach((source, corrected) -> orderCorrected(source, corrected, earlier));
+    deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
   }
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */
@@ -103,7 +109,17 @@ public final class Columns {
   }
 
   int columnOf(int subject) {
-    return columnBySubject[subject];
+    Choice[] choices = choicesBySubject[subject];
+    return choices[choices.length - 1].column;
+  }
+
+  Choice choiceOf(int subject, int source) {
+    Choice[] choices = choicesBySubject[subject];
+    int index = 0;
+    while (index < choices.length - 1 && !choices[index].sources.contains(source)) {
+      index++;
+    }
+    return choices[index];
   }
 
   /** Returns the column of another's {@linkplain Screens screen}, if any source is asked for it. */
@@ -112,28 +128,53 @@ public final class Columns {
     return screen == null ? null : find(screen);
   }
 
-  /** A source that has no room for them all first gets the screens that several of them share. */
-  private void orderCorrected(int source, BitSet corrected, @Nullable Columns earlier) {
-    if (countOrderedOf(source) + corrected.cardinality() > EncodedReadings.MAX_EXPRESSIONS) {
-      Set<EncodedExpression> seen = new HashSet<>();
-      for (int index : corrected.stream().toArray()) {
-        EncodedExpression screen = columns.get(index).screen();
-        if (screen != null && !seen.add(screen)) {
-          tokenById.putIfAbsent(screen.id(), tokenOf(columns.get(index).encoded().id()));
-          order(source, indexOf(screen, earlier));
-        }
-      }
-      // Those that no screen stands for can be answered in no other way.
-      corrected.stream()
-          .filter(index -> !isScreenedFor(source, columns.get(index)))
-          .forEach(index -> order(source, index));
+  private Choice[] choicesOf(Subject subject, int token, @Nullable Columns earlier) {
+    List<Choice> choices = new ArrayList<>(1);
+    for (Variant variant : subject.variants()) {
+      Variant.Asked asked = variant.asked();
+      choices.add(
+          new Choice(
+              variant.sources(),
+              indexOf(asked.expression(), token, earlier),
+              asked.standsForGauge(),
+              indexOf(asked.count(), token, earlier)));
     }
-    corrected.stream().forEach(index -> order(source, index));
+    int usual = indexOf(subject.question().expression(), token, earlier);
+    choices.add(new Choice(subject.sources(), usual, false, NONE));
+    return choices.toArray(Choice[]::new);
   }
 
-  private boolean isScreenedFor(int source, Column column) {
-    EncodedExpression screen = column.screen();
-    return screen != null && isOrderedOf(source, screen.id());
+  private void want(int source, int index, boolean standsForGauge, Map<Integer, BitSet> deferred) {
+    if (index == NONE || !columns.get(index).isEvaluatedByAgents()) {
+      return;
+    }
+    if (standsForGauge || columns.get(index).screen() != null) {
+      deferred.computeIfAbsent(source, first -> new BitSet()).set(index);
+    } else {
+      order(source, index);
+    }
+  }
+
+  /**
+   * A source that has no room for them all first gets the screens that several of them share. It
+   * then gets the expressions with the rarest screens, since a crowd is likely to be screened out.
+   */
+  private void orderDeferred(int source, BitSet deferred, @Nullable Columns earlier) {
+    if (countOrderedOf(source) + deferred.cardinality() <= EncodedReadings.MAX_EXPRESSIONS) {
+      deferred.stream().forEach(index -> order(source, index));
+      return;
+    }
+    Map<@Nullable EncodedExpression, Integer> sharers = new HashMap<>();
+    for (int index : deferred.stream().toArray()) {
+      Column column = columns.get(index);
+      if (column.screen() != null && sharers.merge(column.screen(), 1, Integer::sum) == 2) {
+        order(source, indexOf(column.screen(), tokenOf(column.encoded().id()), earlier));
+      }
+    }
+    deferred.stream()
+        .boxed()
+        .sorted(Comparator.comparing(index -> sharers.getOrDefault(columns.get(index).screen(), 1)))
+        .forEach(index -> order(source, index));
   }
 
   private void order(int source, int column) {
@@ -144,7 +185,12 @@ public final class Columns {
     }
   }
 
-  private int indexOf(EncodedExpression expression, @Nullable Columns earlier) {
+  private int indexOf(
+      @Nullable EncodedExpression expression, int token, @Nullable Columns earlier) {
+    if (expression == null) {
+      return NONE;
+    }
+    tokenById.putIfAbsent(expression.id(), token);
     int column = indexById.computeIfAbsent(expression.id(), first -> columns.size());
     if (column == columns.size()) {
       Column known = earlier == null ? null : earlier.find(expression);

@@ -3,10 +3,12 @@ package io.leeway.relay.evidence;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.WindowCall;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,10 +28,9 @@ final class Screens {
     if (part.isScalar() || (part instanceof Call call && makesSeries(call))) {
       return Optional.empty();
     } else if (part instanceof SeriesSelector selector) {
-      return selector.withAnyValueOfWithdrawn().map(ServerExpression.class::cast);
+      return widened(selector).map(ServerExpression.class::cast);
     } else if (part instanceof WindowCall call) {
-      return call.selector()
-          .withAnyValueOfWithdrawn()
+      return widened(call.selector())
           .map(wider -> new WindowCall(call.function(), wider, call.window(), call.horizonS()));
     } else if (part instanceof Binary either && either.operator() == Operator.OR) {
       return needed(either.left()).filter(left -> needed(either.right()).equals(Optional.of(left)));
@@ -37,6 +38,18 @@ final class Screens {
       return needed(unless.left());
     }
     return part.operands().stream().flatMap(operand -> needed(operand).stream()).findFirst();
+  }
+
+  /** Returns the series that have the labels which a selector requires, if it requires any. */
+  private static Optional<SeriesSelector> widened(SeriesSelector selector) {
+    List<LabelMatcher> wider =
+        selector.matchers().stream()
+            .filter(test -> !test.compile(steps -> {}).test(""))
+            .map(test -> new LabelMatcher(test.label(), LabelMatcher.Kind.NOT_EQUAL, ""))
+            .toList();
+    return wider.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SeriesSelector(selector.metric(), wider, selector.offset()));
   }
 
   private static boolean makesSeries(Call call) {

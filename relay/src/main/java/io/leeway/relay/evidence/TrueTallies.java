@@ -17,6 +17,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ public final class TrueTallies {
     Listing listing;
     Combiner combiner;
     @Nullable Map<Unknown, BitSet> unknown;
+    int extraSeries;
     double peak = Double.NaN;
     @Nullable Tally whole;
 
@@ -80,7 +82,7 @@ public final class TrueTallies {
 
     Tally whole() {
       if (whole == null) {
-        whole = new Tally(subject, combiner.uncut(), leftOut(), peak, true);
+        whole = new Tally(subject, combiner.uncut(), leftOut(), extraSeries, peak, true);
       }
       return whole;
     }
@@ -90,6 +92,7 @@ public final class TrueTallies {
       refused = presentMembers;
       combiner = new Combiner(combination);
       unknown = null;
+      extraSeries = 0;
       peak = Double.NaN;
     }
 
@@ -126,6 +129,7 @@ public final class TrueTallies {
   private final int[] demands;
   private final double[] peaks;
   private final double[] troughs;
+  private @Nullable Map<Long, ExpressionReading> evaluated;
 
   /** Combines the subjects that have a listing, which is null for the others. */
   TrueTallies(
@@ -234,17 +238,12 @@ public final class TrueTallies {
     for (int index = 0; index < subjects.size(); index++) {
       Running running = bySubject[subjects.getInt(index)];
       if (running != null && running.refused == null) {
-        int column = columns.columnOf(subjects.getInt(index));
-        ExpressionReading reading = requireNonNull(readings[column]);
-        Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
-        demands[column] += reading.values().size();
-        if (reason == null) {
-          cells -= running.combiner.cells();
-          running.combiner.add(said.report().source(), reading.values());
-          cells += running.combiner.cells();
-          values += reading.values().size();
-          addPeak(running, column);
-        } else {
+        Columns.Choice choice = columns.choiceOf(subjects.getInt(index), source);
+        Unknown reason =
+            choice.column() == Columns.NONE
+                ? Unknown.TOO_MUCH_WORK
+                : add(running, said, choice, share);
+        if (reason != null) {
           running.leaveOut(source, reason);
         }
       }
@@ -252,6 +251,45 @@ public final class TrueTallies {
     if (cells > budget.cells()) {
       makeRoom();
     }
+  }
+
+  /** Adds the present source's values to a tally, or else returns why it has none. */
+  private @Nullable Unknown add(
+      Running running, SourceReport said, Columns.Choice choice, int share) {
+    int column = choice.column();
+    ExpressionReading reading = requireNonNull(readings[column]);
+    Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
+    demands[column] += reading.values().size();
+    if (reason == null && choice.standsForGauge()) {
+      reason = countSeries(running, reading.values(), choice.countColumn());
+    }
+    if (reason == null) {
+      cells -= running.combiner.cells();
+      running.combiner.add(said.report().source(), reading.values());
+      cells += running.combiner.cells();
+      values += reading.values().size();
+      addPeak(running, column);
+    }
+    return reason;
+  }
+
+  /** Series can stand in for a gauge only if it is certain how many they are. */
+  private @Nullable Unknown countSeries(Running running, List<KeyedValue> found, int countColumn) {
+    int series = found.size();
+    if (series == 0) {
+      return Unknown.NO_SERIES;
+    } else if (found.stream().anyMatch(value -> value.surely() == 0)) {
+      return Unknown.NOT_EVALUATED;
+    } else if (countColumn != Columns.NONE) {
+      ExpressionReading counted = requireNonNull(readings[countColumn]);
+      Range count = counted.values().size() == 1 ? counted.values().get(0).range() : Range.ALL;
+      series = (int) Math.ceil(count.lo());
+      if (series < 1 || series > MAX_VALUES_PER_SOURCE || series != Math.floor(count.hi())) {
+        return requireNonNullElse(counted.reason(), Unknown.NOT_EVALUATED);
+      }
+    }
+    running.extraSeries += series - 1;
+    return null;
   }
 
   /** Once half of the zone's budget is spent, the sources have equal shares of the other half. */
@@ -294,23 +332,31 @@ public final class TrueTallies {
   private void read(int source, SourceReport said, IntList subjects) {
     Arrays.fill(readings, null);
     Arrays.fill(demands, 0);
-    Map<Long, ExpressionReading> evaluated = null;
+    evaluated = null;
     for (int index = 0; index < subjects.size(); index++) {
       Running running = bySubject[subjects.getInt(index)];
       if (running != null && running.refused == null) {
-        int column = columns.columnOf(subjects.getInt(index));
-        if (readings[column] == null) {
-          Column asked = columns.all().get(column);
-          if (evaluated == null && asked.isEvaluatedByAgents()) {
-            evaluated = said.expressions().decode();
-          }
-          readings[column] = read(source, asked, requireNonNullElse(evaluated, Map.of()));
-          peaks[column] = asked.peak(said, 1);
-          troughs[column] = asked.peak(said, -1);
-        }
-        demands[column] += requireNonNull(readings[column]).values().size();
+        Columns.Choice choice = columns.choiceOf(subjects.getInt(index), source);
+        demand(source, said, choice.column());
+        demand(source, said, choice.countColumn());
       }
     }
+  }
+
+  private void demand(int source, SourceReport said, int column) {
+    if (column == Columns.NONE) {
+      return;
+    }
+    if (readings[column] == null) {
+      Column asked = columns.all().get(column);
+      if (evaluated == null && asked.isEvaluatedByAgents()) {
+        evaluated = said.expressions().decode();
+      }
+      readings[column] = read(source, asked, requireNonNullElse(evaluated, Map.of()));
+      peaks[column] = asked.peak(said, 1);
+      troughs[column] = asked.peak(said, -1);
+    }
+    demands[column] += requireNonNull(readings[column]).values().size();
   }
 
   private ExpressionReading read(

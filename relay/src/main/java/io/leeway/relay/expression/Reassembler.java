@@ -40,7 +40,7 @@ public final class Reassembler {
     unfinished.remove(whole);
     // Only the fragments were authenticated, so the report may speak for no other source.
     return decode(pieces) instanceof Report report && report.source().equals(fragment.source())
-        ? report.withDating(fragment.dating()).withHeld(fragment.held())
+        ? report.withDating(fragment.dating())
         : null;
   }
 

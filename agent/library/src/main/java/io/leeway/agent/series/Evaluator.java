@@ -30,7 +30,6 @@ final class Evaluator {
   private final Labels server;
   private final WorkBudget budget;
   private final Graph graph;
-  private final Runnable onNewMetrics;
   private final Lock lock = new ReentrantLock();
   private final Map<ResultLog, Root> roots = new LinkedHashMap<>();
   private volatile Request requested = new Request(Map.of(), Set.of());
@@ -42,9 +41,8 @@ final class Evaluator {
   /** The cells that the graph's nodes are charged, or more if some have been freed since. */
   private long cells;
 
-  Evaluator(Clock clock, Labels server, Runnable onNewMetrics) {
+  Evaluator(Clock clock, Labels server) {
     this.clock = clock;
-    this.onNewMetrics = onNewMetrics;
     this.server = server;
     this.budget = new WorkBudget(clock.monotonicUs());
     this.graph = new Graph(clock, server, budget);
@@ -84,9 +82,7 @@ final class Evaluator {
     change(
         () -> {
           if (!feed.isClosed()) {
-            if (feed.onRead(scrape, context.isWhole(), clock.monotonicUs()) && !feed.isOfGauges()) {
-              onNewMetrics.run();
-            }
+            feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
         });

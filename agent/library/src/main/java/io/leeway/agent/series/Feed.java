@@ -23,7 +23,6 @@ public final class Feed implements AutoCloseable {
   private boolean closed;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
-  private volatile boolean hasLeftOutNames;
   private long readAtUs;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
@@ -85,16 +84,10 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  /** Returns whether the input may have a metric that it has not had before. */
-  boolean onRead(Scrape scrape, boolean isWhole, long nowUs) {
+  void onRead(Scrape scrape, boolean isWhole, long nowUs) {
     failed = !isWhole;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
-    boolean beginsToLeaveOut =
-        !hasLeftOutNames && scrape.others().problem() == Unknown.TOO_MANY_SERIES;
-    if (beginsToLeaveOut) {
-      hasLeftOutNames = true;
-    }
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
       Set<String> all = new HashSet<>(metrics);
       all.addAll(scrape.metrics().keySet());
@@ -102,9 +95,7 @@ public final class Feed implements AutoCloseable {
       hasHadTooManyMetrics =
           all.size() > SeriesLimits.SERIES_PER_INPUT || characters > MAX_NAME_CHARACTERS;
       metrics = Set.copyOf(all);
-      return true;
     }
-    return beginsToLeaveOut;
   }
 
   /** An input that fails before it has shown any metric may have any. */
@@ -124,12 +115,6 @@ public final class Feed implements AutoCloseable {
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
         && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
-  }
-
-  /** Whether the input has had the metric, or more metrics than are remembered. */
-  boolean mayHaveHad(String metric) {
-    return config.mayHave().test(metric)
-        && (hasHadTooManyMetrics || hasLeftOutNames || hasHad(metric));
   }
 
   boolean hasHad(String metric) {

@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,19 +28,21 @@ public final class SeriesStore {
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
   private Map<ServerExpression, ResultLog> logs = Map.of();
-  private final AtomicLong timesMetricsGrew = new AtomicLong();
-  private volatile Runnable metricsListener = () -> {};
+  private volatile boolean hasInputs;
+  private volatile Runnable inputListener = () -> {};
 
   /** The server's labels, and its id as {@code instance}, are labels of every series. */
   public SeriesStore(Clock clock, String id, Map<String, String> serverLabels) {
     this.clock = clock;
     this.server = Labels.of(serverLabels).with("instance", id);
-    this.evaluator = new Evaluator(clock, server, this::onNewMetrics);
+    this.evaluator = new Evaluator(clock, server);
     this.readingBudget = new WorkBudget(clock.monotonicUs());
   }
 
   /** Any thread may call. The metrics that the input may have are unknown until it publishes. */
   public Feed addFeed(FeedConfig config) {
+    hasInputs = true;
+    inputListener.run();
     return add(new Feed(evaluator, config, false));
   }
 
@@ -61,20 +62,14 @@ public final class SeriesStore {
     return evaluator.feeds().stream().anyMatch(feed -> !feed.isOfGauges() && feed.mayHave(gauge));
   }
 
-  /** Whether some input has had series of the metric. It never waits. */
-  public boolean hasHadSeries(String metric) {
-    return evaluator.feeds().stream()
-        .anyMatch(feed -> !feed.isOfGauges() && feed.mayHaveHad(metric));
+  /** Whether an input has ever been added, so that the server may have series of any metric. */
+  public boolean hasInputs() {
+    return hasInputs;
   }
 
-  /** Counts the times that an input has shown a metric which it had not had before. */
-  public long timesMetricsGrew() {
-    return timesMetricsGrew.get();
-  }
-
-  /** Replaces what is called at those times, on the input's thread. It must not wait. */
-  public void whenMetricsGrow(Runnable listener) {
-    metricsListener = listener;
+  /** Replaces what is called as an input is added, on the thread that adds it. It must not wait. */
+  public void whenAnInputIsAdded(Runnable listener) {
+    inputListener = listener;
   }
 
   public boolean hasExpressions() {
@@ -125,11 +120,6 @@ public final class SeriesStore {
     return log == null
         ? Reader.NOT_EVALUATED
         : (fromUs, untilUs) -> log.between(fromUs, untilUs, reading);
-  }
-
-  private void onNewMetrics() {
-    timesMetricsGrew.incrementAndGet();
-    metricsListener.run();
   }
 
   private Feed add(Feed feed) {

@@ -25,19 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SeriesStoreTest extends StoreFixture {
-  @Test
-  void anInputThatHadNoRoomForAllItsNamesMayHaveHadAnyMetric() {
-    feed.publish(new Scrape.Builder(feed::wants, 80).add("a_long_name", Labels.NONE, 1).build(), 0);
-    assertThat(store.hasHadSeries("a_long_name")).isTrue();
-    assertThat(store.hasHadSeries("gpu")).isFalse();
-
-    Scrape.Builder crowded = new Scrape.Builder(feed::wants, 80);
-    Stream.of("a_long_name", "gpu").forEach(name -> crowded.add(name, Labels.NONE, 1));
-    feed.publish(crowded.build(), 1);
-
-    assertThat(store.hasHadSeries("gpu")).isTrue();
-    assertThat(store.timesMetricsGrew()).isEqualTo(2);
-  }
 
   @Test
   void noSuchSeriesIsSaidOnlyOnceEveryInputThatCouldHaveItHasBeenRead() {

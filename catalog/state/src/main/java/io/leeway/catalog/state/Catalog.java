@@ -21,12 +21,11 @@ import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.SchemaChecker;
-import io.leeway.model.roster.Schemas;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
@@ -36,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +59,6 @@ public final class Catalog {
   static final long MAX_MATCHING_COST = 2_400_000;
 
   private final RosterScanner scanner;
-  private final SchemaChecker schemas;
   private final Queries queries;
   private final LinkedHashMap<String, Outcome> outcomes = new LinkedHashMap<>();
   private final WriteOrder writeOrder = new WriteOrder();
@@ -71,7 +70,7 @@ public final class Catalog {
   private final KnownRelays knownRelays = new KnownRelays();
   private final Episodes episodes = new Episodes();
   private final ReadInstants readInstants = new ReadInstants();
-  private List<String> lastCorrected = List.of();
+  private List<String> lastCompiled = List.of();
   private Settings settings;
   private @Nullable LeaseChange leaseChange;
   private long revision;
@@ -88,8 +87,7 @@ public final class Catalog {
       Placement placement,
       RosterScanner scanner) {
     this.scanner = scanner;
-    this.schemas = new SchemaChecker(scanner);
-    this.queries = new Queries(new PollingBudget(scanner), schemas);
+    this.queries = new Queries(new PollingBudget(scanner));
     this.revision = revision;
     this.settings = settings;
     this.rosters = rosters;
@@ -117,22 +115,14 @@ public final class Catalog {
     return writeOrder.sequence();
   }
 
-  /**
-   * By id, each with its schema corrected for the latest roster. A correction follows from the log,
-   * so it is never written, and it leaves the query's revision as it is.
-   */
+  /** By id, each compiled for the metrics that are declared now. */
   public SortedMap<String, StandingQuery> queries() {
-    return queries.corrected();
+    return queries.byId();
   }
 
-  /** The ids of the queries whose schemas the last command changed, by changing the roster. */
-  public List<String> lastCorrected() {
-    return lastCorrected;
-  }
-
-  /** Whether the expression's terms give what its text asks of a roster's servers. */
-  public boolean isExact(Expression expression, Roster roster) {
-    return schemas.isExact(expression, roster);
+  /** The ids of the queries that the last command had compiled again, by declaring a metric. */
+  public List<String> lastCompiled() {
+    return lastCompiled;
   }
 
   /** No query has a later {@link StandingQuery#sinceUs} than this. */
@@ -188,16 +178,33 @@ public final class Catalog {
   }
 
   /**
-   * The query, with its names read as the latest roster has them. Throws {@link
-   * io.leeway.model.query.QuerySyntaxException} if it then cannot be answered.
+   * Compiles a query that is about to be put. Throws {@link
+   * io.leeway.model.query.QuerySyntaxException} if the present fleet could not answer it.
    */
   public Query resolve(Query query) {
-    return query.withSchema(Schemas.of(query.expression(), rosters.latest()));
+    return compilerFor(query).get();
+  }
+
+  /** Returns the rest of {@link #resolve} as work that any thread may do. */
+  public Supplier<Query> compilerFor(Query query) {
+    Roster roster = rosters.latest();
+    boolean isDeclared = areGauges(query.expression());
+    boolean isOfExporters =
+        !isDeclared
+            || (roster.sources() > 0
+                && !query.expression().metrics().stream().allMatch(roster::anyoneHas));
+    return () -> {
+      Query compiled = query.withSchema(new Schema(isDeclared, isOfExporters));
+      if (isOfExporters || !compiled.expression().isOfGauges()) {
+        compiled.expression().checkLabelsOfSeries(roster::lacksLabel);
+      }
+      return compiled;
+    };
   }
 
   /** Whether all its metrics are declared gauges in the latest roster. */
   public boolean areGauges(Expression expression) {
-    return Schemas.of(expression, rosters.latest()).ofGauges();
+    return queries.areDeclared(expression);
   }
 
   /** Why an expression could not be registered as things stand, or null if it could. */
@@ -240,7 +247,7 @@ public final class Catalog {
     if (version >= Versions.V6 && !request.key().isEmpty()) {
       writeOrder.record(request, outcome);
     }
-    lastCorrected = queries.correctFor(rosters.latest());
+    lastCompiled = queries.follow(rosters.latest().metrics());
     int readByAll =
         placement.coordinators().stream()
             .mapToInt(CoordinatorEntry::newestVersion)
@@ -373,7 +380,7 @@ public final class Catalog {
   }
 
   private Outcome put(PutQuery put, boolean ofFirstRelease, long stampUs) {
-    Query query = put.query();
+    Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
@@ -479,7 +486,7 @@ public final class Catalog {
             RosterHistory.read(in, scanner),
             Placement.read(in),
             scanner);
-    catalog.queries.correctFor(catalog.rosters.latest());
+    catalog.queries.follow(catalog.rosters.latest().metrics());
     in.list(StandingQuery::read).forEach(catalog.queries::put);
     for (int left = in.length(); left > 0; left--) {
       catalog.outcomes.put(in.text(), Outcome.read(in).withoutProblem());

@@ -116,8 +116,7 @@ public final class Fleet {
     Member entry = rosters.member(server);
     return entry != null
         && isIn(server, zone)
-        && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint()
-        && entry.metrics().series().containsAll(applicant.metrics().series());
+        && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint();
   }
 
   private @Nullable Member afterPlacing(Member applicant, String zone) {
@@ -241,8 +240,7 @@ public final class Fleet {
     if (effect.version() < Versions.V6 || dateUs > effect.stampUs()) {
       return false;
     }
-    String key =
-        applicant.id() + " " + applicant.fingerprint() + " " + applicant.metrics().series().size();
+    String key = applicant.id() + " " + applicant.fingerprint();
     boolean isKnown = enrolments.isAfter(key, dateUs - 1, dateUs);
     enrolments.record(key, dateUs);
     return isKnown;
@@ -431,9 +429,7 @@ public final class Fleet {
       return saved;
     }
     MemberMetrics had = saved.metrics();
-    boolean hasLostNone =
-        had.names().stream().allMatch(live.metrics()::includes)
-            && live.metrics().series().containsAll(had.series());
+    boolean hasLostNone = had.names().stream().allMatch(live.metrics()::includes);
     return hasLostNone ? live : live.withMetrics(had);
   }
 

@@ -4,13 +4,12 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.PutQuery;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.SchemaChecker;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Versions;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +27,6 @@ final class Queries {
 
   private final SortedMap<String, StandingQuery> byId = new TreeMap<>();
 
-  /** The same queries, with their schemas corrected for {@link #correctedFor}. */
-  private final SortedMap<String, StandingQuery> corrected = new TreeMap<>();
-
   private final Map<String, Integer> countByOwner = new HashMap<>();
   private final Map<String, Query> frequent = new HashMap<>();
   private final PollingBudget polling;
@@ -39,41 +35,31 @@ final class Queries {
   /** A cache, which is null once the frequent queries have changed. */
   private @Nullable Slowed slowed;
 
-  private final SchemaChecker schemas;
-  private Roster correctedFor = Roster.EMPTY;
+  /** The declarations that the queries are compiled for. */
+  private List<Metric> declared = List.of();
 
-  Queries(PollingBudget polling, SchemaChecker schemas) {
+  Queries(PollingBudget polling) {
     this.polling = polling;
-    this.schemas = schemas;
   }
 
-  /** As they are answered. No command's outcome may depend on these. */
-  SortedMap<String, StandingQuery> corrected() {
-    return Collections.unmodifiableSortedMap(corrected);
-  }
-
-  /**
-   * Corrects every query for a roster, and returns the ids of those that are now read otherwise.
-   */
-  List<String> correctFor(Roster roster) {
-    if (roster == correctedFor) {
+  /** Compiles again the queries whose metrics have come to be declared, and returns their ids. */
+  List<String> follow(List<Metric> metrics) {
+    if (metrics.equals(declared)) {
       return List.of();
     }
-    correctedFor = roster;
-    slowed = null;
-    List<String> changed = new ArrayList<>();
-    for (StandingQuery stored : byId.values()) {
-      Query current = requireNonNull(corrected.get(stored.id())).query();
-      Query right = schemas.correct(stored.query(), current, roster);
-      if (right != current) {
-        corrected.put(stored.id(), stored.withQuery(right));
-        changed.add(stored.id());
-      }
-    }
-    return changed;
+    declared = metrics;
+    List<StandingQuery> changed =
+        byId.values().stream().filter(old -> !compiled(old).equals(old)).toList();
+    changed.forEach(this::put);
+    return changed.stream().map(StandingQuery::id).toList();
   }
 
-  /** As they were put. */
+  /** Returns whether every metric that an expression names is declared. */
+  boolean areDeclared(Expression expression) {
+    return expression.metrics().stream()
+        .allMatch(name -> declared.stream().anyMatch(metric -> metric.name().equals(name)));
+  }
+
   SortedMap<String, StandingQuery> byId() {
     return Collections.unmodifiableSortedMap(byId);
   }
@@ -128,7 +114,7 @@ final class Queries {
     if (slowed == null || slowed.roster() != roster || !slowed.timetable().equals(timetable)) {
       List<StandingQuery> oldestFirst =
           frequent.keySet().stream()
-              .map(id -> requireNonNull(corrected.get(id)))
+              .map(id -> requireNonNull(byId.get(id)))
               .sorted(comparingLong(StandingQuery::sinceUs).thenComparing(StandingQuery::id))
               .toList();
       slowed = new Slowed(roster, timetable, polling.slowDown(oldestFirst, roster, timetable));
@@ -136,12 +122,11 @@ final class Queries {
     return Collections.unmodifiableMap(slowed.answersPerBeat());
   }
 
-  void put(StandingQuery query) {
+  void put(StandingQuery written) {
+    StandingQuery query = compiled(written);
     remove(query.id());
     byId.put(query.id(), query);
     latestSinceUs = Math.max(latestSinceUs, query.sinceUs());
-    corrected.put(
-        query.id(), query.withQuery(schemas.correct(query.query(), query.query(), correctedFor)));
     countByOwner.merge(query.owner(), 1, Integer::sum);
     if (query.query().everyUs() != Query.EVERY_BEAT) {
       frequent.put(query.id(), query.query());
@@ -162,14 +147,12 @@ final class Queries {
       StandingQuery query = entry.getValue();
       if (query.revision() <= revision && query.sinceUs() > sinceUs) {
         entry.setValue(query.withSince(sinceUs));
-        corrected.computeIfPresent(query.id(), (id, read) -> read.withSince(sinceUs));
       }
       latestSinceUs = Math.max(latestSinceUs, entry.getValue().sinceUs());
     }
   }
 
   void remove(String id) {
-    corrected.remove(id);
     StandingQuery old = byId.remove(id);
     if (old != null) {
       countByOwner.computeIfPresent(old.owner(), (owner, count) -> count > 1 ? count - 1 : null);
@@ -177,6 +160,11 @@ final class Queries {
         slowed = null;
       }
     }
+  }
+
+  private StandingQuery compiled(StandingQuery standing) {
+    Query query = standing.query();
+    return standing.withQuery(query.withDeclared(areDeclared(query.expression())));
   }
 
   private int countOf(String owner) {

@@ -52,6 +52,7 @@ public final class Layout {
     Rule rule = Rule.exact(Listing.ALL);
     List<KeyedValue> centres = List.of();
     List<Tally.UnknownSources> unknown = List.of();
+    int extraSeries;
 
     /** It follows from the fields above, and is worked out when it is next needed. */
     @Nullable Tally filter;
@@ -147,7 +148,8 @@ public final class Layout {
           entry.rule.isExact()
               && !entry.lacksBuckets()
               && entry.centres.stream().noneMatch(Slack::isRounded);
-      entry.filter = new Tally(entry.subject, filters, entry.unknown, Double.NaN, isSharp);
+      entry.filter =
+          new Tally(entry.subject, filters, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
     }
     return entry.filter;
   }
@@ -247,7 +249,8 @@ public final class Layout {
                   && (entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded));
           case PROBED -> true;
         };
-    return new Tally(entry.subject, values, update.unknown(), update.peak(), isSharp);
+    return new Tally(
+        entry.subject, values, update.unknown(), update.extraSeries(), update.peak(), isSharp);
   }
 
   private void recentre(Entry entry, Update update) {
@@ -260,6 +263,7 @@ public final class Layout {
     entry.centres = cells + Tally.sizeOf(centres) <= MAX_CELLS ? List.copyOf(centres) : List.of();
     cells += Tally.sizeOf(entry.centres);
     entry.unknown = update.unknown();
+    entry.extraSeries = update.extraSeries();
     entry.filter = null;
   }
 

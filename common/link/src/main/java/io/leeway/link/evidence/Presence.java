@@ -13,18 +13,8 @@ import java.util.List;
  * @param twins the sources that are left out because two agents claim them
  * @param unasked the sources that no poll has asked for yet; none at a beat
  * @param complete whether no more reports are expected from those that were asked
- * @param newSeries whether or not their sources have reported for this instant
  */
-public record Presence(
-    BitSet present, BitSet twins, BitSet unasked, boolean complete, List<NewSeries> newSeries) {
-  /** Of a zone whose roster lists all its sources' series. */
-  public Presence(BitSet present, BitSet twins, BitSet unasked, boolean complete) {
-    this(present, twins, unasked, complete, List.of());
-  }
-
-  public Presence withNewSeries(List<NewSeries> others) {
-    return new Presence(present, twins, unasked, complete, others);
-  }
+public record Presence(BitSet present, BitSet twins, BitSet unasked, boolean complete) {
 
   /** Returns whether each of these sources has reported or is no longer waited for. */
   public boolean hasSettled(Positions sources) {
@@ -33,16 +23,12 @@ public record Presence(
 
   void write(WireWriter out) {
     List.of(present, twins, unasked).forEach(sources -> Runs.write(sources, out));
-    NewSeries.writeAll(newSeries, out.flag(complete));
+    out.flag(complete);
   }
 
   static Presence read(WireReader in) {
     int limit = Zone.MAX_SLOTS;
     return new Presence(
-        Runs.read(in, limit),
-        Runs.read(in, limit),
-        Runs.read(in, limit),
-        in.flag(),
-        NewSeries.readAll(in));
+        Runs.read(in, limit), Runs.read(in, limit), Runs.read(in, limit), in.flag());
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
  * What is true of a subject at one instant, over those of its sources that are present.
  *
  * @param unknown the present sources that have no value, and are left out
+ * @param extraSeries how many more series than sources stand in for a gauge
  * @param peak for a max or a min, a value beyond it that a source held since the last beat, or NaN
  * @param isSharp whether no filter has added to its width
  */
@@ -19,6 +20,7 @@ public record Tally(
     Subject subject,
     KeyedSummary summary,
     List<UnknownSources> unknown,
+    int extraSeries,
     double peak,
     boolean isSharp) {
   /** A key counts as one more cell for each so many bytes of memory that it takes. */
@@ -39,6 +41,7 @@ public record Tally(
   public boolean contains(Tally other) {
     return subject.equals(other.subject)
         && unknown.equals(other.unknown)
+        && extraSeries == other.extraSeries
         && summary.contains(other.summary)
         && (Double.isNaN(peak) || peak == other.peak);
   }

@@ -26,11 +26,13 @@ public record Update(
     Kind kind,
     KeyedSummary values,
     List<Tally.UnknownSources> unknown,
+    int extraSeries,
     double peak,
     int bits) {
   private static final int KIND_MASK = 3;
   private static final int HAS_UNKNOWN = 4;
   private static final int HAS_PEAK = 8;
+  private static final int HAS_EXTRA_SERIES = 16;
 
   /** An element can take one byte on the wire and fifty in memory. */
   private static final int MAX_ELEMENTS = 2_000_000;
@@ -43,6 +45,17 @@ public record Update(
     WHOLE,
     /** It stands alone, and lists the keys that a probe asked for. */
     PROBED
+  }
+
+  /** Makes an update of a subject in which no source has several series in place of a gauge. */
+  public Update(
+      int number,
+      Kind kind,
+      KeyedSummary values,
+      List<Tally.UnknownSources> unknown,
+      double peak,
+      int bits) {
+    this(number, kind, values, unknown, 0, peak, bits);
   }
 
   /**
@@ -112,10 +125,14 @@ public record Update(
     out.octet(
         kind.ordinal()
             | (unknown.isEmpty() ? 0 : HAS_UNKNOWN)
+            | (extraSeries == 0 ? 0 : HAS_EXTRA_SERIES)
             | (Double.isNaN(peak) ? 0 : HAS_PEAK));
     values.write(KeyedValueCodec.COARSEST_BITS, bits, keys, out);
     if (!unknown.isEmpty()) {
       out.list(unknown, Tally.UnknownSources::write);
+    }
+    if (extraSeries != 0) {
+      out.unsigned(extraSeries);
     }
     if (!Double.isNaN(peak)) {
       out.float64(peak);
@@ -130,6 +147,7 @@ public record Update(
         Kind.values()[flags & KIND_MASK],
         KeyedSummary.read(in, keys),
         (flags & HAS_UNKNOWN) == 0 ? List.of() : in.list(Tally.UnknownSources::read),
+        (flags & HAS_EXTRA_SERIES) == 0 ? 0 : in.index(),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),
         KeyedValueCodec.MOST_BITS);
   }

@@ -30,21 +30,14 @@ public final class ExpressionRange {
   private static final double ROUNDING = 1e-9;
 
   private final Map<String, Range> byMetric;
-  private final boolean isOfOneSeries;
 
-  private ExpressionRange(Map<String, Range> byMetric, boolean isOfOneSeries) {
+  private ExpressionRange(Map<String, Range> byMetric) {
     this.byMetric = byMetric;
-    this.isOfOneSeries = isOfOneSeries;
   }
 
   /** A metric that has no range here may have any value. */
   public static Range of(ServerExpression expression, Map<String, Range> byMetric) {
-    return new ExpressionRange(byMetric, false).of(expression);
-  }
-
-  /** The same, on a server where no part of the expression can have more than one series. */
-  public static Range ofOneSeries(ServerExpression expression, Map<String, Range> byMetric) {
-    return new ExpressionRange(byMetric, true).of(expression);
+    return new ExpressionRange(byMetric).of(expression);
   }
 
   private Range of(ServerExpression expression) {
@@ -110,10 +103,10 @@ public final class ExpressionRange {
   private Range of(Aggregation aggregation) {
     Range operand = of(aggregation.operand());
     return switch (aggregation.function()) {
-      case SUM -> isOfOneSeries ? operand : sumOf(operand);
+      case SUM -> sumOf(operand);
       case MIN, MAX -> operand;
       case AVG -> averageOf(operand);
-      case COUNT -> isOfOneSeries ? ONE : COUNT;
+      case COUNT -> COUNT;
       case GROUP -> ONE;
       case STDDEV, STDVAR -> NOT_NEGATIVE;
     };

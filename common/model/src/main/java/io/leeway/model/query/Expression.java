@@ -2,27 +2,30 @@ package io.leeway.model.query;
 
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
+import io.leeway.protocol.expression.ServerExpressionCodec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The value that a query asks for, apart from how well and how often.
- *
- * @param syntax as it was written
- * @param formula over the terms' results, for one group of members
- * @param terms either all of gauges, or all of series
- * @param uses one for each term
- * @param by the server labels whose values divide the members into groups; none for one group
- */
-public record Expression(
-    Syntax syntax,
-    Schema schema,
-    Formula formula,
-    List<Term> terms,
-    List<Use> uses,
-    List<String> by) {
+/** The value that a query asks for, apart from how well and how often. It is immutable. */
+public final class Expression {
+  /** A fleet has few sets of label names, but its servers could make up any number. */
+  private static final int SPLITS_KEPT = 64;
+
+  private final Syntax syntax;
+  private final Schema schema;
+  private final Formula formula;
+  private final List<Term> terms;
+  private final List<Use> uses;
+  private final List<String> by;
+
+  /** The expression as it is split for the members that lack some labels, by those labels. */
+  private final Map<List<String>, Expression> byLacked = new ConcurrentHashMap<>();
 
   /**
    * What the query makes of a term. An average is the term divided by its members, and so shares it
@@ -30,22 +33,65 @@ public record Expression(
    */
   public record Use(Aggregate aggregate, Need need) {}
 
+  Expression(
+      Syntax syntax,
+      Schema schema,
+      Formula formula,
+      List<Term> terms,
+      List<Use> uses,
+      List<String> by) {
+    this.syntax = syntax;
+    this.schema = schema;
+    this.formula = formula;
+    this.terms = terms;
+    this.uses = uses;
+    this.by = by;
+  }
+
+  /** Returns the expression as it was written. */
+  public Syntax syntax() {
+    return syntax;
+  }
+
+  public Schema schema() {
+    return schema;
+  }
+
+  /** Returns the formula over the terms' results, for one group of members. */
+  public Formula formula() {
+    return formula;
+  }
+
+  /** Returns the terms, which apart from guards are all of gauges or all of series. */
+  public List<Term> terms() {
+    return terms;
+  }
+
+  /** Returns one use for each term. */
+  public List<Use> uses() {
+    return uses;
+  }
+
+  /** Returns the labels whose values divide the members that have them into groups. */
+  public List<String> by() {
+    return by;
+  }
+
   public boolean isOfGauges() {
     return terms.get(0).isOfGauge();
   }
 
-  /** Whether it is of gauges, or is read as series only because some server makes that wrong. */
-  public boolean wasPutAsGauges() {
+  /** Whether it is a query of gauges, or a group of one in which series stand for the gauges. */
+  public boolean isPlain() {
     return terms.get(0).metricOfMembers() != null;
   }
 
-  /** Whether it would be a query of gauges if every server had its metrics as gauges. */
-  public boolean isPlain() {
-    try {
-      return isOfGauges() || Splitter.split(syntax, Schema.GAUGES).isOfGauges();
-    } catch (QuerySyntaxException onlyOfSeries) {
-      return false;
-    }
+  /**
+   * Whether it has a quantile or a ranking, which cannot be grouped by a label of series. The
+   * servers that lack a label then have the empty value, and a {@linkplain Need#GUARD guard}.
+   */
+  public boolean hasGuards() {
+    return isRanking() || uses.stream().anyMatch(use -> use.aggregate() == Aggregate.QUANTILE);
   }
 
   /** How many of the terms come before the {@linkplain Need#GUARD guards}. */
@@ -100,10 +146,98 @@ public record Expression(
         .toList();
   }
 
-  /** The same question, asked of the one group whose members have these labels. */
+  /**
+   * Returns the same question, asked of the one group whose members have these labels. They lack
+   * any label of {@link #by} that is not given, and their series are grouped by that.
+   */
   public Expression ofGroup(Map<String, String> labels) {
-    List<Term> narrowed = terms.stream().map(term -> term.ofGroup(labels)).toList();
+    if (by.isEmpty()) {
+      return this;
+    }
+    List<Matcher> tests = new ArrayList<>(by.size());
+    List<String> lacked = new ArrayList<>(0);
+    for (String label : by) {
+      String value = labels.get(label);
+      Matcher.IfAbsent ifAbsent = Matcher.IfAbsent.EMPTY_IN_GROUP;
+      if (value == null || (value.isEmpty() && hasGuards())) {
+        lacked.add(label);
+      }
+      if ((value == null || value.isEmpty()) && isOfGauges() && !hasGuards()) {
+        ifAbsent =
+            value == null
+                ? Matcher.IfAbsent.ONLY_WITH_INPUTS
+                : Matcher.IfAbsent.ONLY_WITHOUT_INPUTS;
+      }
+      tests.add(Matcher.ofGroup(label, value == null ? "" : value, ifAbsent));
+    }
+    return lacking(lacked).narrowed(tests);
+  }
+
+  /** Returns the same question, asked of all the members that pass some further tests together. */
+  public Expression narrowed(List<Matcher> tests) {
+    List<Term> narrowed = terms.stream().map(term -> term.narrowed(tests)).toList();
     return new Expression(syntax, schema, formula, narrowed, uses, List.of());
+  }
+
+  /**
+   * Throws {@link QuerySyntaxException} if it could not be answered where some labels are only on
+   * series. That decides whether a put is worth accepting, and never what the query means.
+   */
+  public void checkLabelsOfSeries(Predicate<String> isOnlyOfSeries) {
+    List<String> ungroupable =
+        hasGuards() ? by.stream().filter(isOnlyOfSeries).toList() : List.of();
+    if (!ungroupable.isEmpty()) {
+      throw Splitter.refusalOfKey(
+          partsOfKind(Syntax.Reduce.class)
+              .filter(it -> it.parameter() != null)
+              .findFirst()
+              .orElseThrow(),
+          ungroupable.get(0));
+    }
+    for (Term term : terms) {
+      List<Matcher> tests =
+          term.selector().matchers().stream()
+              .filter(test -> isOnlyOfSeries.test(test.label()))
+              .toList();
+      if (!tests.isEmpty() && Specialiser.of(term, new Selector(tests).openLabels()) == null) {
+        throw syntax.refusal(
+            tests.stream()
+                .flatMap(test -> Stream.ofNullable(test.problemForAgents()))
+                .findFirst()
+                .orElse(ServerExpressionCodec.TOO_LARGE));
+      }
+    }
+  }
+
+  /** Returns it as split for members that lack some labels. Throws {@link QuerySyntaxException}. */
+  Expression lacking(List<String> labels) {
+    if (labels.isEmpty()) {
+      return this;
+    } else if (byLacked.size() > SPLITS_KEPT) {
+      byLacked.clear();
+    }
+    return byLacked.computeIfAbsent(
+        labels,
+        first ->
+            hasGuards()
+                ? Splitter.splitForGroup(syntax, schema, List.of(), labels)
+                : Splitter.splitForGroup(syntax, schema, labels, List.of()));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other == this
+        || (other instanceof Expression that
+            && syntax.equals(that.syntax)
+            && schema.equals(that.schema)
+            && formula.equals(that.formula)
+            && terms.equals(that.terms)
+            && by.equals(that.by));
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(syntax, schema, terms);
   }
 
   @Override

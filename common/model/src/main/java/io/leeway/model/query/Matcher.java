@@ -3,6 +3,8 @@ package io.leeway.model.query;
 import com.google.re2j.PatternSyntaxException;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -28,6 +30,26 @@ public final class Matcher {
     }
   }
 
+  /** What a test makes of a server that lacks its label, which the server's series may have. */
+  enum IfAbsent {
+    /** The label counts as empty. */
+    EMPTY(""),
+    /** The server passes, and its series are tested. */
+    PASSES(""),
+    /** The server passes if it has an input of series. Otherwise the label counts as empty. */
+    PASSES_WITH_INPUTS(""),
+    /** The label counts as empty, in the test that picks one group of a query's members. */
+    EMPTY_IN_GROUP(" itself"),
+    ONLY_WITH_INPUTS(" with inputs"),
+    ONLY_WITHOUT_INPUTS(" without inputs");
+
+    private final String suffix;
+
+    IfAbsent(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
   /** The most that the patterns of one query may take to compile. */
   public static final long MAX_STEPS_TO_COMPILE = 100_000;
 
@@ -39,7 +61,7 @@ public final class Matcher {
   private final String label;
   private final Operator operator;
   private final String value;
-  private final boolean passesAbsent;
+  private final IfAbsent ifAbsent;
 
   /**
    * A compiled pattern can take hundreds of times the memory of its text. The catalog holds every
@@ -50,42 +72,54 @@ public final class Matcher {
 
   /** A regular expression is not checked until it is used. */
   public Matcher(String label, Operator operator, String value) {
-    this(label, operator, value, false);
+    this(label, operator, value, IfAbsent.EMPTY);
   }
 
-  private Matcher(String label, Operator operator, String value, boolean passesAbsent) {
-    this.passesAbsent = passesAbsent;
+  private Matcher(String label, Operator operator, String value, IfAbsent ifAbsent) {
+    this.ifAbsent = ifAbsent;
     this.label = label;
     this.operator = operator;
     this.value = value;
+  }
+
+  static Matcher ofGroup(String label, String value, IfAbsent ifAbsent) {
+    return new Matcher(label, Operator.EQUALS, value, ifAbsent);
   }
 
   public String label() {
     return label;
   }
 
-  /** The same test, which a server without the label passes too, since its series may have it. */
-  public Matcher orAbsent() {
-    Matcher wider = new Matcher(label, operator, value, true);
-    wider.compiled = compiled;
-    return wider;
+  Matcher with(IfAbsent other) {
+    Matcher changed = new Matcher(label, operator, value, other);
+    changed.compiled = compiled;
+    return changed;
   }
 
-  /** The test as the query has it, without {@link #orAbsent}. */
+  /** Returns the same test, for which a label that a server lacks is empty. */
   public Matcher asWritten() {
-    Matcher written = new Matcher(label, operator, value);
-    written.compiled = compiled;
-    return written;
+    return with(IfAbsent.EMPTY);
   }
 
-  /** Whether it was made by {@link #orAbsent}, and so only says which servers need be asked. */
+  /** Returns whether a server without the label may pass, and have its series tested instead. */
   public boolean passesAbsent() {
-    return passesAbsent;
+    return ifAbsent == IfAbsent.PASSES || ifAbsent == IfAbsent.PASSES_WITH_INPUTS;
   }
 
-  /** The one value that passes, if the test is plain equality. */
+  /** Returns whether a server without the label passes. */
+  public boolean acceptsAbsent(boolean hasInputs) {
+    return switch (ifAbsent) {
+      case EMPTY, EMPTY_IN_GROUP -> test("");
+      case PASSES -> true;
+      case PASSES_WITH_INPUTS -> hasInputs || test("");
+      case ONLY_WITH_INPUTS -> hasInputs;
+      case ONLY_WITHOUT_INPUTS -> !hasInputs;
+    };
+  }
+
+  /** The one value that passes an equality, although it may {@link #passesAbsent} too. */
   public @Nullable String onlyValue() {
-    return operator == Operator.EQUALS && !passesAbsent ? value : null;
+    return operator == Operator.EQUALS ? value : null;
   }
 
   /**
@@ -114,9 +148,9 @@ public final class Matcher {
     return isRegular() ? compiled().matches().test(candidate) : value.equals(candidate);
   }
 
+  /** An empty value is taken to be that of a server without inputs. */
   public boolean accepts(String candidate) {
-    return (passesAbsent && candidate.isEmpty())
-        || matches(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
+    return candidate.isEmpty() ? acceptsAbsent(false) : test(candidate);
   }
 
   /** Like {@link #accepts(String)}, but it first charges for the most that it can take. */
@@ -132,7 +166,7 @@ public final class Matcher {
         && label.equals(that.label)
         && operator == that.operator
         && value.equals(that.value)
-        && passesAbsent == that.passesAbsent;
+        && ifAbsent == that.ifAbsent;
   }
 
   @Override
@@ -142,7 +176,7 @@ public final class Matcher {
 
   @Override
   public String toString() {
-    return label + operator.symbol + quoted(value) + (passesAbsent ? " or absent" : "");
+    return label + operator.symbol + quoted(value) + ifAbsent.suffix;
   }
 
   /** The same test for an agent, which may know the label by another name. */
@@ -155,6 +189,27 @@ public final class Matcher {
           case MISMATCHES -> LabelMatcher.Kind.NOT_MATCHES;
         };
     return new LabelMatcher(name, kind, value);
+  }
+
+  /** Returns why no agent could try this test, or null if one could. */
+  @Nullable String problemForAgents() {
+    try {
+      ServerExpressionCodec.encode(SeriesSelector.of("m", forAgents(label)));
+      return null;
+    } catch (IllegalArgumentException e) {
+      return e.getMessage();
+    }
+  }
+
+  /** Returns whether an agent's test is the one that {@link #forAgents} makes of this. */
+  boolean isSameAs(LabelMatcher other) {
+    return label.equals(other.label())
+        && operator.symbol.equals(other.kind().symbol())
+        && value.equals(other.value());
+  }
+
+  private boolean test(String candidate) {
+    return matches(candidate) == (operator == Operator.EQUALS || operator == Operator.MATCHES);
   }
 
   private boolean isRegular() {

@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.reduction.TopK;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -53,20 +54,32 @@ public record Query(
         1, () -> new QueryParser(text, wasAccepted).query(wasStored, null));
   }
 
-  /** The same text, with its names read another way. Throws {@link QuerySyntaxException}. */
+  /** The same text, compiled for other declarations. Throws {@link QuerySyntaxException}. */
   public Query withSchema(Schema schema) {
+    return compiled(schema, false);
+  }
+
+  /** The same for a stored query, which becomes unanswerable where it would be refused. */
+  public Query withDeclared(boolean isDeclared) {
+    return compiled(expression.schema().withDeclared(isDeclared), true);
+  }
+
+  private Query compiled(Schema schema, boolean wasStored) {
     return schema.equals(expression.schema())
         ? this
-        : QuerySyntaxException.at(1, () -> new QueryParser(toString(), true).query(false, schema));
+        : QuerySyntaxException.at(
+            1, () -> new QueryParser(toString(), true).query(wasStored, schema));
   }
 
   public Query withoutTolerance() {
     return new Query(expression, alert, bound, Tolerance.NONE, everyUs, withoutEstimates);
   }
 
-  /** The query as it was put, without any correction of its schema. */
-  public Query asStored() {
-    return expression.schema().stored() == null ? this : parseStored(storedText());
+  /** Returns what it asks of one {@linkplain Expression#ofGroup group} of its members. */
+  public Query ofGroup(Map<String, String> labels) {
+    return expression.isGrouped()
+        ? new Query(expression.ofGroup(labels), alert, bound, tolerance, everyUs, withoutEstimates)
+        : this;
   }
 
   /** The canonical text, and the schema with which it was put. */
@@ -117,7 +130,7 @@ public record Query(
     return expression.equals(other.expression) && meansTheSameAs(other);
   }
 
-  /** The same, however the names of each are read. */
+  /** The same, whichever of their metrics were declared when each was compiled. */
   public boolean meansTheSameAs(Query other) {
     return expression.toString().equals(other.expression.toString())
         && Objects.equals(alert, other.alert)

@@ -4,8 +4,6 @@ import io.leeway.model.metric.Threshold;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * bound     = ("within" | "width") amount ["or" amount]
  * tolerance = "tolerate" amount ["or" amount] ["missing"]
  * amount    = number ["%"]
- * schema    = "series" "(" {label} ")"
+ * schema    = "series" "(" ")"
  * </pre>
  *
  * Leeway adds the {@link Schema} to the text that it stores. Without one, the metrics are gauges.
@@ -67,7 +65,7 @@ final class QueryParser {
     if (withoutEstimates && !cursor.takeKeyword("estimates")) {
       throw cursor.expected("\"estimates\"");
     }
-    Schema schema = given == null ? schema() : given;
+    Schema schema = fitted(given == null ? schema() : given, syntax);
     if (!cursor.atEnd()) {
       throw cursor.expected("the end of the query");
     }
@@ -115,12 +113,21 @@ final class QueryParser {
     if (!cursor.takeKeywordBeforeBracket("series")) {
       return Schema.GAUGES;
     }
-    List<String> labels = new ArrayList<>();
     cursor.expectSymbol("(");
     while (!cursor.takeSymbol(")")) {
-      labels.add(cursor.identifier("a label's name"));
+      cursor.identifier("a label's name");
     }
-    return Schema.ofSeries(labels);
+    return Schema.SERIES;
+  }
+
+  /** Drops from a schema what makes no difference to this text, so that equal queries are equal. */
+  private static Schema fitted(Schema schema, Syntax syntax) {
+    boolean hasTwoForms =
+        Shapes.isCondition(syntax)
+            && !Shapes.hasUnaggregatedSeries(syntax)
+            && Shapes.isPerServer(syntax, Schema.SERIES);
+    boolean replacesId = syntax.parts().anyMatch(part -> Shapes.replaces(part, Schema.ID));
+    return new Schema(schema.isDeclared() && !replacesId, schema.listsOffenders() && hasTwoForms);
   }
 
   private Bound bound(Syntax syntax) {

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -11,6 +12,14 @@ public record Selector(List<Matcher> matchers) {
         matchers.stream().distinct().sorted(Comparator.comparing(Matcher::toString)).toList();
   }
 
+  /** Makes a term's selector from a query's tests. No server lacks the labels of its id. */
+  static Selector of(Collection<Matcher> tests, Matcher.IfAbsent ifAbsent) {
+    return new Selector(
+        tests.stream()
+            .map(test -> Schema.mayBeOfEither(test.label()) ? test.with(ifAbsent) : test)
+            .toList());
+  }
+
   /** Reads one on its own, braces and all. Throws {@link QuerySyntaxException}. */
   public static Selector parse(String text) {
     return new QueryParser(text, false).loneSelector();
@@ -19,6 +28,16 @@ public record Selector(List<Matcher> matchers) {
   /** Reads one that was accepted earlier, whatever the limits on patterns are now. */
   public static Selector parseStored(String text) {
     return new QueryParser(text, true).loneSelector();
+  }
+
+  /** Returns, in order, the labels that are tested on the series of a server that lacks them. */
+  public List<String> openLabels() {
+    return matchers.stream()
+        .filter(Matcher::passesAbsent)
+        .map(Matcher::label)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   @Override

@@ -19,26 +19,39 @@ import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import io.leeway.protocol.expression.WindowCall;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is inside a fleet-wide aggregate, divided into the servers that it concerns and the
- * expression that their agents evaluate. Tests of server labels are taken out of the expression, so
- * that queries which differ only in those share it.
+ * expression that their agents evaluate. A test that every series must pass is in both: it rules
+ * out the servers whose own label fails it, and those that lack the label try it on their series.
  */
 final class ServerPart {
   private final Syntax syntax;
   private final Schema schema;
+  private final @Nullable List<String> gaugeLabels;
   private final Set<Matcher> members;
 
-  /** The expression must be {@linkplain Shapes#isPerServer per server}. */
-  ServerPart(Syntax syntax, Schema schema) {
+  /** The tests of members that are not in the expression. */
+  private final Set<Matcher> leftOut = new HashSet<>();
+
+  /**
+   * The expression must be {@linkplain Shapes#isPerServer per server}.
+   *
+   * @param gaugeLabels if not null, a server with these labels gives its gauge, and not its series
+   */
+  ServerPart(Syntax syntax, Schema schema, @Nullable List<String> gaugeLabels) {
     this.syntax = syntax;
     this.schema = schema;
+    this.gaugeLabels = gaugeLabels;
     this.members = requiredOfServers(syntax);
+    members.stream().filter(test -> schema.namesServer(test.label())).forEach(leftOut::add);
   }
 
   /** The term in which each agent first aggregates its own series by these labels. */
@@ -65,7 +78,7 @@ final class ServerPart {
   /** The term that counts the series which pass, and is 0 where they exist and all fail. */
   Term termCounting(List<String> keys) {
     if (syntax instanceof Infix infix && infix.operator().kind() == Operator.Kind.FILTER) {
-      return new ServerPart(withoutFilters(infix), schema)
+      return new ServerPart(withoutFilters(infix), schema, gaugeLabels)
           .term(Reduction.SUM, Aggregation.Function.SUM, keys);
     } else if (!Shapes.isCondition(syntax)) {
       return term(Reduction.SUM, Aggregation.Function.COUNT, keys);
@@ -96,10 +109,30 @@ final class ServerPart {
     return infix.with(withoutFilters(infix.left()), withoutFilters(infix.right()));
   }
 
+  /**
+   * A coordinator can try longer lists and more kinds of pattern than an agent. So the tests of
+   * members are left out, the worst first, until an agent can evaluate the rest.
+   */
   private Term term(Reduction reduction, Supplier<ServerExpression> build) {
-    ServerExpression expression = QuerySyntaxException.at(syntax.column(), build);
-    QuerySyntaxException.at(syntax.column(), () -> ServerExpressionCodec.encode(expression));
-    return new Term(reduction, expression, new Selector(List.copyOf(members)));
+    Iterator<Matcher> worstFirst =
+        members.stream()
+            .sorted(
+                Comparator.comparing((Matcher test) -> test.problemForAgents() == null)
+                    .thenComparing(test -> -test.toString().length())
+                    .thenComparing(Matcher::toString))
+            .iterator();
+    while (true) {
+      try {
+        ServerExpression expression = QuerySyntaxException.at(syntax.column(), build);
+        QuerySyntaxException.at(syntax.column(), () -> ServerExpressionCodec.encode(expression));
+        return new Term(reduction, expression, Selector.of(members, Matcher.IfAbsent.PASSES));
+      } catch (QuerySyntaxException refusal) {
+        if (!worstFirst.hasNext()) {
+          throw refusal;
+        }
+        leftOut.add(worstFirst.next());
+      }
+    }
   }
 
   /** The tests that a server must pass for the expression to have any series there. */
@@ -107,10 +140,8 @@ final class ServerPart {
     Set<Matcher> required = new HashSet<>();
     if (part instanceof Series series) {
       for (Matcher matcher : series.selector().matchers()) {
-        if (schema.isServerLabel(matcher.label())) {
+        if (Schema.mayBeOfEither(matcher.label()) || schema.namesServer(matcher.label())) {
           required.add(matcher);
-        } else if (schema.keepsServersOut(matcher.label())) {
-          required.add(matcher.orAbsent());
         }
       }
     } else if (part instanceof Infix infix && infix.operator() == Operator.OR) {
@@ -165,24 +196,13 @@ final class ServerPart {
   private SeriesSelector selector(Series series) {
     List<LabelMatcher> left = new ArrayList<>();
     for (Matcher matcher : series.selector().matchers()) {
-      if (!members.contains(matcher)) {
+      if (!leftOut.contains(matcher)) {
         left.add(
             matcher.forAgents(schema.isId(matcher.label()) ? Schema.INSTANCE : matcher.label()));
       }
     }
-    List<String> withdrawn =
-        series.selector().matchers().stream()
-            .filter(matcher -> members.contains(matcher.orAbsent()))
-            .map(Matcher::label)
-            .filter(schema::isOfSomeServers)
-            .distinct()
-            .toList();
-    if (!withdrawn.isEmpty()) {
-      left.add(SeriesSelector.markingWithdrawn(withdrawn));
-    }
-    if (schema.prefersGauges()) {
-      // A server that lacks one of these labels is asked for its series, which may have it.
-      left.add(SeriesSelector.preferringGauge(schema.seriesLabels(), schema.asStored().ofGauges()));
+    if (gaugeLabels != null) {
+      left.add(SeriesSelector.preferringGauge(gaugeLabels));
     }
     return new SeriesSelector(series.metric(), left, series.offset());
   }

@@ -73,7 +73,7 @@ final class Shapes {
         || syntax.operands().stream().anyMatch(Shapes::hasUnaggregatedSeries);
   }
 
-  /** The labels that it tests or groups by. A {@link Schema} speaks only of these. */
+  /** The labels that it tests or groups by. */
   static List<String> namedLabels(Syntax syntax) {
     return syntax.parts().flatMap(Shapes::labelsNamedBy).distinct().toList();
   }
@@ -82,7 +82,7 @@ final class Shapes {
     if (part instanceof Series series) {
       return series.selector().matchers().stream().map(Matcher::label);
     } else if (part instanceof Infix infix) {
-      // Unless the schema says otherwise, "id" is taken for the server's wherever it stands.
+      // In a query of declared metrics, "id" is taken for the server's wherever it stands.
       Matching matching = infix.matching();
       return Stream.concat(matching.on().labels().stream(), matching.copied().stream())
           .filter(Schema.ID::equals);

@@ -16,26 +16,38 @@ import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.Regex;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits an expression into terms, which are the innermost aggregates over servers, and a {@link
  * Formula} over their results.
  *
- * <p>A server label that every part of the expression keeps apart divides the <i>members</i>: the
- * query is answered for each of its values separately, and a silent server affects only its own
- * group. Any other label in a {@code by} is a <i>key</i>, whose values the agents report.
+ * <p>A label that every part of the expression keeps apart divides the <i>members</i> that have it:
+ * the query is answered for each of its values separately, and a silent server affects only its own
+ * group. Among the servers that lack it, it is a <i>key</i>, whose values the agents report. So is
+ * any other label in a {@code by}.
  */
 final class Splitter {
+  private static final int MAX_TERMS = 16;
+
   private final Schema schema;
   private final Syntax root;
   private final List<String> by;
+  private final @Nullable List<String> gaugeLabels;
   private final Terms terms;
 
-  private Splitter(Syntax syntax, Schema schema) {
+  /** The keys are those of the labels that could divide the members which these members lack. */
+  private Splitter(Syntax syntax, Schema schema, List<String> keys) {
     this.schema = schema;
     this.root = new Normalizer(schema).normalize(syntax);
-    this.by = separableLabels(Shapes.namedLabels(syntax));
-    this.terms = areAllOfGauges(root) ? Terms.ofGauges(by) : Terms.ofSeries(schema, by);
+    List<String> named = Shapes.namedLabels(syntax);
+    this.by = separableLabels(named);
+    this.gaugeLabels =
+        areAllOfGauges(root)
+            ? named.stream().filter(Schema::mayBeOfEither).sorted().toList()
+            : null;
+    List<String> dividing = by.stream().filter(label -> !keys.contains(label)).toList();
+    this.terms = new Terms(schema, dividing, gaugeLabels, gaugeLabels != null && keys.isEmpty());
   }
 
   /** Throws {@link QuerySyntaxException}, which says what to write instead. */
@@ -47,27 +59,54 @@ final class Splitter {
     } else if (syntax.parts().anyMatch(Splitter::isNumberInPromql)) {
       throw syntax.refusal("Inf and NaN are not supported: write a finite number");
     } else if (isAlertOnEachServer(syntax, schema)) {
-      Terms terms = Terms.ofSeries(schema, List.of());
-      return terms.expression(syntax, terms.addOffenders(syntax));
+      Terms terms = Terms.ofSeries(schema);
+      return terms.expression(syntax, terms.addOffenders(syntax, gaugeLabelsOf(syntax, schema)));
     } else if (Shapes.isPerServer(unsorted(syntax), schema) && Shapes.labelsOf(syntax) == null) {
-      Terms terms = Terms.ofSeries(schema, List.of());
-      return terms.expression(syntax, terms.addListing(unsorted(syntax), Need.REQUIRED));
+      Terms terms = Terms.ofSeries(schema);
+      return terms.expression(syntax, terms.addListing(unsorted(syntax), Need.REQUIRED, null));
     }
-    Splitter splitter = new Splitter(syntax, schema);
-    Formula formula = splitter.formula(splitter.root, Need.REQUIRED);
-    splitter.by.stream().filter(splitter::needsGuard).forEach(splitter::addGuards);
-    return splitter.terms.expression(syntax, formula);
+    Expression whole = splitForGroup(syntax, schema, List.of(), List.of());
+    if (whole.terms().size() > MAX_TERMS) {
+      throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
+    }
+    // A server without labels may come at any time, so what it would be asked must be possible.
+    whole.lacking(whole.by().stream().filter(Schema::mayBeOfEither).toList());
+    return whole;
   }
 
   /**
-   * Whether it is a condition that agents can judge, each for its own server. One that was put as a
-   * query of gauges keeps its groups, and so its pages, when it is read as series.
+   * Splits an expression for members that lack some of the labels which divide it.
+   *
+   * @param keys the labels by which their series are grouped instead
+   * @param guarded the labels that their series must be shown to lack too
    */
+  static Expression splitForGroup(
+      Syntax syntax, Schema schema, List<String> keys, List<String> guarded) {
+    Splitter splitter = new Splitter(syntax, schema, keys);
+    Formula formula = splitter.formula(splitter.root, Need.REQUIRED);
+    if (!guarded.isEmpty()) {
+      splitter.addGuards(guarded);
+    }
+    return splitter.terms.expression(syntax, formula);
+  }
+
+  /** Whether it is a condition that agents judge, each for its own server. */
   static boolean isAlertOnEachServer(Syntax syntax, Schema schema) {
     return Shapes.isCondition(syntax)
         && Shapes.isPerServer(syntax, schema)
-        && (Shapes.hasUnaggregatedSeries(syntax)
-            || !new Splitter(syntax, schema.asStored()).terms.areOfGauges());
+        && (schema.listsOffenders() || gaugeLabelsOf(syntax, schema) == null);
+  }
+
+  private static @Nullable List<String> gaugeLabelsOf(Syntax syntax, Schema schema) {
+    return Shapes.hasUnaggregatedSeries(syntax)
+        ? null
+        : new Splitter(syntax, schema, List.of()).gaugeLabels;
+  }
+
+  static QuerySyntaxException refusalOfKey(Reduce reduce, String label) {
+    return reduce.refusal(
+        "%s can be grouped only by labels of servers: select one value of %s in each query"
+            .formatted(reduce.aggregate(), label));
   }
 
   private static boolean isNumberInPromql(Syntax part) {
@@ -107,9 +146,7 @@ final class Splitter {
     } else if (aggregate == Aggregate.STDDEV || aggregate == Aggregate.STDVAR) {
       throw reduce.refusal(aggregate + " over servers is not supported: use quantile, min and max");
     } else if (reduce.parameter() != null && !keys.isEmpty()) {
-      throw reduce.refusal(
-          "%s can be grouped only by labels of servers: select one value of %s in each query"
-              .formatted(aggregate, keys.get(0)));
+      throw refusalOfKey(reduce, keys.get(0));
     } else if (isInnermost(reduce)) {
       return terms.add(reduce, need);
     } else if (aggregate == Aggregate.QUANTILE) {
@@ -265,10 +302,9 @@ final class Splitter {
   }
 
   /**
-   * The server labels in whose values every part of the expression keeps the servers apart.
+   * The labels in whose values every part of the expression keeps the servers apart.
    *
-   * @param named the labels that the schema speaks of. Any other, as in {@code on (job)}, may be a
-   *     label of series
+   * @param named the labels that it tests or groups by. Any other, as in {@code on (job)}, is a key
    */
   private List<String> separableLabels(List<String> named) {
     List<Syntax> parts = fleetParts(root).toList();
@@ -277,47 +313,26 @@ final class Splitter {
         .flatMap(part -> ((Reduce) part).by().labels().stream())
         .filter(
             label ->
-                namesServer(label)
-                    || (named.contains(label)
-                        && (schema.isServerLabel(label) || needsGuard(label))))
+                schema.namesServer(label) || (named.contains(label) && Schema.mayBeOfEither(label)))
         .filter(label -> parts.stream().allMatch(part -> keepsApart(part, label)))
         .distinct()
         .sorted()
         .toList();
   }
 
-  /**
-   * A quantile or a ranking can be grouped only by a label of servers. So such a label goes on
-   * dividing the members while some lack it, and those are asked whether their series have it.
-   */
-  private boolean needsGuard(String label) {
-    return schema.isOfSomeServers(label)
-        && fleetParts(root)
-            .anyMatch(
-                part ->
-                    part instanceof Reduce reduce
-                        && reduce.parameter() != null
-                        && reduce.by().keeps(label));
-  }
-
-  private void addGuards(String label) {
+  private void addGuards(List<String> lacked) {
     for (Syntax part : fleetParts(root).toList()) {
       if (part instanceof Reduce reduce && isInnermost(reduce)) {
-        terms.addGuard(reduce, label);
+        terms.addGuard(reduce, lacked);
       }
     }
-  }
-
-  private boolean namesServer(String label) {
-    return (label.equals(Schema.INSTANCE) || label.equals(Schema.ID))
-        && schema.isServerLabel(label);
   }
 
   private boolean keepsApart(Syntax part, String label) {
     if (part instanceof Reduce reduce) {
       return reduce.by().keeps(label)
           && (!isInnermost(reduce)
-              || namesServer(label)
+              || schema.namesServer(label)
               || Shapes.keepsServerLabel(reduce.operand(), label));
     } else if (part instanceof Infix infix) {
       return infix.matching().on().keeps(label);
@@ -334,7 +349,7 @@ final class Splitter {
 
   /** An aggregate of aggregates is of series, since a gauge's sum is 0 even with no members. */
   private boolean areAllOfGauges(Syntax normalized) {
-    return schema.ofGauges()
+    return schema.isDeclared()
         && fleetParts(normalized)
             .filter(Reduce.class::isInstance)
             .map(Reduce.class::cast)

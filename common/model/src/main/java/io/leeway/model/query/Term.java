@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +21,24 @@ import org.jspecify.annotations.Nullable;
  * A reduction of one expression over some sources: the work that queries with any bound can share.
  *
  * @param expression what each source reports: the bare name of a declared gauge, or an aggregation
- *     of its series
+ *     of its series. {@link Specialiser} gives what one server evaluates
+ * @param gaugeLabels for a plain aggregate of a declared metric, the labels that a server with
+ *     inputs must have to give its gauge and not its series. It is null for any other term
  */
-public record Term(Reduction reduction, ServerExpression expression, Selector selector) {
-  /** Of a declared gauge. */
+public record Term(
+    Reduction reduction,
+    ServerExpression expression,
+    Selector selector,
+    @Nullable List<String> gaugeLabels) {
+
+  /** Makes a term of series, of which every selected server is a member. */
+  public Term(Reduction reduction, ServerExpression expression, Selector selector) {
+    this(reduction, expression, selector, null);
+  }
+
+  /** Makes a term of a declared gauge, for a query that names no labels but the selector's. */
   public Term(Reduction reduction, String gauge, Selector selector) {
-    this(reduction, SeriesSelector.of(gauge), selector);
+    this(reduction, SeriesSelector.of(gauge), selector, selector.openLabels());
   }
 
   public boolean isOfGauge() {
@@ -45,19 +56,14 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
   }
 
   /**
-   * Returns the metric that the roster must list for each member, as a gauge or as series. It is
-   * null for a term that was put as one of series, which any source may have.
+   * Returns the declared metric that a member must be able to have, as a gauge or as series. It is
+   * null unless the term is a plain aggregate of one.
    */
   public @Nullable String metricOfMembers() {
     if (isOfGauge()) {
       return metric();
     }
-    for (ServerExpression part : expression.parts()) {
-      if (part instanceof SeriesSelector series && series.wasPutAsGauge()) {
-        return series.metric();
-      }
-    }
-    return null;
+    return gaugeLabels == null ? null : expression.metrics().get(0);
   }
 
   /** The labels in its expression's {@code by}, sorted. */
@@ -99,15 +105,18 @@ public record Term(Reduction reduction, ServerExpression expression, Selector se
     return ByteBuffer.wrap(Sha256.of(text)).getLong();
   }
 
-  Term ofGroup(Map<String, String> labels) {
+  /** Returns the term of those members that pass some further tests. */
+  Term narrowed(List<Matcher> tests) {
     List<Matcher> matchers = new ArrayList<>(selector.matchers());
-    labels.forEach(
-        (name, value) -> matchers.add(new Matcher(name, Matcher.Operator.EQUALS, value)));
-    return new Term(reduction, expression, new Selector(matchers));
+    matchers.addAll(tests);
+    return new Term(reduction, expression, new Selector(matchers), gaugeLabels);
   }
 
   @Override
   public String toString() {
-    return reduction.spell(metric() + selector);
+    List<String> untested = new ArrayList<>(gaugeLabels == null ? List.of() : gaugeLabels);
+    selector.matchers().forEach(matcher -> untested.remove(matcher.label()));
+    boolean needsNoMore = untested.isEmpty() && (gaugeLabels == null || isOfGauge());
+    return reduction.spell(metric() + selector) + (needsNoMore ? "" : " declared " + untested);
   }
 }

@@ -19,7 +19,7 @@ import io.leeway.protocol.expression.SeriesSelector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the terms of one expression, and the formulas that read them. */
 final class Terms {
@@ -30,28 +30,33 @@ final class Terms {
           new Arithmetic(Operator.DIVIDE, new Formula.Fixed(1), new Formula.Fixed(0)),
           new Formula.Fixed(0));
 
-  private static final int MAX_TERMS = 16;
   private static final List<String> SERVER = List.of(Schema.INSTANCE);
 
   private final Schema schema;
   private final List<String> by;
+
+  /** The labels that a query of plain aggregates of declared metrics names, and otherwise null. */
+  private final @Nullable List<String> gaugeLabels;
+
   private final boolean ofGauges;
   private final List<Term> terms = new ArrayList<>();
   private final List<Expression.Use> uses = new ArrayList<>();
 
-  private Terms(Schema schema, List<String> by, boolean ofGauges) {
+  /**
+   * Starts with no terms.
+   *
+   * @param by the labels that divide the members, and so are the keys of no term
+   * @param ofGauges false in a group of servers that lack a label, since none gives its gauge
+   */
+  Terms(Schema schema, List<String> by, @Nullable List<String> gaugeLabels, boolean ofGauges) {
     this.schema = schema;
     this.by = by;
+    this.gaugeLabels = gaugeLabels;
     this.ofGauges = ofGauges;
   }
 
-  static Terms ofGauges(List<String> by) {
-    return new Terms(Schema.GAUGES, by, true);
-  }
-
-  /** The labels in {@code by} divide the members, and so are the keys of no term. */
-  static Terms ofSeries(Schema schema, List<String> by) {
-    return new Terms(schema, by, false);
+  static Terms ofSeries(Schema schema) {
+    return new Terms(schema, List.of(), null, false);
   }
 
   /** Whether it would be an aggregate of one plain number from each server, if that is a gauge. */
@@ -74,14 +79,10 @@ final class Terms {
   /** Stands in for an expression that cannot be split. It has the members of one metric. */
   static Expression unanswerable(Syntax syntax, Schema schema, String metric) {
     Aggregation any = Aggregation.of(Aggregation.Function.GROUP, SeriesSelector.of(metric));
-    Terms terms = ofSeries(schema, List.of());
+    Terms terms = ofSeries(schema);
     Term term = new Term(Reduction.MAX, any, new Selector(List.of()));
     terms.leaf(term, new Expression.Use(Aggregate.GROUP, Need.REQUIRED), List.of());
     return terms.expression(syntax, UNKNOWN);
-  }
-
-  boolean areOfGauges() {
-    return ofGauges;
   }
 
   List<String> keysAmong(List<String> labels) {
@@ -89,9 +90,6 @@ final class Terms {
   }
 
   Expression expression(Syntax syntax, Formula formula) {
-    if (uses.stream().filter(use -> use.need() != Need.GUARD).count() > MAX_TERMS) {
-      throw syntax.refusal("a query can have at most " + MAX_TERMS + " aggregates over servers");
-    }
     return new Expression(syntax, schema, formula, List.copyOf(terms), List.copyOf(uses), by);
   }
 
@@ -100,7 +98,12 @@ final class Terms {
     Expression.Use use = new Expression.Use(reduce.aggregate(), need);
     if (ofGauges) {
       Series gauge = (Series) gaugeIn(reduce);
-      Term term = new Term(reductionOf(reduce), gauge.metric(), gauge.selector());
+      Term term =
+          new Term(
+              reductionOf(reduce),
+              SeriesSelector.of(gauge.metric()),
+              Selector.of(gauge.selector().matchers(), Matcher.IfAbsent.PASSES_WITH_INPUTS),
+              gaugeLabels);
       return reduce.aggregate().isRanking()
           ? ranking(reduce, leaf(term, use, SERVER))
           : leaf(term, use, List.of());
@@ -109,7 +112,7 @@ final class Terms {
     if (keys.stream().anyMatch(schema::isId)) {
       throw reduce.refusal("write instance in place of id");
     }
-    ServerPart part = new ServerPart(reduce.operand(), schema);
+    ServerPart part = new ServerPart(reduce.operand(), schema, null);
     Reduction reduction = reductionOf(reduce);
     return switch (reduce.aggregate()) {
       case COUNT -> leaf(part.termCounting(keys), use, keys);
@@ -145,9 +148,9 @@ final class Terms {
   }
 
   /** For an expression with no aggregate. Each series is a group, and the foremost are listed. */
-  Formula addListing(Syntax perServer, Need need) {
+  Formula addListing(Syntax perServer, Need need, @Nullable List<String> labelsForGauge) {
     TopK foremost = new TopK(TopK.MAX_K, isDownward(perServer) ? -1 : 1);
-    Term term = new ServerPart(perServer, schema).termOfEachSeries(foremost);
+    Term term = new ServerPart(perServer, schema, labelsForGauge).termOfEachSeries(foremost);
     return leaf(term, new Expression.Use(Aggregate.MAX, need), SERVER);
   }
 
@@ -155,29 +158,29 @@ final class Terms {
    * For a condition that each agent judges. Only the series for which it holds are reported.
    * Further terms show that there are series to judge.
    */
-  Formula addOffenders(Syntax condition) {
-    Formula formula = addListing(condition, Need.OPTIONAL);
+  Formula addOffenders(Syntax condition, @Nullable List<String> labelsForGauge) {
+    Formula formula = addListing(condition, Need.OPTIONAL, labelsForGauge);
     for (Syntax judged : alternativesOf(ServerPart.withoutFilters(condition))) {
       Term count =
-          new ServerPart(judged, schema).term(Reduction.SUM, Aggregation.Function.COUNT, List.of());
+          new ServerPart(judged, schema, labelsForGauge)
+              .term(Reduction.SUM, Aggregation.Function.COUNT, List.of());
       leaf(count, new Expression.Use(Aggregate.COUNT, Need.REQUIRED), List.of());
     }
     return formula;
   }
 
-  /** Adds the {@linkplain Need#GUARD guard} of a label that groups an aggregate's members. */
-  void addGuard(Reduce reduce, String label) {
+  /** Adds the {@linkplain Need#GUARD guard} of the labels that a group's members lack. */
+  void addGuard(Reduce reduce, List<String> lacked) {
     Term count =
-        new ServerPart(reduce.operand(), schema)
-            .term(Reduction.SUM, Aggregation.Function.COUNT, List.of(label));
-    leaf(
-        count.ofGroup(Map.of(label, "")),
-        new Expression.Use(Aggregate.COUNT, Need.GUARD),
-        List.of());
+        new ServerPart(reduce.operand(), schema, null)
+            .term(Reduction.SUM, Aggregation.Function.COUNT, lacked);
+    Matcher hasInputs = Matcher.ofGroup(lacked.get(0), "", Matcher.IfAbsent.ONLY_WITH_INPUTS);
+    terms.add(ofGauges ? count.narrowed(List.of(hasInputs)) : count);
+    uses.add(new Expression.Use(Aggregate.COUNT, Need.GUARD));
   }
 
   private Formula leaf(Term term, Expression.Use use, List<String> labels) {
-    terms.add(term);
+    terms.add(new Term(term.reduction(), term.expression(), term.selector(), gaugeLabels));
     uses.add(use);
     return new Formula.Leaf(terms.size() - 1, labels);
   }

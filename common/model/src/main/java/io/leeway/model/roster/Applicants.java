@@ -1,8 +1,6 @@
 package io.leeway.model.roster;
 
 import io.leeway.model.query.Expression;
-import io.leeway.model.query.Matcher;
-import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import java.util.ArrayList;
@@ -163,8 +161,7 @@ public final class Applicants {
 
   /** The same, or would miss one if its series had the labels that the server lacks. */
   public boolean mayBeMissedBy(Expression expression) {
-    return areMissedBy(expression)
-        || (this != NONE && expression.terms().stream().anyMatch(this::maySelectSeries));
+    return areMissedBy(expression);
   }
 
   /** Whether a term of a gauge counts an enrolled server by a label that is changing. */
@@ -262,29 +259,6 @@ public final class Applicants {
     SortedSet<SortedMap<String, String>> groups = new TreeSet<>(Grouping.BY_VALUES);
     groups.addAll(Grouping.groupsIn(joiningGroupsOf(expression), expression));
     return groups;
-  }
-
-  private boolean maySelectSeries(Term term) {
-    BitSet added = withSeriesFor(term, zone);
-    BitSet counted = withSeriesFor(term, former);
-    counted.andNot(newcomers);
-    added.andNot(counted);
-    added.andNot(countedBy(List.of(term)));
-    return !added.isEmpty();
-  }
-
-  private static BitSet withSeriesFor(Term term, Zone among) {
-    String metric = term.metricOfMembers();
-    Selector selector =
-        new Selector(term.selector().matchers().stream().map(Matcher::orAbsent).toList());
-    BitSet found = new BitSet();
-    Positions some = among.select(selector);
-    if (some != null) {
-      some.within(among.countingFor(MemberSet.metricOf(term)))
-          .where(at -> metric == null || among.member(at).metrics().series().contains(metric))
-          .addTo(found);
-    }
-    return found;
   }
 
   private boolean changes(int position, String label) {

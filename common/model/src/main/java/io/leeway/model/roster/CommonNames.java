@@ -1,32 +1,29 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Schema;
-import java.util.Collection;
-import java.util.Collections;
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.model.query.Term;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The labels and the gauges that each of some servers has. A source whose agent has never been
- * heard is left out, since it is missing however a query is read.
+ * What the records of some servers have in common. It shows at a glance that a term asks them all
+ * the same, as it usually does, and so saves looking at each.
  */
-final class CommonNames {
+public final class CommonNames {
   private final Set<String> labels = new HashSet<>();
   private final Set<String> gauges = new HashSet<>();
-  private final Set<String> gaugesOfAny = new HashSet<>();
-  private final Set<String> seriesOfAny = new HashSet<>();
   private boolean hasServers;
+  private boolean hasInputs;
 
   static CommonNames of(Member member) {
     CommonNames names = new CommonNames();
-    names.hasServers = !member.metrics().open();
+    names.hasServers = true;
+    names.hasInputs = member.metrics().inputs();
     names.gauges.addAll(member.metrics().names());
-    names.gaugesOfAny.addAll(names.gauges);
-    names.seriesOfAny.addAll(member.metrics().series());
     names.labels.addAll(member.labels().keySet());
     names.labels.removeIf(label -> member.label(label).isEmpty());
-    names.labels.addAll(Set.of(Schema.ID, Schema.INSTANCE));
     return names;
   }
 
@@ -36,25 +33,20 @@ final class CommonNames {
     return common;
   }
 
-  boolean hasLabel(String label) {
+  public boolean allHave(String label) {
     return !hasServers || labels.contains(label);
   }
 
-  boolean hasGauges(Collection<String> metrics) {
-    return !hasServers || gauges.containsAll(metrics);
-  }
-
-  boolean isGaugeOfAny(String metric) {
-    return gaugesOfAny.contains(metric);
-  }
-
-  boolean hasSeriesOfAny(Collection<String> metrics) {
-    return !Collections.disjoint(seriesOfAny, metrics);
+  /** Returns true only if each of the servers {@linkplain Member#givesGaugeTo gives its gauge}. */
+  public boolean allGiveGaugeTo(Term term) {
+    return term.isOfGauge()
+        && (!hasInputs
+            || (gauges.contains(term.metric())
+                && labels.containsAll(requireNonNull(term.gaugeLabels()))));
   }
 
   private void narrowTo(CommonNames other) {
-    seriesOfAny.addAll(other.seriesOfAny);
-    gaugesOfAny.addAll(other.gaugesOfAny);
+    hasInputs |= other.hasInputs;
     if (hasServers) {
       labels.retainAll(other.labels);
       gauges.retainAll(other.gauges);

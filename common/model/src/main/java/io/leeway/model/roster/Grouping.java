@@ -27,7 +27,10 @@ public final class Grouping {
 
   /** The order of an answer's groups. */
   public static final Comparator<SortedMap<String, String>> BY_VALUES =
-      Comparator.comparing(labels -> labels.values().toArray(String[]::new), Arrays::compare);
+      Comparator.comparing(
+              (SortedMap<String, String> labels) -> labels.values().toArray(String[]::new),
+              Arrays::compare)
+          .thenComparing(labels -> labels.keySet().toArray(String[]::new), Arrays::compare);
 
   private final Expression expression;
   private final RosterScanner scanner;
@@ -70,11 +73,25 @@ public final class Grouping {
   static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {
-      Member member = slice.zone().member(slice.positions().get(i));
-      SortedMap<String, String> labels = new TreeMap<>();
-      expression.by().forEach(name -> labels.put(name, member.label(name)));
-      groups.add(Collections.unmodifiableSortedMap(labels));
+      groups.add(groupOf(slice.zone().member(slice.positions().get(i)), expression));
     }
     return groups;
+  }
+
+  /**
+   * Returns the labels of a member's group. A label that the member lacks is left out if its series
+   * are grouped by it, and is otherwise empty.
+   */
+  public static SortedMap<String, String> groupOf(Member member, Expression expression) {
+    SortedMap<String, String> labels = new TreeMap<>();
+    for (String name : expression.by()) {
+      String value = member.label(name);
+      if (!value.isEmpty()
+          || expression.hasGuards()
+          || (expression.isOfGauges() && !member.metrics().inputs())) {
+        labels.put(name, value);
+      }
+    }
+    return Collections.unmodifiableSortedMap(labels);
   }
 }

@@ -54,62 +54,53 @@ public final class LabelWarnings {
       Set<String> warnings = new LinkedHashSet<>();
       synchronized (counts) {
         counts.moveTo(roster);
-        for (Term term : expression.terms().subList(0, expression.termsBeforeGuards())) {
+        for (Term term : expression.terms()) {
           for (Matcher matcher : term.selector().matchers()) {
-            if (!matcher.passesAbsent()) {
+            if (isMeantOfServers(matcher.label(), expression)) {
               warnings.addAll(byMatcher.computeIfAbsent(matcher, this::ofMatcher));
             }
           }
         }
-        expression.by().forEach(label -> warnings.addAll(ofLabel(label)));
-        if (!expression.schema().ofGauges()) {
-          expression.labels().forEach(label -> warnings.addAll(ofLabelOnSeries(label, expression)));
+        expression.by().stream()
+            .filter(label -> isMeantOfServers(label, expression))
+            .forEach(label -> warnings.addAll(ofLabel(label)));
+        expression.labels().stream()
+            .filter(label -> !isMeantOfServers(label, expression))
+            .forEach(label -> warnings.addAll(ofLabelOnSeries(label)));
+        expression.metrics().stream()
+            .filter(metric -> roster.metricIndex(metric) < 0)
+            .forEach(metric -> warnings.addAll(ofUndeclared(metric)));
+        if (expression.isOfGauges()) {
+          expression.terms().forEach(term -> warnings.addAll(ofGauge(term)));
         }
-        expression.metrics().forEach(metric -> warnings.addAll(ofMetric(metric, expression)));
       }
       return warnings.stream().limit(MAX_PER_QUERY).toList();
     }
 
-    /** Whether its names would be read differently if it were put again now. */
-    public boolean isOutdated(Expression expression) {
-      synchronized (counts) {
-        counts.moveTo(roster);
-        return !schemaNow(expression).equals(expression.schema().asStored());
-      }
+    /** A label that some server lacks may be meant of series, unless the metrics are gauges. */
+    private boolean isMeantOfServers(String label, Expression expression) {
+      return (sourcesWith(label) > 0 && sourcesWith(label) == sourcesWith(Schema.ID))
+          || (expression.isOfGauges() && expression.metrics().stream().allMatch(this::isGauge));
     }
 
-    private Schema schemaNow(Expression expression) {
-      return Schemas.of(expression, roster, this::isAnyonesGauge, this::mostHave);
-    }
-
-    private boolean isAnyonesGauge(String metric) {
-      return isGauge.computeIfAbsent(metric, name -> Schemas.isGauge(name, roster));
-    }
-
-    private boolean mostHave(String label) {
-      return label.equals(Schema.INSTANCE) || 2 * sourcesWith(label) > sourcesWith(Schema.ID);
+    private boolean isGauge(String metric) {
+      return isGauge.computeIfAbsent(
+          metric,
+          name ->
+              roster.sources() == 0
+                  || roster.zones().stream()
+                      .flatMap(zone -> zone.members().stream())
+                      .anyMatch(member -> member.metrics().includes(name)));
     }
 
     private int sourcesWith(String label) {
       return sourcesByLabel.computeIfAbsent(label, counts::sourcesWith);
     }
 
-    private List<String> ofMetric(String metric, Expression expression) {
-      if (roster.metricIndex(metric) < 0) {
-        return ofUndeclared(metric);
-      }
-      if (!expression.schema().asStored().ofGauges() && schemaNow(expression).ofGauges()) {
-        return List.of(
-            "%s is now a gauge, but is read as series; put the query again".formatted(metric));
-      }
-      if (!expression.schema().asStored().ofGauges()) {
-        return List.of();
-      } else if (!isAnyonesGauge(metric)) {
-        return List.of("no source has the gauge " + metric);
-      }
-      return expression.schema().ofGauges() || roster.commonNames().hasGauges(List.of(metric))
+    private List<String> ofGauge(Term term) {
+      return isGauge(term.metric()) || !roster.commonNames().allGiveGaugeTo(term)
           ? List.of()
-          : List.of("some sources lack the gauge %s, so it is read as series".formatted(metric));
+          : List.of("no source has the gauge " + term.metric());
     }
 
     private List<String> ofUndeclared(String metric) {
@@ -123,22 +114,14 @@ public final class LabelWarnings {
       return suggestion.isEmpty() ? List.of() : List.of(metric + " is not declared" + suggestion);
     }
 
-    /** The roster may have changed since the query was put, or the label may be misspelt. */
-    private List<String> ofLabelOnSeries(String label, Expression expression) {
+    /** A few servers may have been left without the label, or it may be misspelt. */
+    private List<String> ofLabelOnSeries(String label) {
       int having = sourcesWith(label);
       int lacking = sourcesWith(Schema.ID) - having;
-      if (!expression.schema().seriesLabels().contains(label)) {
-        return List.of();
-      } else if (having > 0 && !expression.schema().asStored().seriesLabels().contains(label)) {
+      if (having > lacking) {
         return List.of(
             "%d sources lack the label %s, so it is read from series, which costs more"
                 .formatted(lacking, label));
-      } else if (having > lacking
-          && !label.equals(Schema.ID)
-          && !expression.replacedLabels().contains(label)) {
-        return List.of(
-            "most sources now have the label %s; put the query again, and it will cost less"
-                .formatted(label));
       }
       String suggestion =
           having > 0 || label.length() < SHORTEST_SUSPECT ? "" : suggestion(label, counts.labels());

@@ -1,7 +1,12 @@
 package io.leeway.model.roster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;
+import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
@@ -45,11 +50,6 @@ public record Member(
     return new Member(id, labels, limits, others, salt);
   }
 
-  /** Gives it series of these declared metrics, and of no others. */
-  public Member withSeries(List<String> names) {
-    return names.equals(metrics.series()) ? this : withMetrics(metrics.withSeries(names));
-  }
-
   /** Gives it these labels. It keeps its others, in order of name, for as long as there is room. */
   public Member withLabels(Map<String, String> others) {
     SortedMap<String, String> both = new TreeMap<>(others);
@@ -76,13 +76,46 @@ public record Member(
     return isId ? StandIns.serverOf(id) : labels.getOrDefault(name, "");
   }
 
+  public boolean passes(Matcher test) {
+    String value = label(test.label());
+    return value.isEmpty() ? test.acceptsAbsent(metrics.inputs()) : test.accepts(value);
+  }
+
+  public boolean isSelectedBy(Selector selector) {
+    for (Matcher test : selector.matchers()) {
+      if (!passes(test)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether it is a member of the term while it is not in maintenance. */
+  public boolean isMemberOf(Term term) {
+    return isSelectedBy(term.selector()) && metrics.mayHave(MemberSet.metricOf(term));
+  }
+
+  /** Returns whether a term of which it is a member reads its gauge, and none of its series. */
+  public boolean givesGaugeTo(Term term) {
+    return term.isOfGauge()
+        && (!metrics.inputs()
+            || (metrics.includes(term.metric())
+                && lacking(requireNonNull(term.gaugeLabels())).isEmpty()));
+  }
+
+  /** Returns those of some labels that it does not have. */
+  public List<String> lacking(List<String> names) {
+    return names.stream().filter(name -> label(name).isEmpty()).toList();
+  }
+
   /**
    * Lets a relay notice that an agent is not as it was enrolled, without holding the roster. It
-   * covers only what the agent declares, and its salt, and so not its series.
+   * covers only what the agent declares, and its salt.
    */
   public long fingerprint() {
     WireWriter out = new WireWriter();
     limits.write(out.text(id).labels(labels).flag(metrics.open()).texts(metrics.declared()));
+    out.flag(metrics.inputs());
     if (salt != 0) {
       out.unsigned(salt);
     }

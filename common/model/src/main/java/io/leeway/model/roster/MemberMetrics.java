@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The metrics that a source has. It is a member of a term only if it has the term's metric.
+ * The metrics that a source has. It is a member of a term only if it may have the term's metric.
  *
  * <p>The set never shrinks while the source stays enrolled. An agent that restarts without a gauge
  * is still counted for that metric, with an unknown value, so it cannot lower a sum unnoticed.
@@ -17,11 +17,10 @@ import java.util.stream.Stream;
  * @param open whether no agent has said which it has, so that it may have any
  * @param declared the gauges of its latest agent, sorted
  * @param former those that only its earlier agents had, sorted
- * @param series the declared metrics of which the inputs of any of its agents have had series,
- *     sorted
+ * @param inputs whether its agent has an input of series, and so may have any metric
  */
 public record MemberMetrics(
-    boolean open, List<String> declared, List<String> former, List<String> series) {
+    boolean open, List<String> declared, List<String> former, boolean inputs) {
   public static final MemberMetrics ANY = new MemberMetrics(true, List.of(), List.of());
 
   /** Stands for all series. Every source has it: that it has none is evidence, not membership. */
@@ -30,12 +29,11 @@ public record MemberMetrics(
   public MemberMetrics {
     declared = checked(declared);
     former = checked(former);
-    series = checked(series);
   }
 
-  /** Of a source that has had no series of a declared metric. */
+  /** Of a source that has no input of series. */
   public MemberMetrics(boolean open, List<String> declared, List<String> former) {
-    this(open, declared, former, List.of());
+    this(open, declared, former, false);
   }
 
   public static MemberMetrics of(List<String> gauges) {
@@ -49,13 +47,13 @@ public record MemberMetrics(
         false, names.subList(0, declared), names.subList(declared, names.size()));
   }
 
-  public MemberMetrics withSeries(List<String> others) {
-    return new MemberMetrics(open, declared, former, others);
+  public MemberMetrics withInputs(boolean hasInputs) {
+    return new MemberMetrics(open, declared, former, hasInputs);
   }
 
-  /** Whether the source has the metric in either form, and so is a member of its queries. */
-  public boolean hasGaugeOrSeries(String metric) {
-    return includes(metric) || series.contains(metric);
+  /** Whether the source may have the metric in either form, and so is a member of its queries. */
+  public boolean mayHave(String metric) {
+    return inputs || includes(metric);
   }
 
   /** Whether the source has the gauge, has had it, or may have it. */
@@ -76,24 +74,19 @@ public record MemberMetrics(
             .map(Metric::name)
             .filter(name -> had.contains(name) && !declared.contains(name))
             .toList();
-    List<String> allSeries =
-        metrics.stream()
-            .map(Metric::name)
-            .filter(name -> series.contains(name) || earlier.series.contains(name))
-            .toList();
-    return new MemberMetrics(open, declared, dropped, allSeries);
+    return new MemberMetrics(open, declared, dropped, inputs);
   }
 
   void write(WireWriter out) {
     out.flag(open).texts(declared).texts(former);
     if (out.version() >= Versions.V6) {
-      out.texts(series);
+      out.flag(inputs);
     }
   }
 
   static MemberMetrics read(WireReader in) {
     return new MemberMetrics(
-        in.flag(), in.texts(), in.texts(), in.version() >= Versions.V6 ? in.texts() : List.of());
+        in.flag(), in.texts(), in.texts(), in.version() >= Versions.V6 && in.flag());
   }
 
   private static List<String> checked(List<String> names) {

@@ -85,6 +85,11 @@ public final class Roster {
 
   /** Whether there are sources and none has the label, so that only series can have it. */
   public boolean lacksLabel(String label) {
+    return !labelNames().isEmpty() && !labelNames().contains(label);
+  }
+
+  /** The names of the labels that any source has. The caller must not change the set. */
+  public Set<String> labelNames() {
     Set<String> names = labelNames;
     if (names == null) {
       names =
@@ -94,10 +99,10 @@ public final class Roster {
               .collect(Collectors.toSet());
       labelNames = names;
     }
-    return !names.isEmpty() && !names.contains(label);
+    return names;
   }
 
-  CommonNames commonNames() {
+  public CommonNames commonNames() {
     CommonNames names = commonNames;
     if (names == null) {
       names = CommonNames.ofAll(zones.stream().map(Zone::commonNames));

@@ -26,6 +26,7 @@ final class RosterDifference {
   private final int[] zones;
   private final List<Change> changes = new ArrayList<>();
   private final Map<String, Map<String, List<Change>>> byLabel = new HashMap<>();
+  private @Nullable CommonNames common;
 
   RosterDifference(Roster before, Roster after, RosterScanner scanner) {
     this.before = before;
@@ -50,7 +51,7 @@ final class RosterDifference {
   Int2IntSortedMap gainsOf(Selector selector) {
     Int2IntSortedMap gains = new Int2IntRBTreeMap();
     for (Change change : scanner.scan(candidatesFor(selector))) {
-      if (picks(selector, change.member())) {
+      if (change.member().isSelectedBy(selector)) {
         gains.mergeInt(change.zone(), change.count(), Integer::sum);
       }
     }
@@ -81,13 +82,22 @@ final class RosterDifference {
     List<Change> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null && !value.isEmpty()) {
+      if (value != null
+          && !value.isEmpty()
+          && !(matcher.passesAbsent() && isLacked(matcher.label()))) {
         List<Change> having =
             byLabel.computeIfAbsent(matcher.label(), this::index).getOrDefault(value, List.of());
         fewest = having.size() < fewest.size() ? having : fewest;
       }
     }
     return fewest;
+  }
+
+  private boolean isLacked(String label) {
+    if (common == null) {
+      common = CommonNames.ofAll(changes.stream().map(Change::member).map(CommonNames::of));
+    }
+    return !common.allHave(label);
   }
 
   /** Without the empty value, so that a name that a client has made up takes no room. */
@@ -100,15 +110,6 @@ final class RosterDifference {
       }
     }
     return byValue;
-  }
-
-  private static boolean picks(Selector selector, Member member) {
-    for (Matcher matcher : selector.matchers()) {
-      if (!matcher.accepts(member.label(matcher.label()))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   private static List<Member> membersOf(@Nullable Zone zone) {

@@ -6,6 +6,7 @@ import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,7 +73,7 @@ public final class RosterScanner {
   public long matchingCost(Selector selector, Roster roster) {
     long cost = 0;
     for (Matcher matcher : selector.matchers()) {
-      if (matcher.instructions() > 0) {
+      if (matcher.instructions() > 0 && !isLeftToSeries(matcher, roster)) {
         cost += matcher.instructions() * countValues(matcher.label(), roster);
       }
     }
@@ -86,7 +87,7 @@ public final class RosterScanner {
   public long stepsToSearch(Selector selector, Roster roster) {
     long steps = matchingCost(selector, roster);
     for (Matcher matcher : selector.matchers()) {
-      if (matcher.onlyValue() == null) {
+      if (matcher.onlyValue() == null && !isLeftToSeries(matcher, roster)) {
         steps += countValues(matcher.label(), roster) / LOOKUPS_PER_STEP;
         steps += roster.sources() / SOURCES_PER_STEP;
       }
@@ -233,23 +234,33 @@ public final class RosterScanner {
     IntList fewest = null;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null && !roster.zones().isEmpty()) {
-        IntList having = findZonesWith(matcher.label(), value, roster);
+      if (value != null && !roster.zones().isEmpty() && !isLeftToSeries(matcher, roster)) {
+        IntList having = findZonesWith(matcher, value, roster);
         fewest = fewest == null || having.size() < fewest.size() ? having : fewest;
       }
     }
     return fewest == null
         ? roster.zonesUnlike(Roster.EMPTY)
-        : fewest.intStream().sorted().toArray();
+        : fewest.intStream().sorted().distinct().toArray();
   }
 
   /** An index is kept only for a label that some source has, since clients can make up names. */
-  private IntList findZonesWith(String label, String value, Roster roster) {
+  private IntList findZonesWith(Matcher matcher, String value, Roster roster) {
+    String label = matcher.label();
     ZoneIndex index = indexByLabel.computeIfAbsent(label, ZoneIndex::new);
     index.moveTo(roster, this);
     if (index.hasOnlyEmptyValue()) {
       indexByLabel.remove(label);
     }
-    return index.zonesWith(value);
+    IntList zones = index.zonesWith(value);
+    if (matcher.passesAbsent() && !index.zonesWith("").isEmpty()) {
+      zones = new IntArrayList(zones);
+      zones.addAll(index.zonesWith(""));
+    }
+    return zones;
+  }
+
+  private static boolean isLeftToSeries(Matcher matcher, Roster roster) {
+    return matcher.passesAbsent() && roster.lacksLabel(matcher.label());
   }
 }

@@ -150,7 +150,9 @@ public final class Zone {
     return Collections.unmodifiableSortedMap(maintenance);
   }
 
-  /** The positions of those that have a metric and are not in maintenance. Not to be changed. */
+  /**
+   * The positions of those that may have a metric and are not in maintenance. Not to be changed.
+   */
   BitSet countingFor(String metric) {
     return countingByMetric.computeIfAbsent(metric, this::findCounting);
   }
@@ -160,8 +162,7 @@ public final class Zone {
     for (int position = 0; position < size(); position++) {
       Member member = members.get(position);
       counting.set(
-          position,
-          member.metrics().hasGaugeOrSeries(metric) && !maintenance.containsKey(member.id()));
+          position, member.metrics().mayHave(metric) && !maintenance.containsKey(member.id()));
     }
     return counting;
   }
@@ -217,7 +218,7 @@ public final class Zone {
   }
 
   /** The names of the labels that any of its members has. The caller must not change the set. */
-  synchronized Set<String> labelNames() {
+  public synchronized Set<String> labelNames() {
     if (labelNames == null) {
       labelNames = new HashSet<>(Set.of(Schema.ID, Schema.INSTANCE));
       for (Member member : members) {
@@ -227,7 +228,7 @@ public final class Zone {
     return labelNames;
   }
 
-  synchronized CommonNames commonNames() {
+  public synchronized CommonNames commonNames() {
     if (commonNames == null) {
       commonNames = CommonNames.ofAll(members.stream().map(CommonNames::of));
     }
@@ -252,8 +253,8 @@ public final class Zone {
     Positions chosen = null;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null) {
-        Positions having = byValueOf(matcher.label()).get(value);
+      if (value != null && !isLeftToSeries(matcher)) {
+        Positions having = passingEquality(matcher, value);
         if (having == null) {
           return null;
         }
@@ -262,11 +263,38 @@ public final class Zone {
     }
     chosen = chosen == null ? Positions.upTo(size()) : chosen;
     for (Matcher matcher : selector.matchers()) {
-      if (matcher.onlyValue() == null && chosen.size() > 0) {
+      if (matcher.onlyValue() == null && chosen.size() > 0 && !isLeftToSeries(matcher)) {
         chosen = passingAmong(chosen, matcher);
       }
     }
     return chosen.size() == 0 ? null : chosen;
+  }
+
+  private boolean isLeftToSeries(Matcher matcher) {
+    return matcher.passesAbsent()
+        && !labelNames().contains(matcher.label())
+        && matcher.acceptsAbsent(false);
+  }
+
+  private @Nullable Positions passingEquality(Matcher matcher, String value) {
+    Map<String, Positions> byValue = byValueOf(matcher.label());
+    Positions having = byValue.get(value);
+    Positions lacking = matcher.passesAbsent() || value.isEmpty() ? byValue.get("") : null;
+    if (lacking == null) {
+      return having;
+    }
+    BitSet passing = new BitSet();
+    passingAbsent(lacking, matcher).addTo(passing);
+    if (having != null && !value.isEmpty()) {
+      having.addTo(passing);
+    }
+    return Positions.of(passing);
+  }
+
+  private Positions passingAbsent(Positions lacking, Matcher matcher) {
+    boolean withInputs = matcher.acceptsAbsent(true);
+    boolean without = matcher.acceptsAbsent(false);
+    return lacking.where(position -> member(position).metrics().inputs() ? withInputs : without);
   }
 
   /** Each of a query's groups has few members, and must not cost a look at the whole zone. */
@@ -276,7 +304,7 @@ public final class Zone {
     } else if (chosen.size() > size() / SHARE_THAT_IS_FEW) {
       return chosen.within(match(matcher));
     }
-    return chosen.where(position -> matcher.accepts(members.get(position).label(matcher.label())));
+    return chosen.where(position -> member(position).passes(matcher));
   }
 
   private BitSet passingPattern(Matcher matcher) {
@@ -292,7 +320,9 @@ public final class Zone {
     byValueOf(matcher.label())
         .forEach(
             (value, positions) -> {
-              if (matcher.accepts(value)) {
+              if (value.isEmpty()) {
+                passingAbsent(positions, matcher).addTo(passing);
+              } else if (matcher.accepts(value)) {
                 positions.addTo(passing);
               }
             });

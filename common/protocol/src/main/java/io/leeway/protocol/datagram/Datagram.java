@@ -12,9 +12,7 @@ public sealed interface Datagram extends MessageCodec.Message
         Move,
         MovePause,
         ExpressionOrder,
-        Fragment,
-        MetricList,
-        SeriesNotice {
+        Fragment {
   /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
   int MAX_BYTES = 1_400;
 
@@ -31,9 +29,7 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(10, Move.class, Move::read)
           .with(12, MovePause.class, MovePause::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
-          .with(21, Fragment.class, Fragment::read)
-          .with(30, MetricList.class, MetricList::read)
-          .with(31, SeriesNotice.class, SeriesNotice::read);
+          .with(21, Fragment.class, Fragment::read);
 
   /** The id of the source that sends this, or to which it is sent. */
   String source();

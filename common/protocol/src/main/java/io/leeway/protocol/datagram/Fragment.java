@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serial differs for each report that this incarnation sends in pieces
  * @param dating that of the report, whose bytes are in the oldest version and so have none
- * @param held that of the report, for the same reason
  */
 public record Fragment(
     String source,
@@ -24,8 +23,7 @@ public record Fragment(
     int index,
     int count,
     Bytes bytes,
-    @Nullable Dating dating,
-    @Nullable HeldSeries held)
+    @Nullable Dating dating)
     implements Datagram {
   /** Enough for the largest report. */
   public static final int MAX_COUNT = 20;
@@ -39,35 +37,26 @@ public record Fragment(
     }
   }
 
-  /** Of an agent that has no inputs, and without a dating. */
+  /** Without a dating. */
   public Fragment(String source, long incarnation, long serial, int index, int count, Bytes bytes) {
-    this(source, incarnation, serial, index, count, bytes, null, null);
+    this(source, incarnation, serial, index, count, bytes, null);
   }
 
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
     // Gauges alone always fit.
     byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report);
-    int heldBytes = HeldSeries.bytesInReport(report.held());
-    if (whole.length + Dating.MAX_BYTES + heldBytes <= MAX_BYTES) {
+    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
       return List.of(report);
     }
-    int size = BYTES - heldBytes;
-    int count = (whole.length + size - 1) / size;
+    int count = (whole.length + BYTES - 1) / BYTES;
     List<Datagram> pieces = new ArrayList<>();
     for (int index = 0; index < count; index++) {
-      int end = Math.min(whole.length, (index + 1) * size);
-      Bytes piece = Bytes.of(Arrays.copyOfRange(whole, index * size, end));
+      int end = Math.min(whole.length, (index + 1) * BYTES);
+      Bytes piece = Bytes.of(Arrays.copyOfRange(whole, index * BYTES, end));
       pieces.add(
           new Fragment(
-              report.source(),
-              report.incarnation(),
-              serial,
-              index,
-              count,
-              piece,
-              report.dating(),
-              report.held()));
+              report.source(), report.incarnation(), serial, index, count, piece, report.dating()));
     }
     return pieces;
   }
@@ -77,18 +66,19 @@ public record Fragment(
     bytes.write(
         out.text(source).fixed64(incarnation).unsigned(serial).unsigned(index).unsigned(count));
     Dating.write(dating, out);
-    HeldSeries.writeInReport(held, out);
   }
 
   static Fragment read(WireReader in) {
-    return new Fragment(
-        in.text(),
-        in.fixed64(),
-        in.unsigned(),
-        in.index(),
-        in.index(),
-        Bytes.read(in),
-        Dating.read(in),
-        HeldSeries.readInReport(in));
+    Fragment fragment =
+        new Fragment(
+            in.text(),
+            in.fixed64(),
+            in.unsigned(),
+            in.index(),
+            in.index(),
+            Bytes.read(in),
+            Dating.read(in));
+    in.skipRest();
+    return fragment;
   }
 }

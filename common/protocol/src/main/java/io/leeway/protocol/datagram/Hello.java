@@ -12,6 +12,7 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
+ * @param hasInputs whether it has an input of series. One that does not say is taken to have one
  */
 public record Hello(
     String source,
@@ -20,9 +21,10 @@ public record Hello(
     boolean leaving,
     SortedMap<String, String> labels,
     List<String> gauges,
-    Limits limits)
+    Limits limits,
+    boolean hasInputs)
     implements Datagram {
-  /** Of a source that declares no limits. */
+  /** Of a source that declares no limits, and has no inputs. */
   public Hello(
       String source,
       long incarnation,
@@ -30,7 +32,7 @@ public record Hello(
       boolean leaving,
       SortedMap<String, String> labels,
       List<String> gauges) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE);
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE, false);
   }
 
   public Hello {
@@ -46,10 +48,18 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
+    out.flag(hasInputs);
   }
 
   static Hello read(WireReader in) {
     return new Hello(
-        in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts(), Limits.read(in));
+        in.text(),
+        in.fixed64(),
+        in.signed(),
+        in.flag(),
+        in.labels(),
+        in.texts(),
+        Limits.read(in),
+        !in.hasRemaining() || in.flag());
   }
 }

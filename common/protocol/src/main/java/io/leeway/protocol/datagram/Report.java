@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param readings one for each gauge
  * @param expressions the readings of the server expressions; null if the agent has none
  * @param dating null if the agent is of a release that gives none
- * @param held null if the agent's inputs have had no series, or it is of a release that does not
- *     say
  */
 public record Report(
     String source,
@@ -29,10 +27,9 @@ public record Report(
     boolean leaving,
     List<Reading> readings,
     @Nullable EncodedReadings expressions,
-    @Nullable Dating dating,
-    @Nullable HeldSeries held)
+    @Nullable Dating dating)
     implements Datagram {
-  /** Of an agent that has no inputs, and without a dating. */
+  /** Without a dating. */
   public Report(
       String source,
       long incarnation,
@@ -53,7 +50,6 @@ public record Report(
         leaving,
         readings,
         expressions,
-        null,
         null);
   }
 
@@ -81,22 +77,6 @@ public record Report(
         leaving,
         readings,
         expressions,
-        other,
-        held);
-  }
-
-  public Report withHeld(@Nullable HeldSeries other) {
-    return new Report(
-        source,
-        incarnation,
-        sentAtUs,
-        instantUs,
-        orderId,
-        wantsTime,
-        leaving,
-        readings,
-        expressions,
-        dating,
         other);
   }
 
@@ -106,21 +86,22 @@ public record Report(
     out.flag(wantsTime).flag(leaving).list(readings, Reading::write);
     out.optional(expressions, EncodedReadings::write);
     Dating.write(dating, out);
-    HeldSeries.writeInReport(held, out);
   }
 
   static Report read(WireReader in) {
-    return new Report(
-        in.text(),
-        in.fixed64(),
-        in.signed(),
-        in.signed(),
-        in.unsigned(),
-        in.flag(),
-        in.flag(),
-        in.list(Reading::read),
-        in.optional(EncodedReadings::read),
-        Dating.read(in),
-        HeldSeries.readInReport(in));
+    Report report =
+        new Report(
+            in.text(),
+            in.fixed64(),
+            in.signed(),
+            in.signed(),
+            in.unsigned(),
+            in.flag(),
+            in.flag(),
+            in.list(Reading::read),
+            in.optional(EncodedReadings::read),
+            Dating.read(in));
+    in.skipRest();
+    return report;
   }
 }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -21,10 +20,8 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   public static final Duration LONGEST_HISTORY = Duration.ofHours(24);
 
   private static final String GAUGE = "__gauge__";
-  private static final String WITHDRAWN = "__withdrawn__";
   private static final Pattern SIMPLE_PATTERN = Pattern.compile("[\\w|:/.*+-]{0,100}");
   private static final String IF = "if";
-  private static final String ONLY_IF = "only-if";
 
   public SeriesSelector {
     Texts.checkName(metric);
@@ -42,73 +39,19 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
 
   /**
    * Asks a server that has the metric as a gauge, and has these labels, for the gauge, whatever
-   * series have its name. Every series passes the test, so an agent of version 5 can evaluate it.
-   *
-   * @param wasPutAsGauge whether the term is of series only because its query was corrected
+   * series have its name. Every series passes the test.
    */
-  public static LabelMatcher preferringGauge(List<String> labels, boolean wasPutAsGauge) {
-    String condition =
-        Stream.concat(Stream.of(wasPutAsGauge ? ONLY_IF : IF), labels.stream())
-            .collect(joining(" "));
+  public static LabelMatcher preferringGauge(List<String> labels) {
+    String condition = Stream.concat(Stream.of(IF), labels.stream()).collect(joining(" "));
     return new LabelMatcher(GAUGE, LabelMatcher.Kind.NOT_EQUAL, condition);
   }
 
   /** Whether it {@linkplain #preferringGauge asks for the gauge} of a server with these labels. */
   public boolean prefersGaugeOf(Set<String> serverLabels) {
-    return labelsForGauge().anyMatch(serverLabels::containsAll);
-  }
-
-  /** Whether it stands in for a gauge, so that only the servers with its metric are members. */
-  public boolean wasPutAsGauge() {
     return matchers.stream()
-        .anyMatch(matcher -> matcher.label().equals(GAUGE) && matcher.value().startsWith(ONLY_IF));
-  }
-
-  /** Returns, for each request for the gauge, the labels that a server must have. */
-  public Stream<List<String>> labelsForGauge() {
-    return matchers.stream()
-        .filter(matcher -> matcher.label().equals(GAUGE))
-        .map(matcher -> Stream.of(matcher.value().split(" ", -1)).skip(1).toList());
-  }
-
-  /**
-   * Says that these labels are tested here only because some servers lack them. Every series passes
-   * the test, which is meant for relays.
-   */
-  public static LabelMatcher markingWithdrawn(List<String> labels) {
-    return new LabelMatcher(WITHDRAWN, LabelMatcher.Kind.NOT_EQUAL, String.join(" ", labels));
-  }
-
-  /** Whether agents are asked for it only because some server lacks a label or a gauge. */
-  public boolean isCorrected() {
-    return matchers.stream()
-        .anyMatch(it -> it.label().equals(GAUGE) || it.label().equals(WITHDRAWN));
-  }
-
-  /**
-   * Returns a wider selector that many queries share: that of the series which have those of its
-   * {@linkplain #markingWithdrawn withdrawn} labels that it requires. It is empty if there are
-   * none.
-   */
-  public Optional<SeriesSelector> withAnyValueOfWithdrawn() {
-    List<String> withdrawn = withdrawnLabels();
-    List<LabelMatcher> wider =
-        matchers.stream()
-            .filter(it -> withdrawn.contains(it.label()) && !it.compile(steps -> {}).test(""))
-            .map(it -> new LabelMatcher(it.label(), LabelMatcher.Kind.NOT_EQUAL, ""))
-            .toList();
-    Stream<LabelMatcher> ofGauge = matchers.stream().filter(it -> it.label().equals(GAUGE));
-    return wider.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new SeriesSelector(metric, Stream.concat(wider.stream(), ofGauge).toList(), offset));
-  }
-
-  private List<String> withdrawnLabels() {
-    return matchers.stream()
-        .filter(matcher -> matcher.label().equals(WITHDRAWN))
-        .flatMap(matcher -> Stream.of(matcher.value().split(" ", -1)))
-        .toList();
+        .filter(SeriesSelector::isMark)
+        .map(matcher -> Stream.of(matcher.value().split(" ", -1)).skip(1).toList())
+        .anyMatch(serverLabels::containsAll);
   }
 
   /**
@@ -137,8 +80,7 @@ public record SeriesSelector(String metric, List<LabelMatcher> matchers, Duratio
   }
 
   private static boolean isMark(LabelMatcher matcher) {
-    return matcher.kind() == LabelMatcher.Kind.NOT_EQUAL
-        && (matcher.label().equals(GAUGE) || matcher.label().equals(WITHDRAWN));
+    return matcher.kind() == LabelMatcher.Kind.NOT_EQUAL && matcher.label().equals(GAUGE);
   }
 
   @Override

@@ -18,6 +18,10 @@ public final class ServerExpressionCodec {
 
   public static final int MAX_PARTS = 64;
 
+  public static final String TOO_LARGE =
+      "what is inside an aggregate may have at most %d parts and about %d characters"
+          .formatted(MAX_PARTS, MAX_BYTES);
+
   private enum Kind {
     CONSTANT,
     SELECTOR,
@@ -37,10 +41,7 @@ public final class ServerExpressionCodec {
     WireWriter out = new WireWriter();
     writePart(expression, out);
     byte[] bytes = out.toBytes();
-    Texts.require(
-        bytes.length <= MAX_BYTES && expression.parts().size() <= MAX_PARTS,
-        "what is inside an aggregate may have at most %d parts and about %d characters"
-            .formatted(MAX_PARTS, MAX_BYTES));
+    Texts.require(bytes.length <= MAX_BYTES && expression.parts().size() <= MAX_PARTS, TOO_LARGE);
     return bytes;
   }
 

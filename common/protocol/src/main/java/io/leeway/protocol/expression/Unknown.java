@@ -13,7 +13,9 @@ public enum Unknown {
   KEY_TOO_LARGE("a group's labels are too many, too long or not valid Unicode"),
   MALFORMED("an input has a sample that makes no sense"),
   TOO_MUCH_WORK("the expression takes too much of the agent's time"),
-  INVALID_KEY("a group's labels contradict the server's entry in the roster");
+  INVALID_KEY("a group's labels contradict the server's entry in the roster"),
+  /** Only a relay gives this reason. It is evidence, so the server is not missing. */
+  NO_SERIES("the server has no series in place of a gauge");
 
   private final String explanation;
 

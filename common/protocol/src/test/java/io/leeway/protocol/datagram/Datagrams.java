@@ -9,7 +9,6 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.Bytes;
-import java.util.BitSet;
 import java.util.TreeMap;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
@@ -87,14 +86,6 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.just(3),
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
-        combine(id, unsigned, name.list().ofMaxSize(9))
-            .as((source, list, names) -> new MetricList(source, list, 12, 3, names)),
-        combine(
-                id,
-                signed,
-                signed,
-                unsigned.map(list -> new HeldSeries(list, BitSet.valueOf(new long[] {list}))))
-            .as(SeriesNotice::new),
         id.map(MovePause::new));
   }
 

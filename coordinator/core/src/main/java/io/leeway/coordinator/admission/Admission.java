@@ -11,6 +11,7 @@ import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -171,10 +172,15 @@ public final class Admission {
   }
 
   /** A value that no server's label can have is a mistake, and would only fill the log. */
-  private static @Nullable String impossibleValueIn(Query query) {
+  private @Nullable String impossibleValueIn(Query query) {
+    Roster roster = replica.catalog().rosters().latest();
     for (Term term : query.expression().terms()) {
       for (Matcher matcher : term.selector().matchers()) {
-        if (matcher.namedValues().stream().anyMatch(value -> value.length() > Names.MAX_LENGTH)) {
+        boolean isOfServers =
+            !roster.lacksLabel(matcher.label()) && (term.isOfGauge() || roster.sources() > 0);
+        if (isOfServers
+            && matcher.namedValues().stream()
+                .anyMatch(value -> value.length() > Names.MAX_LENGTH)) {
           return "a value of the label %s may have at most %d characters"
               .formatted(matcher.label(), Names.MAX_LENGTH);
         }

@@ -1,8 +1,8 @@
 package io.leeway.coordinator.admission;
 
-import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,11 +107,26 @@ final class ExpressionLimits {
   private final Map<String, Uses> byOwner = new HashMap<>();
   private final RosterScanner scanner;
 
+  /** How often each token has each query of series. */
+  private final Map<Owned, Integer> queries = new LinkedHashMap<>();
+
+  /** The labels that the counts take to be those of servers, whose tests need no expression. */
+  private Set<String> serverLabels = Set.of();
+
+  private record Owned(Query query, String owner) {}
+
   ExpressionLimits(RosterScanner scanner) {
     this.scanner = scanner;
   }
 
   void add(Query query, String owner) {
+    if (!query.expression().isOfGauges()) {
+      queries.merge(new Owned(query, owner), 1, Integer::sum);
+      count(query, owner);
+    }
+  }
+
+  private void count(Query query, String owner) {
     for (Term term : seriesTermsOf(query)) {
       ofAll.add(term);
       byOwner.computeIfAbsent(owner, first -> new Uses()).add(term);
@@ -117,6 +134,8 @@ final class ExpressionLimits {
   }
 
   void remove(Query query, String owner) {
+    queries.computeIfPresent(
+        new Owned(query, owner), (same, times) -> times > 1 ? times - 1 : null);
     for (Term term : seriesTermsOf(query)) {
       ofAll.remove(term);
       byOwner.computeIfPresent(
@@ -130,6 +149,7 @@ final class ExpressionLimits {
 
   /** Which limit the query would break, or null if none. Administrators have no owner. */
   @Nullable String problemWith(Query query, String owner, Roster roster) {
+    follow(roster.labelNames());
     List<Term> terms = seriesTermsOf(query);
     WorkMeter meter = new WorkMeter(MAX_STEPS);
     try {
@@ -161,9 +181,31 @@ final class ExpressionLimits {
         .allMatch(matcher -> matcher.accepts(member.label(matcher.label()), meter));
   }
 
-  /** A correction's expressions are not counted, since relays give them only what room is left. */
-  private static List<Term> seriesTermsOf(Query query) {
-    Expression asPut = query.asStored().expression();
-    return asPut.isOfGauges() ? List.of() : asPut.terms();
+  private void follow(Set<String> labels) {
+    if (!labels.equals(serverLabels)) {
+      serverLabels = labels;
+      ofAll.counts.clear();
+      byOwner.clear();
+      queries.forEach(
+          (owned, times) ->
+              IntStream.range(0, times).forEach(time -> count(owned.query, owned.owner)));
+    }
+  }
+
+  /**
+   * What a server evaluates only because it lacks a gauge, or a label that others have, is not
+   * counted. Relays give that only what room is left.
+   */
+  private List<Term> seriesTermsOf(Query query) {
+    List<Term> terms = new ArrayList<>();
+    for (Term term : query.expression().terms()) {
+      List<String> ofSeries = new ArrayList<>(term.selector().openLabels());
+      ofSeries.removeAll(serverLabels);
+      ServerExpression usual = term.isOfGauge() ? null : Specialiser.of(term, ofSeries);
+      if (usual != null) {
+        terms.add(new Term(term.reduction(), usual, term.selector()));
+      }
+    }
+    return terms;
   }
 }

@@ -127,7 +127,7 @@ public final class ZonePlan {
     PlannedSubject before = earlier == null ? null : earlier.subjectOf(term);
     if (subject == null && sources.size() > 0) {
       waiting.put(term, sources);
-      session.noteNoRoomFor(new Subject(term.question(), sources));
+      session.noteNoRoomFor(term.subjectOf(session.zone(), sources));
     } else if (subject != null && byTerm.putIfAbsent(term, subject) == null) {
       if (before == null) {
         subject.require(term, Rule.exact(term.firstListing()));
@@ -141,7 +141,7 @@ public final class ZonePlan {
    * Returns the subject of a term's question and some sources, or null if there is no room for it.
    */
   @Nullable PlannedSubject findOrAdd(LiveTerm term, Positions sources) {
-    Subject subject = new Subject(term.question(), sources);
+    Subject subject = term.subjectOf(session.zone(), sources);
     PlannedSubject planned = subjects.get(subject);
     int number = numbers.nextClearBit(0);
     String owner = planned == null ? ownerWithRoom(term, sources.size()) : null;

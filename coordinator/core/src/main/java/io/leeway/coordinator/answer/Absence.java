@@ -13,6 +13,11 @@ import io.leeway.protocol.wire.WireWriter;
  * @param awaited whether their relay is still waiting for them
  */
 public record Absence(int zone, Positions sources, Reason reason, boolean awaited) {
+  /** Returns whether they have said that they have none of a gauge, and so are not missing. */
+  public boolean haveNone() {
+    return reason == Reason.NO_SERIES;
+  }
+
   void write(WireWriter out) {
     out.unsigned(zone);
     if (out.version() >= Versions.V6) {

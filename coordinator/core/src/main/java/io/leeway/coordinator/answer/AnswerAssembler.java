@@ -10,13 +10,14 @@ import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -62,7 +63,7 @@ public final class AnswerAssembler {
       return assemble(
           parts,
           part -> part.deciders().get().decide(query, part.evaluation(), instantUs, timetable));
-    } else if (expression.wasPutAsGauges() && expression.formula().labels().isEmpty()) {
+    } else if (expression.isOfGauges() && parts.stream().allMatch(this::hasAllLabels)) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       return assemble(parts, part -> undecided(part.evaluation()));
     }
@@ -80,30 +81,33 @@ public final class AnswerAssembler {
 
   /** Makes an answer in which some servers are in several groups count each of them once. */
   public Answer withMembersOf(List<Part> disjoint, Answer answer) {
-    Coverage once = assemble(disjoint, part -> undecided(part.evaluation())).result().coverage();
+    Coverage once = coverageOf(disjoint);
     boolean tolerated = answer.result().coverage().tolerated();
     Coverage coverage = new Coverage(once.members(), once.missing(), tolerated, once.excluded());
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 
-  /** Tells each group of members of its open episodes. All groups have the same label names. */
+  /** Tells each group of members of its open episodes. */
   private void shareOut(Episodes.OfQuery recorded, List<Part> parts) {
-    Map<Labels, Map<Labels, Episode>> byMembers = new TreeMap<>();
-    Set<String> shared = parts.isEmpty() ? Set.of() : parts.get(0).labels().keySet();
+    Map<Map<String, String>, Map<Labels, Episode>> byMembers = new HashMap<>();
+    GroupOwners owners =
+        new GroupOwners(
+            recorded.open().isEmpty() ? List.of() : parts.stream().map(Part::labels).toList());
     for (Episode episode : recorded.open().values()) {
-      SortedMap<String, String> ofServers = new TreeMap<>(episode.group());
-      SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
-      ofServers.keySet().retainAll(shared);
-      ofSeries.keySet().removeAll(shared);
-      byMembers
-          .computeIfAbsent(Labels.of(ofServers), unused -> new TreeMap<>())
-          .put(Labels.of(ofSeries), episode);
+      SortedMap<String, String> ofServers = owners.ownerOf(episode.group());
+      if (ofServers != null) {
+        SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
+        ofSeries.keySet().removeAll(ofServers.keySet());
+        byMembers
+            .computeIfAbsent(ofServers, unused -> new TreeMap<>())
+            .put(Labels.of(ofSeries), episode);
+      }
     }
     for (Part part : parts) {
       part.deciders()
           .get()
           .follow(
-              byMembers.getOrDefault(Labels.of(part.labels()), Map.of()),
+              byMembers.getOrDefault(part.labels(), Map.of()),
               recorded.overflowOf(standing.query(), part.labels()));
     }
   }
@@ -176,8 +180,8 @@ public final class AnswerAssembler {
    * Evaluation#rest}, and not by the groups.
    */
   private Result sumUp(List<Part> parts, List<Result> listed, List<Result> rests) {
-    Result unlisted = Result.ofGroups(rests);
-    Coverage coverage = unlisted.coverage();
+    Coverage coverage = coverageOf(parts);
+    Result unlisted = Result.ofGroups(rests, coverage);
     if (!listed.isEmpty()) {
       Stream<Result> inDoubt = rests.stream().filter(rest -> rest.status() != Status.BOUNDED);
       return Result.ofGroups(Stream.concat(listed.stream(), inDoubt).toList(), coverage);
@@ -191,12 +195,21 @@ public final class AnswerAssembler {
     return Result.unavailable(Reason.NO_SERIES, coverage);
   }
 
+  private static Coverage coverageOf(List<Part> parts) {
+    return Coverage.ofGroups(parts.stream().map(part -> part.evaluation().coverage()).toList());
+  }
+
+  private boolean hasAllLabels(Part part) {
+    return part.labels().size() == expression.by().size();
+  }
+
   private SortedMap<String, String> labelsOf(Part part, Value value) {
-    if (expression.formula().labels().isEmpty()) {
+    if (expression.formula().labels().isEmpty() && hasAllLabels(part)) {
       return part.labels();
     }
     SortedMap<String, String> labels = value.labels().toMap();
     expression.formula().labels().forEach(name -> labels.putIfAbsent(name, ""));
+    expression.by().forEach(name -> labels.putIfAbsent(name, ""));
     labels.putAll(part.labels());
     return Collections.unmodifiableSortedMap(labels);
   }

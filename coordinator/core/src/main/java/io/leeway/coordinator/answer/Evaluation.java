@@ -8,7 +8,6 @@ import io.leeway.model.work.WorkMeter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +54,7 @@ public final class Evaluation {
       meter.charge(keys.listed().size() + STEPS_PER_EXTRA_KEY * TermSummary.extraKeysOf(keys));
       operands.add(Operand.of(terms.get(index), query.expression(), index));
     }
-    if (query.expression().wasPutAsGauges() && terms.size() > 1) {
+    if (query.expression().isPlain() && !query.expression().isOfGauges() && terms.size() > 1) {
       operands = Operand.withZerosOfEmptyGroups(operands, query.expression());
     }
     return new FormulaResult(query, operands, members, termsAgree, terms.get(0).instantUs(), meter)
@@ -101,16 +100,9 @@ public final class Evaluation {
     return mapValues(value -> value.with(change.apply(value.result())));
   }
 
-  /**
-   * Takes some of the values, and what is said of groups that are not listed, from an evaluation of
-   * the same terms with another tolerance.
-   */
-  public Evaluation withSomeOf(Evaluation other, Predicate<Labels> isTaken) {
-    List<Value> mixed = new ArrayList<>(values.size());
-    for (int index = 0; index < values.size(); index++) {
-      mixed.add((isTaken.test(values.get(index).labels()) ? other : this).values.get(index));
-    }
-    return new Evaluation(mixed, other.rest, termsWithData);
+  /** Returns the coverage of the members, which its groups of series share. */
+  Coverage coverage() {
+    return (rest == null ? values.get(0) : rest).result().coverage();
   }
 
   List<Value> values() {

@@ -242,7 +242,7 @@ final class FormulaResult {
               hasReported() ? rangeOf(overReported.get(leader)) : null,
               ranking.bestRank(contenders, leader),
               worstRank(ranking, contenders, leader));
-      ranked.add(ranksOneGauge ? group.withoutLabels() : group);
+      ranked.add(ranksOneGauge && group.labels().size() == 1 ? group.withoutLabels() : group);
     }
     if (mayLackLeaders(ranking, leaders.size())) {
       // The last place is not among those listed, and an open interval has it probed for.
@@ -256,18 +256,19 @@ final class FormulaResult {
   /** Returns whether a ranking lists fewer than k, although more may have been reported. */
   private boolean mayLackLeaders(Ranking ranking, int listed) {
     if (expression.isOfGauges()) {
-      return listed < Math.min(ranking.k(), coverage.members() - coverage.missing().count());
+      return listed < Math.min(ranking.k(), operands.get(0).result().counts().overReported().lo());
     }
     return listed < ranking.k() && ranking.mayHaveOthers(overReported);
   }
 
-  /** Where each member has one value, a missing member can pass a leader only once. */
+  /** A missing member that has one value can pass a leader only once. */
   private int worstRank(Ranking ranking, Vector contenders, Labels leader) {
-    if (!expression.isOfGauges()) {
+    Range values = operands.get(0).result().counts().overAll();
+    if (!expression.isOfGauges() || values.isOpen()) {
       return ranking.worstRank(contenders, leader);
     }
     long amongReported = ranking.worstRank(overReported, leader);
-    return (int) Math.min(coverage.members(), amongReported + coverage.missing().count());
+    return (int) Math.min((int) values.hi(), amongReported + coverage.missing().count());
   }
 
   private Result measure(Range range, @Nullable Range reported, List<Ranked> ranking) {

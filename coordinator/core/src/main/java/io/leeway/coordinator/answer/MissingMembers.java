@@ -2,6 +2,7 @@ package io.leeway.coordinator.answer;
 
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
+import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.StandIns;
@@ -136,36 +137,28 @@ public final class MissingMembers {
 
   /**
    * Those that an episode may excuse: each is listed, and gave none of the values that the query
-   * asks of it. They are not named by those values, which change when the query is corrected.
+   * asks of it. They are not named by those values, which a declaration can change.
    */
   public Map<String, Set<String>> excusable(Expression expression) {
-    List<Term> terms = expression.terms().subList(0, expression.termsBeforeGuards());
-    Set<String> ids = terms.size() == 1 ? sources() : lackingAllOf(terms);
+    Set<String> ids = expression.terms().size() == 1 ? sources() : lackingAllOf(expression);
     return ids.isEmpty() ? Map.of() : Map.of(EVERY_VALUE, ids);
   }
 
-  private Set<String> lackingAllOf(List<Term> terms) {
-    List<String> names = terms.stream().map(Term::metric).toList();
+  private Set<String> lackingAllOf(Expression expression) {
     Set<String> ids = new HashSet<>(sources());
     for (Part part : parts()) {
       for (int place = 0; place < part.sources().size(); place++) {
         Member member = part.zone().member(part.sources().get(place));
         Set<String> lacked = lacking().getOrDefault(member.id(), Set.of());
-        for (int term = 0; term < terms.size(); term++) {
-          if (!lacked.contains(names.get(term)) && isAskedOf(terms.get(term), member)) {
+        Expression asked = expression.ofGroup(Grouping.groupOf(member, expression));
+        for (Term term : asked.terms().subList(0, asked.termsBeforeGuards())) {
+          if (!lacked.contains(term.metric()) && member.isMemberOf(term)) {
             ids.remove(member.id());
           }
         }
       }
     }
     return ids;
-  }
-
-  private static boolean isAskedOf(Term term, Member member) {
-    String gauge = term.metricOfMembers();
-    return (gauge == null || member.metrics().hasGaugeOrSeries(gauge))
-        && term.selector().matchers().stream()
-            .allMatch(matcher -> matcher.accepts(member.label(matcher.label())));
   }
 
   /** The ids of those that are listed, and are not excused. */

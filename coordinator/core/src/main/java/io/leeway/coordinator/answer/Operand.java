@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.formula.HistogramQuantile;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Sample;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** One term's result, as a formula reads it: over all its members, and over those that reported. */
 public record Operand(Vector overAll, Vector overReported, TermResult result) {
@@ -38,14 +41,15 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
             isHistogram ? HistogramQuantile.doubtPartialBuckets(summary, term.keys()) : summary;
     boolean averages = aggregate == Aggregate.AVG;
     Vector overAll =
-        vectorOf(prepare.apply(result.overAll()), term, averages ? result.members() : 1);
+        vectorOf(
+            prepare.apply(result.overAll()), term, averages ? result.counts().overAll() : null);
     Vector overReported =
         result.missing() == 0
             ? overAll
             : vectorOf(
                 prepare.apply(result.overReported()),
                 term,
-                averages ? result.summary().reporting() : 1);
+                averages ? result.counts().overReported() : null);
     return new Operand(overAll, overReported, result);
   }
 
@@ -111,7 +115,7 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
     return result.isBlank();
   }
 
-  private static Vector vectorOf(KeyedSummary summary, Term term, int divisor) {
+  private static Vector vectorOf(KeyedSummary summary, Term term, @Nullable Range divisor) {
     if (!term.hasKeys()) {
       KeyedValue only = summary.get(Key.NONE);
       return Vector.of(only == null ? null : sampleOf(only, divisor));
@@ -124,8 +128,16 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         listed, summary.unlisted() == null ? null : sampleOf(summary.unlisted(), divisor));
   }
 
-  private static Sample sampleOf(KeyedValue value, int divisor) {
-    Range range = divisor == 1 ? value.range() : value.range().dividedBy(divisor);
+  private static Sample sampleOf(KeyedValue value, @Nullable Range divisor) {
+    Range range = divisor == null ? value.range() : meanOf(value.range(), divisor);
     return value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
+  }
+
+  /** A mean exists only where there is at least one value. */
+  private static Range meanOf(Range sum, Range count) {
+    if (count.isExact() && count.hi() <= Integer.MAX_VALUE) {
+      return count.hi() <= 1 ? sum : sum.dividedBy((int) count.hi());
+    }
+    return requireNonNull(sum.dividedBy(count.max(Range.exactly(1))));
   }
 }

@@ -74,6 +74,7 @@ public enum Reason {
     return switch (unknown) {
       case NOT_EVALUATED, WINDOW_FILLING -> WARMING_UP;
       case WINDOW_TOO_SHORT -> WINDOW_TOO_SHORT;
+      case NO_SERIES -> NO_SERIES;
       case AMBIGUOUS -> AMBIGUOUS_SERIES;
       case TOO_MANY_SERIES, TOO_MANY_KEYS, KEY_TOO_LARGE, TOO_MANY_EXPRESSIONS, TOO_MUCH_WORK ->
           OVER_LIMIT;

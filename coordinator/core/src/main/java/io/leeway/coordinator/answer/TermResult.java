@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * most the key {@link Key#NONE}, and so has a quantile. A ranking of servers has a key for each
  * server that may be among the leaders, which begins with the server's id.
  *
- * @param members how many sources the roster says it has
+ * @param members how many sources the roster says it has, less those that have said that they have
+ *     none of its gauge
  * @param missingMembers those that have not reported, or have no value
  * @param isSettled whether each of those is known not to be coming
  * @param overAll its values with each missing member anywhere in its assumed range
  * @param overReported its values without the missing members
+ * @param counts how many values a term of a gauge is over
  */
 public record TermResult(
     long instantUs,
@@ -25,7 +27,32 @@ public record TermResult(
     MissingMembers missingMembers,
     boolean isSettled,
     KeyedSummary overAll,
-    KeyedSummary overReported) {
+    KeyedSummary overReported,
+    Counts counts) {
+
+  /** How many values there are: one for each gauge, and for each series that stands in for one. */
+  public record Counts(Range overAll, Range overReported) {}
+
+  /** Makes the result of a term whose members have one value each. */
+  public TermResult(
+      long instantUs,
+      int members,
+      TermSummary summary,
+      MissingMembers missingMembers,
+      boolean isSettled,
+      KeyedSummary overAll,
+      KeyedSummary overReported) {
+    this(
+        instantUs,
+        members,
+        summary,
+        missingMembers,
+        isSettled,
+        overAll,
+        overReported,
+        new Counts(Range.exactly(members), Range.exactly(summary.reporting())));
+  }
+
   public TermResult {
     if (members - summary.reporting() != missingMembers.count()) {
       throw new IllegalArgumentException("each member must have either reported or be missing");
@@ -56,7 +83,14 @@ public record TermResult(
    */
   public TermResult withOnly(TermSummary fewer) {
     return new TermResult(
-        instantUs, members, fewer, missingMembers, isSettled, fewer.values(), fewer.values());
+        instantUs,
+        members,
+        fewer,
+        missingMembers,
+        isSettled,
+        fewer.values(),
+        fewer.values(),
+        counts);
   }
 
   private static @Nullable Range onlyValueOf(KeyedSummary values) {

@@ -19,9 +19,11 @@ import java.util.List;
 
 /**
  * What the evidence for one instant says of a term, over some or all of its zones. Whoever is not
- * counted as reporting is missing, whether listed as absent or not.
+ * counted as reporting is missing, unless it is listed as {@linkplain Absence#haveNone having
+ * none}.
  *
  * @param reporting how many members have a known value
+ * @param extraSeries how many more series than members stand in for a gauge
  * @param values their values, as the combination has made them one
  * @param peak for a max or a min, a value that a member held since the last beat, or NaN
  * @param isSharp whether no probe could narrow the values
@@ -31,6 +33,7 @@ import java.util.List;
  */
 public record TermSummary(
     int reporting,
+    long extraSeries,
     Combination combination,
     KeyedSummary values,
     double peak,
@@ -46,6 +49,9 @@ public record TermSummary(
   private static final int HAS_PEAK = 2;
   private static final int FLAG_BITS = 2;
 
+  /** This flag is above the bits of the combination. */
+  private static final int HAS_EXTRA_SERIES = 0x40;
+
   /** It is above the bits of the combination, and is set only from version 6. */
   private static final int HAS_SHARP_WIDTH = 0x80;
 
@@ -60,7 +66,7 @@ public record TermSummary(
       double peak,
       boolean isSharp,
       List<Absence> absences) {
-    this(reporting, combination, values, peak, isSharp, 0, absences);
+    this(reporting, 0, combination, values, peak, isSharp, 0, absences);
   }
 
   /** Adds up the summaries of different members. */
@@ -69,6 +75,7 @@ public record TermSummary(
     private final Combiner combiner;
     private final List<Absence> absences = new ArrayList<>(0);
     private int reporting;
+    private long extraSeries;
     private double peak = Double.NaN;
     private boolean isSharp = true;
     private double sharpWidth;
@@ -84,6 +91,7 @@ public record TermSummary(
       }
       if (part.reporting > 0) {
         reporting += part.reporting;
+        extraSeries += part.extraSeries;
         combiner.add(part.values);
         peak = combination.further(peak, part.peak);
         isSharp &= part.isSharp;
@@ -108,6 +116,7 @@ public record TermSummary(
           !isSharp && !term.hasKeys() && sharpWidth >= LEAST_SHARP_SHARE * widthOf(values);
       return new TermSummary(
           reporting,
+          extraSeries,
           combination,
           values,
           peak,
@@ -150,12 +159,22 @@ public record TermSummary(
     return members;
   }
 
+  /** Returns how many of the absent have said that they have none of the term's metric. */
+  public int withNone() {
+    int members = 0;
+    for (int index = 0; index < absences.size(); index++) {
+      members += absences.get(index).haveNone() ? absences.get(index).sources().size() : 0;
+    }
+    return members;
+  }
+
   public TermSummary withAbsences(List<Absence> others) {
-    return new TermSummary(reporting, combination, values, peak, isSharp, sharpWidth, others);
+    return new TermSummary(
+        reporting, extraSeries, combination, values, peak, isSharp, sharpWidth, others);
   }
 
   public TermSummary withValues(KeyedSummary others) {
-    return new TermSummary(reporting, combination, others, peak, isSharp, absences);
+    return new TermSummary(reporting, extraSeries, combination, others, peak, isSharp, 0, absences);
   }
 
   public void write(WireWriter out) {
@@ -170,8 +189,12 @@ public record TermSummary(
             (isSharp ? IS_SHARP : 0)
                 | (Double.isNaN(peak) ? 0 : HAS_PEAK)
                 | (hasSharpWidth ? HAS_SHARP_WIDTH : 0)
+                | (extraSeries == 0 ? 0 : HAS_EXTRA_SERIES)
                 | combination.ordinal() << FLAG_BITS)
         .unsigned(reporting);
+    if (extraSeries != 0) {
+      out.unsigned(extraSeries);
+    }
     out.list(keys.from(1), Key::writeShared).append(encoded);
     if (!Double.isNaN(peak)) {
       out.float64(peak);
@@ -185,13 +208,15 @@ public record TermSummary(
   public static TermSummary read(WireReader in) {
     int octet = in.octet();
     boolean hasSharpWidth = (octet & HAS_SHARP_WIDTH) != 0 && in.version() >= Versions.V6;
-    int flags = hasSharpWidth ? octet - HAS_SHARP_WIDTH : octet;
+    int flags = octet & ~(HAS_SHARP_WIDTH | HAS_EXTRA_SERIES);
     WireReader.require(flags >> FLAG_BITS < Combination.values().length, "an unknown combination");
     int reporting = in.index();
+    long extraSeries = (octet & HAS_EXTRA_SERIES) == 0 ? 0 : in.unsigned();
     List<Key> keys = new ArrayList<>(List.of(Key.NONE));
     keys.addAll(in.list(Key::readShared));
     return new TermSummary(
         reporting,
+        extraSeries,
         Combination.values()[flags >> FLAG_BITS],
         KeyedSummary.read(in, keys),
         (flags & HAS_PEAK) == 0 ? Double.NaN : in.float64(),

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds answers from one state of an instant's evidence, and notes which terms are too wide. */
@@ -46,7 +47,8 @@ final class AnswerBuilder {
     for (LiveGroup group : groups) {
       boolean isIn = true;
       boolean isSharp = true;
-      for (LiveTerm term : group.terms()) {
+      List<LiveGroup> lenders = lendersTo(group);
+      for (LiveTerm term : termsOf(group, lenders)) {
         isIn &= find(term).isSettled();
         isSharp &= find(term).summary().isSharp();
       }
@@ -61,6 +63,7 @@ final class AnswerBuilder {
                       && answer.result().reason() == Reason.TOO_WIDE));
       if (shortfall != null && mayImprove) {
         note(shortfall, group);
+        lenders.forEach(lender -> note(new Shortfall(shortfall.kind(), 0, false), lender));
       }
       narrowable |= mayImprove;
       settled &= isIn && !mayImprove;
@@ -86,6 +89,21 @@ final class AnswerBuilder {
   /** Null unless probes of the term could better some value. */
   @Nullable ProbeTarget targetOf(LiveTerm term) {
     return targets.get(term);
+  }
+
+  private List<LiveGroup> lendersTo(LiveGroup group) {
+    List<Certifier.Group> all = batch.lendersTo(group);
+    return all.isEmpty()
+        ? List.of()
+        : all.stream().filter(LiveGroup.class::isInstance).map(LiveGroup.class::cast).toList();
+  }
+
+  private static List<LiveTerm> termsOf(LiveGroup group, List<LiveGroup> lenders) {
+    return lenders.isEmpty()
+        ? group.terms()
+        : Stream.concat(Stream.of(group), lenders.stream())
+            .flatMap(one -> one.terms().stream())
+            .toList();
   }
 
   private TermResult find(LiveTerm term) {

@@ -4,7 +4,6 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import java.util.BitSet;
 
@@ -48,20 +47,6 @@ final class AwaitedMembers {
     return query.terms().stream()
         .filter(term -> term.existsIn(roster))
         .anyMatch(term -> merger.lacksSummary(term, term.resolveMembers(roster)));
-  }
-
-  /** Whether a zone has yet to speak in which it selects servers that may have gained series. */
-  boolean isAnyCandidateUnheard(LiveQuery query, Roster roster) {
-    for (LiveTerm term : query.terms()) {
-      MemberSet candidates = term.resolveCandidates(roster);
-      if (candidates != term.resolveMembers(roster)
-          && candidates.slicesOutside(merger.coveredZones()).stream()
-              .map(MemberSet.Slice::zone)
-              .anyMatch(zone -> !zone.isOfUnenrolled() && !darkZones.get(zone.number()))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */

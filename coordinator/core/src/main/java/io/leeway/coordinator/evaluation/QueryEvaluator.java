@@ -346,10 +346,7 @@ public final class QueryEvaluator {
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      boolean awaitsAZone = awaitsAZone(query);
-      if (awaitsAZone) {
-        news.await(query.number());
-      } else if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
+      if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
       } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
@@ -359,20 +356,13 @@ public final class QueryEvaluator {
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
-      } else if (bounded && !awaitsAZone) {
+      } else if (bounded) {
         queue.markFinished(query.number());
       } else if (draft.settled() && isConfirmed()) {
         // No probe can be on its way, so the end of a wait would give the same answer again.
         queue.markSettled(query.number());
       }
     }
-  }
-
-  /** A zone that stays silent only delays the answer, since none of its servers is a member. */
-  private boolean awaitsAZone(LiveQuery query) {
-    return !news.isOverdue()
-        && !deadline.isEvidenceDue()
-        && members.isAnyCandidateUnheard(query, roster);
   }
 
   /**

@@ -118,7 +118,8 @@ record Shortfall(Kind kind, double share, boolean isFutile) {
     Query query = group.query().standing().query();
     boolean isProportional =
         (query.aggregate() == Aggregate.SUM || query.aggregate() == Aggregate.AVG)
-            && group.terms().size() == 1;
+            && group.terms().size() == 1
+            && batch.lendersTo(group).isEmpty();
     if (!isProportional || value.missing() > 0) {
       return false;
     }

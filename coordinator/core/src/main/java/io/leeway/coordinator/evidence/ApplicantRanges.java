@@ -51,7 +51,7 @@ final class ApplicantRanges {
     for (int place = 0; place < pending.size(); place++) {
       int position = pending.get(place);
       Newcomer newcomer = named.get(position);
-      if (newcomer != null) {
+      if (newcomer != null && !term.hasSeriesForGauge(applicants.zone().member(position))) {
         List<Range> own = metrics.stream().map(one -> rangeOf(newcomer, position, one)).toList();
         byPlace.put(place, distinct.computeIfAbsent(own, first -> term.assumedRange(metrics, own)));
       }

@@ -6,6 +6,7 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class AssumedRanges {
 
   private final BitSet silentZones = new BitSet();
   private List<Range> inSilentZones = List.of();
+  private final PartialMerger merger;
+  private @Nullable AssumedRanges ofSeries;
 
   AssumedRanges(
       OutlierRegistry.Scope scope,
@@ -35,6 +38,7 @@ final class AssumedRanges {
       PartialMerger merger,
       OutlierRegistry outliers) {
     this.scope = scope;
+    this.merger = merger;
 
     this.metrics = metrics;
     this.outliers = outliers;
@@ -62,18 +66,46 @@ final class AssumedRanges {
     return term.assumedRange(metrics, inSilentZones);
   }
 
-  /** The same for those of them that have only their gauges read. */
-  Range ofGaugesInSilentZones(ResolvedTerm term) {
-    return term.assumedRangeOfGauge(metrics, inSilentZones);
+  /** The same for those of them that may have series in place of a gauge. */
+  Range ofSeriesInSilentZones(ResolvedTerm term) {
+    AssumedRanges series = ofSeries();
+    return term.assumedRangeOfSeries(
+        metrics,
+        series.silentZones.equals(silentZones)
+            ? series.inSilentZones
+            : Collections.nCopies(metrics.size(), Range.ALL));
   }
 
   /** Returns the range of each of some members, by its place among them. Any thread may ask. */
   IntFunction<Range> of(ResolvedTerm term, Zone zone, Positions sources) {
     List<Range> common = commonByZone.get(zone.number());
-    if (common != null && term.treatsMembersAlike()) {
+    if (term.mayHaveSeriesForGauge(zone.commonNames())) {
+      IntFunction<Range> gauges = ofEach(term, zone, sources);
+      IntFunction<Range> series = ofSeries().ofEach(term, zone, sources);
+      return member ->
+          (term.hasSeriesForGauge(zone.member(sources.get(member))) ? series : gauges)
+              .apply(member);
+    } else if (common != null) {
       Range range = term.assumedRange(metrics, common);
       return member -> range;
     }
+    return ofEach(term, zone, sources);
+  }
+
+  /** A series that was ever heard outside its range may still be, unlike a gauge. */
+  private AssumedRanges ofSeries() {
+    if (ofSeries == null) {
+      ofSeries =
+          new AssumedRanges(
+              new OutlierRegistry.Scope(scope.roster(), scope.next(), true),
+              metrics,
+              merger,
+              outliers);
+    }
+    return ofSeries;
+  }
+
+  private IntFunction<Range> ofEach(ResolvedTerm term, Zone zone, Positions sources) {
     List<IntFunction<Range>> byMetric =
         metrics.stream().map(metric -> outliers.assume(zone, metric, scope)).toList();
     return member ->

@@ -15,11 +15,10 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.Term;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Grouping;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.work.WorkMeter;
@@ -198,8 +197,9 @@ public final class Certifier {
     private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
-    private final SeriesOnTheirWay unlisted;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
+    private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
+    private final Map<Group, Evaluation> withLoans = new IdentityHashMap<>();
 
     private final Map<Expression, BitSet> moversByExpression = new IdentityHashMap<>();
 
@@ -210,11 +210,6 @@ public final class Certifier {
       this.pending = pending;
       this.absentZones = absentZones;
       this.answeredBy = answeredBy;
-      this.unlisted =
-          new SeriesOnTheirWay(
-              merger.countsOnly(answeredBy) ? merger.newSeriesByZone() : Map.of(),
-              answeredBy,
-              pending.zone());
       this.results =
           new TermResults(
               instantUs,
@@ -263,20 +258,6 @@ public final class Certifier {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.CATALOG_UNCONFIRMED);
       }
       Expression expression = standing.query().expression();
-      Catalog catalog = view.catalog();
-      if (!catalog.isExact(expression, answeredBy)
-          || (pending != Applicants.NONE && !catalog.isExact(expression, pending.roster()))) {
-        // Queries are corrected for the latest roster, which this instant may not have yet.
-        boolean willPass = catalog.isExact(expression, catalog.rosters().latest());
-        return Answer.unavailable(
-            standing,
-            instantUs,
-            expiresUs(),
-            willPass ? Reason.WARMING_UP : Reason.AMBIGUOUS_SERIES);
-      }
-      if (unlisted.mayCountIn(expression)) {
-        return Answer.unavailable(standing, instantUs, expiresUs(), Reason.WARMING_UP);
-      }
       Collection<? extends Group> all = withGroupsOfApplicants(expression, groups);
       if (all == null || awaitsAnApplication(expression)) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
@@ -288,12 +269,26 @@ public final class Certifier {
       }
       List<AnswerAssembler.Part> parts = new ArrayList<>(all.size());
       List<AnswerAssembler.Part> withoutGuests = new ArrayList<>(all.size());
-      boolean hasGuests = false;
+      Overlaps overlaps =
+          Overlaps.arePossible(expression, all)
+              ? new Overlaps(expression, all, this::resultOf, meter)
+              : null;
+      boolean hasGuests = overlaps != null;
       for (Group group : all) {
+        List<TermResult> merged =
+            overlaps == null
+                ? null
+                : overlaps.resultsOf(group, lenders.computeIfAbsent(group, overlaps::lendersTo));
+        if (expression.isGrouped() && hasNothing(expression, group, merged)) {
+          continue;
+        }
         AnswerAssembler.Part own = partOf(group, ownEvaluationOf(standing.query(), group, meter));
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
-        if (guests.count() > 0) {
+        if (merged != null) {
+          withLoans.put(group, evaluateWithLoans(standing.query(), group, merged, meter));
+          parts.add(partOf(group, withLoans.get(group)));
+        } else if (guests.count() > 0) {
           parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));
           hasGuests = true;
         } else if (withMovers != this
@@ -319,7 +314,14 @@ public final class Certifier {
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
-      return batchFor(query).ownEvaluationOf(query, group, meter);
+      Batch batch = batchFor(query);
+      Evaluation merged = batch.withLoans.get(group);
+      return merged != null ? merged : batch.ownEvaluationOf(query, group, meter);
+    }
+
+    /** Returns the groups that have {@linkplain Overlaps lent} series to one in its last answer. */
+    public List<Group> lendersTo(Group group) {
+      return lenders.getOrDefault(group, List.of());
     }
 
     private Evaluation ownEvaluationOf(Query query, Group group, WorkMeter meter) {
@@ -330,7 +332,8 @@ public final class Certifier {
     /** Whether the terms of a group's formula lack the same ones of the members that they share. */
     public boolean termsAgree(Query query, Group group) {
       // A lone term may have others beside it that only show that there are series.
-      if (query.expression().formula() instanceof Formula.Leaf) {
+      if (query.expression().formula() instanceof Formula.Leaf
+          && group.labels().size() == query.expression().by().size()) {
         return true;
       }
       return !pending.divide(group.terms().stream().map(ResolvedTerm::term).toList())
@@ -392,42 +395,98 @@ public final class Certifier {
     private int countExcluded(Group group) {
       int most = 0;
       for (ResolvedTerm term : group.terms()) {
-        most = Math.max(most, term.countExcluded(answeredBy));
+        most = Math.max(most, term.countExcluded(answeredBy) + resultOf(term).summary().withNone());
       }
       return most;
     }
 
+    /**
+     * Returns whether a group is not to be listed, since its servers have said that they have none
+     * of any of its metrics, or none of one that it needs and that is nobody's gauge.
+     */
+    private boolean hasNothing(
+        Expression expression, Group group, @Nullable List<TermResult> merged) {
+      boolean hasAny = false;
+      for (int index = 0; index < group.terms().size(); index++) {
+        ResolvedTerm term = group.terms().get(index);
+        if (term.term().gaugeLabels() == null) {
+          return index > 0 && !hasAny;
+        }
+        TermResult own = resultOf(term);
+        if (own.members() > 0 || (merged != null && merged.get(index).summary().reporting() > 0)) {
+          hasAny = true;
+        } else if (own.summary().withNone() > 0
+            && term.isOfUnknownGauge(answeredBy)
+            && expression.uses().get(index).need() == Need.REQUIRED) {
+          return true;
+        }
+      }
+      return !hasAny;
+    }
+
     /** The guests are {@linkplain Guards missing members of other groups}. */
     private Evaluation evaluate(Query query, Group group, MissingMembers guests, WorkMeter meter) {
-      meter.charge(STEPS_PER_TERM * group.terms().size());
-      Expression expression = query.expression();
-      List<Term> asked =
-          expression.isGrouped() ? expression.ofGroup(group.labels()).terms() : expression.terms();
-      List<MemberSet> members = new ArrayList<>(asked.size());
-      for (int index = 0; index < asked.size(); index++) {
-        ResolvedTerm term = group.terms().get(index);
-        if (!term.term().equals(asked.get(index))) {
-          throw new IllegalArgumentException(term.term() + " is not what the query asks for");
-        }
-        members.add(term.resolveMembers(answeredBy));
-      }
-
-      if (group.terms().stream().anyMatch(term -> term.isOfUnknownGauge(answeredBy))) {
-        return Evaluation.unavailable(Reason.NO_MEMBERS);
-      }
+      Query asked = query.ofGroup(group.labels());
       List<TermResult> terms =
           group.terms().stream()
-              .limit(expression.termsBeforeGuards())
+              .limit(asked.expression().termsBeforeGuards())
               .map(term -> results.withGuests(term, guests))
               .toList();
-      int inAny = MemberSet.countInAny(members) + pending.countInAny(asked) + guests.count();
+      int members = countMembers(group.terms().subList(0, terms.size())) + guests.count();
+      return evaluate(asked, group, terms, members, termsAgree(query, group), meter);
+    }
+
+    private Evaluation evaluateWithLoans(
+        Query query, Group group, List<TermResult> terms, WorkMeter meter) {
+      int members = countMembers(group.terms());
       boolean agree = termsAgree(query, group);
-      Evaluation evaluation = Evaluation.of(query, terms, inAny, agree, meter);
-      Dilution dilution = new Dilution(query, group.terms(), terms, answeredBy, scanner);
-      return dilution.hidesAny()
-          ? evaluation.withSomeOf(
-              Evaluation.of(query.withoutTolerance(), terms, inAny, agree, meter), dilution::hides)
-          : evaluation;
+      for (Group lender : lendersTo(group)) {
+        members += membersOfLenders.computeIfAbsent(lender, first -> countMembers(lender.terms()));
+        agree &= termsAgree(query, lender);
+      }
+      members = Math.min(members, terms.stream().mapToInt(TermResult::members).sum());
+      return evaluate(query.ofGroup(group.labels()), group, terms, members, agree, meter);
+    }
+
+    private Evaluation evaluate(
+        Query asked,
+        Group group,
+        List<TermResult> terms,
+        int members,
+        boolean agree,
+        WorkMeter meter) {
+      meter.charge(STEPS_PER_TERM * group.terms().size());
+      Expression expression = asked.expression();
+      boolean isDiluted = false;
+      for (int index = 0; index < terms.size(); index++) {
+        ResolvedTerm term = group.terms().get(index);
+        if (!term.term().equals(expression.terms().get(index))) {
+          throw new IllegalArgumentException(term.term() + " is not what the query asks for");
+        }
+        if (terms.get(index).members() == 0 && term.isOfUnknownGauge(answeredBy)) {
+          boolean wasSought = resultOf(term).summary().withNone() > 0;
+          if (!wasSought || expression.uses().get(index).need() == Need.REQUIRED) {
+            boolean isOfExporters = wasSought && !answeredBy.anyoneHas(term.term().metric());
+            return Evaluation.unavailable(isOfExporters ? Reason.NO_SERIES : Reason.NO_MEMBERS);
+          }
+        }
+        isDiluted |=
+            !asked.tolerance().isNone()
+                && Dilution.lacksTooMany(
+                    asked.tolerance(), term, resultOf(term), answeredBy, scanner);
+      }
+      return Evaluation.of(
+          isDiluted ? asked.withoutTolerance() : asked, terms, members, agree, meter);
+    }
+
+    private int countMembers(List<? extends ResolvedTerm> terms) {
+      if (terms.size() == 1) {
+        return resultOf(terms.get(0)).members();
+      }
+      return Reporters.countInAny(
+              terms.stream().map(this::resultOf).toList(),
+              terms.stream().map(term -> term.resolveMembers(answeredBy)).toList())
+          + pending.countInAny(terms.stream().map(ResolvedTerm::term).toList());
     }
   }
 }

@@ -34,7 +34,7 @@ final class Guards {
     this.expression = expression;
     this.results = results;
     for (Group group : groups) {
-      if (failure == null && expression.termsBeforeGuards() < expression.terms().size()) {
+      if (failure == null && expression.terms().size() < group.terms().size()) {
         failure = read(group);
       }
     }
@@ -59,7 +59,7 @@ final class Guards {
 
   private @Nullable Result read(Group group) {
     List<TermResult> all = group.terms().stream().map(results).toList();
-    List<TermResult> guards = all.subList(expression.termsBeforeGuards(), all.size());
+    List<TermResult> guards = all.subList(expression.terms().size(), all.size());
     TermResult worst = guards.get(0);
     for (TermResult guard : guards) {
       KeyedSummary counts = guard.overReported();
@@ -76,7 +76,7 @@ final class Guards {
     }
     // A server that a term has counted, and its guard has not, may be in the wrong group.
     if (!guards.stream().allMatch(guard -> areAmong(guard.missingMembers(), missing))
-        || !all.subList(0, expression.termsBeforeGuards()).stream()
+        || !all.subList(0, expression.terms().size()).stream()
             .allMatch(term -> areAmong(missing, term.missingMembers()))) {
       return Result.unavailableWithout(worst);
     }
@@ -93,7 +93,6 @@ final class Guards {
         .allMatch(
             label ->
                 label.getValue().equals(other.labels().get(label.getKey()))
-                    || (label.getValue().isEmpty()
-                        && expression.schema().seriesLabels().contains(label.getKey())));
+                    || label.getValue().isEmpty());
   }
 }

@@ -188,13 +188,7 @@ public final class LocalEvidence {
     boolean anyChanged = false;
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      Covered described =
-          new Covered(
-              zone,
-              heard(zone).silent(),
-              found,
-              heard(zone).newcomers(),
-              heard(zone).newSeriesIn(roster.zones().get(zone)));
+      Covered described = new Covered(zone, heard(zone).silent(), found, heard(zone).newcomers());
       anyChanged |= !described.equals(covered.put(zone, described));
     }
     renewedZones.clear();

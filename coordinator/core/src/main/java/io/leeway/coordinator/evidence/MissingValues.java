@@ -1,11 +1,14 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.reduction.Quantile;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.keyed.Key;
@@ -21,7 +24,7 @@ import java.util.Map;
  * any keys, or none.
  */
 final class MissingValues {
-  private record Assumed(Range range, boolean surelyCounts) {}
+  private record Assumed(Range range, boolean surelyCounts, boolean hasOneValue) {}
 
   private final ResolvedTerm term;
   private final Map<Assumed, Integer> membersByRange = new LinkedHashMap<>();
@@ -35,13 +38,38 @@ final class MissingValues {
     add(range, members, true);
   }
 
-  /** The same for applicants, which may have started after the instant, and so add nothing. */
-  void addApplicants(Range range, int members) {
-    add(range, members, false);
+  /** The same for members that may have any number of series in place of the term's gauge. */
+  void addSeries(Range range, int members) {
+    membersByRange.merge(new Assumed(range, false, false), members, Integer::sum);
+  }
+
+  /** Returns how many values a gauge's term has, if these are all its missing members. */
+  TermResult.Counts countsWith(TermSummary reported) {
+    double known = (double) (reported.reporting() + reported.extraSeries());
+    double fewest = known;
+    double most = known;
+    for (Map.Entry<Assumed, Integer> some : membersByRange.entrySet()) {
+      fewest += some.getKey().hasOneValue() ? some.getValue() : 0;
+      most += some.getKey().hasOneValue() ? some.getValue() : Double.POSITIVE_INFINITY;
+    }
+    return new TermResult.Counts(new Range(fewest, most), Range.exactly(known));
+  }
+
+  /**
+   * Adds one member, whose range is from {@link ResolvedTerm#assumedRange(List, List, Member)}.
+   *
+   * @param surelyCounts false if it may have started after the instant, and so add nothing
+   */
+  void add(Member member, Range range, boolean surelyCounts) {
+    if (term.hasSeriesForGauge(member)) {
+      addSeries(range, 1);
+    } else {
+      add(range, 1, surelyCounts);
+    }
   }
 
   private void add(Range range, int members, boolean surelyCount) {
-    Assumed assumed = new Assumed(term.reduction().contributionOf(range), surelyCount);
+    Assumed assumed = new Assumed(term.reduction().contributionOf(range), surelyCount, true);
     membersByRange.merge(assumed, members, Integer::sum);
   }
 
@@ -62,7 +90,7 @@ final class MissingValues {
     Distribution distribution = new Distribution(reported);
     membersByRange.forEach(
         (assumed, members) -> {
-          if (hasOneKey()) {
+          if (hasOneKey() && assumed.hasOneValue()) {
             distribution.add(assumed.range(), certainOf(assumed, members), members);
           } else {
             distribution.addUnknown(assumed.range());

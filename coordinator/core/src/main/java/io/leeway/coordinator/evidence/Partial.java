@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
-import io.leeway.link.evidence.NewSeries;
 import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.protocol.wire.WireReader;
@@ -23,32 +22,22 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent sources, its outliers for each metric that has any, the
-   * servers that are joining it, and its sources with series that the roster lacks.
+   * A zone, the positions of its silent sources, its outliers for each metric that has any, and the
+   * servers that are joining it.
    */
   public record Covered(
-      int zone,
-      BitSet silent,
-      List<Outliers> outliers,
-      List<Newcomer> newcomers,
-      List<NewSeries> newSeries) {
+      int zone, BitSet silent, List<Outliers> outliers, List<Newcomer> newcomers) {
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
-      this(zone, silent, outliers, List.of(), List.of());
+      this(zone, silent, outliers, List.of());
     }
 
     void write(WireWriter out) {
       out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
       Newcomer.writeAll(newcomers, out);
-      NewSeries.writeAll(newSeries, out);
     }
 
     static Covered read(WireReader in) {
-      return new Covered(
-          in.index(),
-          in.bits(),
-          in.list(Outliers::read),
-          Newcomer.readAll(in),
-          NewSeries.readAll(in));
+      return new Covered(in.index(), in.bits(), in.list(Outliers::read), Newcomer.readAll(in));
     }
   }
 

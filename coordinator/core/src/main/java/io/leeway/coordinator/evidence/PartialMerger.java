@@ -5,7 +5,6 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Partial.Covered;
 import io.leeway.coordinator.evidence.Partial.Entry;
-import io.leeway.link.evidence.NewSeries;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
@@ -130,7 +129,7 @@ public final class PartialMerger {
 
   /** Whether any of a term's members is known to be missing. Cheaper than merging. */
   public boolean hasGivenUpAny(ResolvedTerm term) {
-    return summariesOf(term).stream().anyMatch(summary -> summary.givenUp() > 0);
+    return summariesOf(term).stream().anyMatch(summary -> summary.givenUp() > summary.withNone());
   }
 
   public TermSummary merge(ResolvedTerm term) {
@@ -227,19 +226,6 @@ public final class PartialMerger {
       peerPartial.covered.forEach(covered -> silent.put(covered.zone(), covered.silent()));
     }
     return silent;
-  }
-
-  /** For each zone that has any. */
-  Map<Integer, List<NewSeries>> newSeriesByZone() {
-    Map<Integer, List<NewSeries>> found = new HashMap<>();
-    for (PeerPartial peerPartial : countedPartials) {
-      for (Covered covered : peerPartial.covered) {
-        if (!covered.newSeries().isEmpty()) {
-          found.put(covered.zone(), covered.newSeries());
-        }
-      }
-    }
-    return found;
   }
 
   private static boolean isUnsummarised(@Nullable Entry entry) {

@@ -183,9 +183,6 @@ public final class RelaySession {
     require(
         Math.max(presence.present().length(), presence.twins().length()) <= zone.size(),
         "an unknown source");
-    require(
-        presence.newSeries().stream().allMatch(some -> some.areAmong(metrics.size(), zone.size())),
-        "series of an unknown source or metric");
     int lastMetric = -1;
     for (RangeCheck check : digest.ranges()) {
       Outliers outliers = check.outliers();

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.model.roster.MemberSet;
@@ -35,11 +36,46 @@ final class Reporters {
           (zone, sources) -> fromAny.computeIfAbsent(zone, first -> new BitSet()).or(sources));
     }
     for (int term = 0; term < terms.size(); term++) {
-      if (countsAnyOf(fromAny, members.get(term), missing.get(term))) {
+      Map<Integer, BitSet> uncounted = missing.get(term);
+      addThoseWithNone(terms.get(term), uncounted);
+      if (countsAnyOf(fromAny, members.get(term), uncounted)) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Returns how many sources are members of any of the terms, and have not said that they have
+   * none.
+   */
+  static int countInAny(List<TermResult> terms, List<MemberSet> members) {
+    Map<Integer, BitSet> withNone = new HashMap<>();
+    terms.forEach(term -> addThoseWithNone(term, withNone));
+    for (int term = 0; term < terms.size() && !withNone.isEmpty(); term++) {
+      Map<Integer, BitSet> own = new HashMap<>();
+      addThoseWithNone(terms.get(term), own);
+      for (Map.Entry<Integer, BitSet> zone : withNone.entrySet()) {
+        Slice slice = members.get(term).slice(zone.getKey());
+        BitSet none = own.getOrDefault(zone.getKey(), new BitSet());
+        if (slice != null) {
+          slice.positions().stream().filter(at -> !none.get(at)).forEach(zone.getValue()::clear);
+        }
+      }
+    }
+    int inAny = MemberSet.countInAny(members);
+    for (BitSet sources : withNone.values()) {
+      inAny -= sources.cardinality();
+    }
+    return inAny;
+  }
+
+  private static void addThoseWithNone(TermResult term, Map<Integer, BitSet> byZone) {
+    for (Absence absence : term.summary().absences()) {
+      if (absence.haveNone()) {
+        absence.sources().addTo(byZone.computeIfAbsent(absence.zone(), first -> new BitSet()));
+      }
+    }
   }
 
   /** Returns whether any of some sources is a member of a term, and is not missing from it. */

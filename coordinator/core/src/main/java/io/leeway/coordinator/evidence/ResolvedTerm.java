@@ -1,6 +1,10 @@
 package io.leeway.coordinator.evidence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.leeway.coordinator.answer.Assumption;
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Tally;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.keyed.Distribution;
 import io.leeway.model.keyed.ExpressionRange;
@@ -8,10 +12,11 @@ import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Question;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
-import io.leeway.model.reduction.HistogramSum;
 import io.leeway.model.reduction.Reduction;
 import io.leeway.model.reduction.TopK;
+import io.leeway.model.roster.CommonNames;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Member;
@@ -21,7 +26,7 @@ import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.keyed.EncodedExpression;
+import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.number.Range;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -38,12 +43,15 @@ public class ResolvedTerm {
   private final MemberSetCache membership;
 
   private final String name;
+  private final Subjects subjects;
   private final Question question;
   private final KeyValidator keys;
   private final List<String> metricNames;
-  private final @Nullable GaugeReading gaugeReading;
 
-  /** Some parts of its members, which only a corrected query with a tolerance asks for. */
+  /** What a member evaluates over its series, apart from any tests of labels. */
+  private final ServerExpression ofSeries;
+
+  /** Some parts of its members, which only {@link Dilution} asks for. */
   private final Map<Selector, MemberSetCache> parts = new HashMap<>();
 
   // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
@@ -51,10 +59,8 @@ public class ResolvedTerm {
   private MemberSet members = MemberSet.NONE;
   private List<Metric> declared = List.of();
 
-  /**
-   * By zone, how many members have only their gauges read. A zone is searched when it is silent.
-   */
-  private final Map<Integer, Integer> readAsGauges = new HashMap<>();
+  /** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
+  private final Map<Integer, Integer> readAsSeries = new HashMap<>();
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -64,16 +70,13 @@ public class ResolvedTerm {
     this.key = term.key();
     this.reduction = term.reduction();
     this.membership = membership;
-    ServerExpression contribution = reduction.contributionOf(term.expression());
-    this.question =
-        new Question(
-            EncodedExpression.of(contribution),
-            reduction.combination(),
-            reduction instanceof HistogramSum sum ? sum.q() : null);
-    this.keys = new KeyValidator(contribution);
+    this.subjects = new Subjects(term);
+    this.question = subjects.question();
+    this.ofSeries =
+        term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
+    this.keys = new KeyValidator(ofSeries);
     this.name = term.metric();
-    this.metricNames = contribution.metrics();
-    this.gaugeReading = GaugeReading.of(term.expression());
+    this.metricNames = ofSeries.metrics();
   }
 
   public final Term term() {
@@ -92,9 +95,14 @@ public class ResolvedTerm {
     return membership;
   }
 
-  /** Returns what relays are asked of its members. */
+  /** Returns what relays are asked of the members that have all that it names. */
   public final Question question() {
     return question;
+  }
+
+  /** Returns what a zone's relay is asked about some of its members. */
+  public final Subject subjectOf(Zone zone, Positions sources) {
+    return subjects.of(zone, sources);
   }
 
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */
@@ -108,7 +116,7 @@ public class ResolvedTerm {
       roster = in;
       members = membership.resolve(in).countingFor(term);
       declared = findDeclared(in);
-      readAsGauges.clear();
+      readAsSeries.clear();
     }
     return members;
   }
@@ -127,26 +135,14 @@ public class ResolvedTerm {
   }
 
   /**
-   * Returns the sources that its selector picks, if some of them could become members by having
-   * series of its gauge's name. Otherwise it returns its members.
-   */
-  public final MemberSet resolveCandidates(Roster in) {
-    return countExcluded(in) == 0 || term.metricOfMembers() == null
-        ? resolveMembers(in)
-        : membership.resolve(in);
-  }
-
-  /**
-   * Whether it has no members because no source at all has its gauge, or a label that it asks for.
-   * The metric may then come from exporters, so its sum is not known to be zero.
+   * Whether no source at all has its gauge, or a label that it asks for. If it then has no members,
+   * a name may be misspelt, so its sum is not taken to be zero.
    */
   final boolean isOfUnknownGauge(Roster in) {
-    if (!term.isOfGauge() || resolveMembers(in).members() > 0) {
-      return false;
-    }
-    return membership.resolve(in).members() > 0
-        ? !in.anyoneHas(term.metric())
-        : term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label()));
+    return term.isOfGauge()
+        && ((membership.resolve(in).members() > 0 && !in.anyoneHas(term.metric()))
+            || term.selector().matchers().stream()
+                .anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
   }
 
   /**
@@ -175,45 +171,41 @@ public class ResolvedTerm {
     return ExpressionRange.of(term.expression(), byName(metrics, ranges));
   }
 
-  /** The same for one member, which is narrower if only its gauges are read. */
+  /** The same for one member, which is wider if it may have series in place of a gauge. */
   final Range assumedRange(List<Metric> metrics, List<Range> ranges, Member member) {
-    return isReadAsGauge(member)
-        ? assumedRangeOfGauge(metrics, ranges)
+    return hasSeriesForGauge(member)
+        ? assumedRangeOfSeries(metrics, ranges)
         : assumedRange(metrics, ranges);
   }
 
-  /** The same for any member of which only the gauges are read. */
-  final Range assumedRangeOfGauge(List<Metric> metrics, List<Range> ranges) {
-    return ExpressionRange.ofOneSeries(term.expression(), byName(metrics, ranges));
+  /** The same for any member whose series are read. */
+  final Range assumedRangeOfSeries(List<Metric> metrics, List<Range> ranges) {
+    return ExpressionRange.of(ofSeries, byName(metrics, ranges));
   }
 
-  /** Whether it is a term of series that reads nothing but this member's gauges. */
-  final boolean isReadAsGauge(Member member) {
-    return gaugeReading != null && gaugeReading.appliesTo(member);
+  /** Whether it is a term of a gauge that reads this member's series instead. */
+  final boolean hasSeriesForGauge(Member member) {
+    return term.isOfGauge() && !member.givesGaugeTo(term);
   }
 
-  /** Returns how many of its members in some zones are {@linkplain #isReadAsGauge read so}. */
-  final int countReadAsGauges(Roster in, BitSet zones) {
+  /** Whether that may be so of any of some servers. */
+  final boolean mayHaveSeriesForGauge(CommonNames servers) {
+    return term.isOfGauge() && !servers.allGiveGaugeTo(term);
+  }
+
+  /** Returns how many members in some zones {@linkplain #hasSeriesForGauge are read so}. */
+  final int countReadAsSeries(Roster in, BitSet zones) {
     int count = 0;
-    if (gaugeReading != null) {
+    if (mayHaveSeriesForGauge(in.commonNames())) {
       for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {
-
+        Zone zone = slice.zone();
         count +=
-            readAsGauges.computeIfAbsent(
-                slice.zone().number(),
-                zone ->
-                    slice
-                        .positions()
-                        .where(position -> isReadAsGauge(slice.zone().member(position)))
-                        .size());
+            readAsSeries.computeIfAbsent(
+                zone.number(),
+                number -> slice.positions().where(at -> hasSeriesForGauge(zone.member(at))).size());
       }
     }
     return count;
-  }
-
-  /** Whether members whose metrics have the same ranges are all assumed to be in one range. */
-  final boolean treatsMembersAlike() {
-    return gaugeReading == null;
   }
 
   private static Map<String, Range> byName(List<Metric> metrics, List<Range> ranges) {
@@ -224,17 +216,34 @@ public class ResolvedTerm {
     return byMetric;
   }
 
-  /**
-   * Returns whether these sources of a zone could have made the summary's keys, and a gauge's
-   * counts.
-   */
-  final boolean accepts(KeyedSummary summary, Zone zone, Positions sources) {
+  /** Returns whether a tally's sources could have made its keys, and a gauge's counts. */
+  final boolean accepts(Tally tally, Zone zone) {
+    Positions sources = tally.subject().sources();
+    KeyedSummary summary = tally.summary();
+    boolean mayHaveSeriesForGauge =
+        term.gaugeLabels() != null && !tally.subject().variants().isEmpty();
+    if (!mayHaveSeriesForGauge && speaksOfSeriesForGauge(tally)) {
+      return false;
+    }
     if (term.isOfGauge()
         && question.combination() == Combination.DISTRIBUTION
-        && new Distribution(summary).fewestValues() > sources.size()) {
+        && new Distribution(summary).fewestValues() > (long) sources.size() + tally.extraSeries()) {
       return false;
     }
     return keys.accepts(summary, question.combination(), zone, sources);
+  }
+
+  private boolean speaksOfSeriesForGauge(Tally tally) {
+    for (int index = 0; index < tally.unknown().size(); index++) {
+      if (tally.unknown().get(index).reason() == Unknown.NO_SERIES) {
+        return true;
+      }
+    }
+    return tally.extraSeries() > 0
+        || (term.isOfGauge()
+            && reduction instanceof TopK
+            && tally.summary().listed().stream()
+                .anyMatch(value -> value.key().values().size() > 1));
   }
 
   /** Returns whether it ranks a gauge, and a summary of so many members names too few of them. */

@@ -20,11 +20,9 @@ import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,13 +100,20 @@ final class TermResults {
   private TermResult complete(ResolvedTerm term, TermSummary summary, MissingMembers guests) {
     MemberSet scope = term.resolveMembers(roster);
     Positions pending = applicants.of(term.term());
-    int members = scope.members() + pending.size() + guests.count();
+    int members = scope.members() - summary.withNone() + pending.size() + guests.count();
     int missing = members - summary.reporting();
     MissingValues values = new MissingValues(term);
     KeyedSummary overReported = values.with(summary.values());
     if (missing == 0) {
       return new TermResult(
-          instantUs, members, summary, MissingMembers.NONE, true, overReported, overReported);
+          instantUs,
+          members,
+          summary,
+          MissingMembers.NONE,
+          true,
+          overReported,
+          overReported,
+          values.countsWith(summary));
     }
     AssumedRanges assumed =
         assumedByKind.computeIfAbsent(
@@ -126,8 +131,9 @@ final class TermResults {
       IntFunction<Range> ranges =
           applicantRanges.allowingFor(
               term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
-      IntStream.range(0, absence.sources().size())
-          .forEach(member -> values.add(ranges.apply(member), 1));
+      for (int place = 0; place < absence.sources().size(); place++) {
+        values.add(zone.member(absence.sources().get(place)), ranges.apply(place), true);
+      }
       parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
@@ -140,7 +146,7 @@ final class TermResults {
       parts.add(addApplicants(term, pending, assumed, values));
     }
     for (Part part : guests.parts()) {
-      values.add(Range.ALL, part.sources().size());
+      values.addSeries(Range.ALL, part.sources().size());
       Assumption none = term.assuming(member -> Range.ALL);
       parts.add(new Part(part.zone(), part.sources(), part.reason(), none));
     }
@@ -153,7 +159,8 @@ final class TermResults {
         all,
         givenUp == missing,
         values.with(summary.values()),
-        overReported);
+        overReported,
+        values.countsWith(summary));
   }
 
   private AssumedRanges assume(Kind kind) {
@@ -167,10 +174,9 @@ final class TermResults {
     IntFunction<Range> ofOthers = applicantRanges.of(term, pending);
     Map<Integer, Range> ofRelabelled = rangesOfRelabelled(term, pending, assumed);
     IntFunction<Range> ranges = place -> ofRelabelled.getOrDefault(place, ofOthers.apply(place));
-    Map<Range, Integer> counts = new LinkedHashMap<>();
-    IntStream.range(0, pending.size())
-        .forEach(one -> counts.merge(ranges.apply(one), 1, Integer::sum));
-    counts.forEach(values::addApplicants);
+    for (int place = 0; place < pending.size(); place++) {
+      values.add(applicants.zone().member(pending.get(place)), ranges.apply(place), false);
+    }
     return new Part(applicants.zone(), pending, Reason.NOT_ENROLLED, term.assuming(ranges));
   }
 
@@ -215,27 +221,28 @@ final class TermResults {
       return MissingMembers.NONE;
     }
     Range range = assumed.inSilentZones(term);
-    int gauges = term.countReadAsGauges(roster, zones);
-    Range ofGauge = gauges == 0 ? range : assumed.ofGaugesInSilentZones(term);
-    if (gauges > 0) {
-      values.add(ofGauge, gauges);
+    int series = term.countReadAsSeries(roster, zones);
+    Range ofSeries = series == 0 ? range : assumed.ofSeriesInSilentZones(term);
+    if (series > 0) {
+      values.addSeries(ofSeries, series);
     }
-    if (gauges < members) {
-      values.add(range, members - gauges);
+    if (series < members) {
+      values.add(range, members - series);
     }
     return MissingMembers.listedLater(
         members,
         Reason.ZONE_SILENT,
-        () -> scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofGauge)));
+        () ->
+            scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofSeries)));
   }
 
-  private static Part silentPart(ResolvedTerm term, Slice slice, Range ofSeries, Range ofGauge) {
+  private static Part silentPart(ResolvedTerm term, Slice slice, Range usual, Range ofSeries) {
 
     IntFunction<Range> ranges =
         member ->
-            term.isReadAsGauge(slice.zone().member(slice.positions().get(member)))
-                ? ofGauge
-                : ofSeries;
+            term.hasSeriesForGauge(slice.zone().member(slice.positions().get(member)))
+                ? ofSeries
+                : usual;
     return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 
@@ -247,6 +254,7 @@ final class TermResults {
     BitSet accounted = merger.coveredZones();
     accounted.or(except);
     List<Absence> absences = new ArrayList<>(summary.absences());
+    absences.removeIf(Absence::haveNone);
     boolean awaited = absentZones == AbsentZones.AWAITED;
     for (Slice slice : scope.slicesOutside(accounted)) {
       int zone = slice.zone().number();

@@ -8,7 +8,6 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.NewSeries;
 import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
@@ -16,7 +15,6 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.StandIns.Cause;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -115,20 +113,6 @@ public final class ZoneEvidence {
     }
   }
 
-  /** Between beats, the session may have another version of its zone than the roster has. */
-  List<NewSeries> newSeriesIn(Zone inRoster) {
-    List<NewSeries> all = new ArrayList<>();
-    for (NewSeries some : latest.presence().newSeries()) {
-      BitSet sources = new BitSet();
-      some.sources().stream()
-          .map(source -> inRoster.positionOf(relaySession.zone().member(source).id()))
-          .filter(position -> position >= 0)
-          .forEach(sources::set);
-      all.add(new NewSeries(some.metric(), sources));
-    }
-    return all;
-  }
-
   /** Returns the sources that have reported, and lack no value that depends on a metric. */
   BitSet fullyKnownIn(String metric) {
     BitSet known = new BitSet();
@@ -138,6 +122,7 @@ public final class ZoneEvidence {
           .filter(Objects::nonNull)
           .filter(tally -> !tally.unknown().isEmpty() && names(tally.subject(), metric))
           .flatMap(tally -> tally.unknown().stream())
+          .filter(some -> some.reason() != Unknown.NO_SERIES)
           .forEach(some -> some.sources().addTo(lacking));
       known.or(latest.presence().present());
       known.andNot(lacking);
@@ -166,7 +151,7 @@ public final class ZoneEvidence {
    * Returns a term's summary over some sources. Its absences have their positions in the session.
    */
   TermSummary summarise(ResolvedTerm term, Positions sources) {
-    Subject subject = new Subject(term.question(), sources);
+    Subject subject = term.subjectOf(relaySession.zone(), sources);
     int number = relaySession.numberOf(subject);
     Tally tally = tallyOf(subject, number);
     if (tally == null) {
@@ -174,7 +159,7 @@ public final class ZoneEvidence {
       return isOverLimit || relaySession.hasNoRoomFor(subject)
           ? allMissing(sources, Reason.OVER_LIMIT, false)
           : awaited(sources);
-    } else if (!term.accepts(tally.summary(), relaySession.zone(), sources)) {
+    } else if (!term.accepts(tally, relaySession.zone())) {
       return allMissing(sources, Reason.of(Unknown.INVALID_KEY), false);
     }
     List<Absence> absences = absencesOf(tally, requireNonNull(presentAtClaim[number]));
@@ -187,7 +172,14 @@ public final class ZoneEvidence {
       return awaited(sources);
     }
     return new TermSummary(
-        reporting, subject.combination(), tally.summary(), tally.peak(), tally.isSharp(), absences);
+        reporting,
+        tally.extraSeries(),
+        subject.combination(),
+        tally.summary(),
+        tally.peak(),
+        tally.isSharp(),
+        0,
+        absences);
   }
 
   private void add(int number, Tally tally, BitSet present) {

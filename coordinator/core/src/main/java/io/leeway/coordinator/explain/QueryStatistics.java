@@ -5,13 +5,17 @@ import io.leeway.coordinator.explain.Explanation.Costly;
 import io.leeway.coordinator.frame.StatisticsReply;
 import io.leeway.coordinator.frame.StatisticsReply.Row;
 import io.leeway.link.GaugeStatistics.OfSource;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Selector;
+import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import java.util.ArrayList;
@@ -102,10 +106,10 @@ public final class QueryStatistics {
   private Explanation explainSeries(int groups, int parts) {
     return new Explanation(
         query.toString(),
-        terms().stream().map(QueryStatistics::describe).distinct().toList(),
+        terms().stream().map(this::describe).distinct().toList(),
         members,
         members,
-        query.expression().isGrouped() ? groups : null,
+        query.expression().by().stream().allMatch(roster::lacksLabel) ? null : groups,
         members * answersPerBeat * beatsPerS,
         members * (answersPerBeat - 1) * beatsPerS,
         cellReports.isEmpty()
@@ -192,9 +196,18 @@ public final class QueryStatistics {
     return roster.zones().get(row.zone()).member(row.source().position());
   }
 
-  private static String describe(Term term) {
-    boolean isOfAll = term.selector().matchers().isEmpty();
-    return term.metric() + " on " + (isOfAll ? "every server" : term.selector());
+  /** Describes a term as the servers evaluate it that have the labels which any has. */
+  private String describe(Term term) {
+    List<Matcher> tests =
+        term.selector().matchers().stream()
+            .filter(test -> !roster.lacksLabel(test.label()))
+            .toList();
+    ServerExpression usual =
+        Specialiser.of(
+            term, term.selector().openLabels().stream().filter(roster::lacksLabel).toList());
+    return (usual == null ? term.metric() : usual.text())
+        + " on "
+        + (tests.isEmpty() ? "every server" : new Selector(tests));
   }
 
   private List<String> groupOf(Member member) {

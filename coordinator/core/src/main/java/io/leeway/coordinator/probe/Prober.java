@@ -7,7 +7,6 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.evidence.ZoneEvidence;
 import io.leeway.coordinator.frame.ProbeTarget;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.keyed.Combination;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -56,7 +55,8 @@ final class Prober {
     for (Slice slice : term.resolveMembers(own.roster()).slicesIn(own.heardZones())) {
       ZoneEvidence zone = requireNonNull(own.evidence(slice.zone().number()));
       Tally tally =
-          zone.tallyOf(new Subject(term.question(), zone.relaySession().positionsOf(slice)));
+          zone.tallyOf(
+              term.subjectOf(zone.relaySession().zone(), zone.relaySession().positionsOf(slice)));
       if (tally != null) {
         parts.add(new Part(zone.relaySession(), tally, tally.summary().get(target.key())));
       }

@@ -18,7 +18,6 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -325,14 +324,6 @@ final class Round {
           }
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
-      }
-      // A zone whose selected servers are all excluded is asked whether any has gained series.
-      MemberSet candidates = term.resolveCandidates(roster());
-      if (candidates != term.resolveMembers(roster())) {
-        candidates.slicesIn(zones).stream()
-            .map(slice -> relaySessions.get(slice.zone().number()))
-            .filter(relaySession -> relaySession != null && accepts(relaySession))
-            .forEach(relaySession -> polls.computeIfAbsent(relaySession, absent -> emptyPoll()));
       }
     }
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));

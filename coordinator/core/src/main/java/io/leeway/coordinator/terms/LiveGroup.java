@@ -12,6 +12,7 @@ import io.leeway.model.formula.Sensitivity;
 import io.leeway.model.formula.Vector;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.datagram.HalfWidth;
@@ -35,10 +36,16 @@ public final class LiveGroup implements Certifier.Group {
 
   private final LiveQuery query;
   private final SortedMap<String, String> labels;
+  private final Expression expression;
   private final List<LiveTerm> terms;
   private @Nullable AlertDeciders alertDeciders;
 
-  LiveGroup(LiveQuery query, SortedMap<String, String> labels, List<LiveTerm> terms) {
+  LiveGroup(
+      LiveQuery query,
+      SortedMap<String, String> labels,
+      Expression expression,
+      List<LiveTerm> terms) {
+    this.expression = expression;
     this.query = query;
     this.labels = labels;
     this.terms = terms;
@@ -51,6 +58,11 @@ public final class LiveGroup implements Certifier.Group {
   @Override
   public SortedMap<String, String> labels() {
     return labels;
+  }
+
+  /** Returns what the query asks of this group. */
+  Expression expression() {
+    return expression;
   }
 
   /** In the order of the expression's. */
@@ -73,7 +85,7 @@ public final class LiveGroup implements Certifier.Group {
    */
   Map<Key, HalfWidth> allowancesOf(LiveTerm term) {
     Query asked = query.standing().query();
-    if (!Sensitivity.isCheap(asked.expression().formula())) {
+    if (!Sensitivity.isCheap(expression.formula())) {
       return Map.of();
     }
     List<Vector> values = new ArrayList<>(terms.size());
@@ -82,7 +94,7 @@ public final class LiveGroup implements Certifier.Group {
       values.add(
           result == null
               ? Vector.EMPTY
-              : Operand.of(result, asked.expression(), index).overReported().atMiddles());
+              : Operand.of(result, expression, index).overReported().atMiddles());
     }
     TermResult latest = requireNonNull(term.statistics().latest());
     long keys = values.stream().mapToLong(value -> 1 + value.listed().size()).sum();
@@ -92,8 +104,7 @@ public final class LiveGroup implements Certifier.Group {
       return allowancesOf(
           term,
           latest,
-          new Sensitivity(
-              asked.expression().formula(), inputs, value -> allowedWidth(asked, value)));
+          new Sensitivity(expression.formula(), inputs, value -> allowedWidth(asked, value)));
     } catch (WorkMeter.Overrun e) {
       return Map.of();
     }
@@ -111,7 +122,7 @@ public final class LiveGroup implements Certifier.Group {
       double strictest = Double.POSITIVE_INFINITY;
       for (int index = 0; index < terms.size(); index++) {
         if (terms.get(index) == term) {
-          boolean averages = asked.expression().uses().get(index).aggregate() == Aggregate.AVG;
+          boolean averages = expression.uses().get(index).aggregate() == Aggregate.AVG;
           strictest =
               Math.min(
                   strictest,

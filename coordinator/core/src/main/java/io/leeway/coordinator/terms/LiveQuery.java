@@ -137,9 +137,9 @@ public final class LiveQuery {
   private LiveGroup group(SortedMap<String, String> labels) {
     LiveGroup group = groups.get(labels);
     if (group == null) {
-      List<LiveTerm> needed =
-          expression().ofGroup(labels).terms().stream().map(registry::open).toList();
-      group = new LiveGroup(this, labels, List.copyOf(needed));
+      Expression asked = expression().ofGroup(labels);
+      List<LiveTerm> needed = asked.terms().stream().map(registry::open).toList();
+      group = new LiveGroup(this, labels, asked, List.copyOf(needed));
       groups.put(labels, group);
       for (LiveTerm term : needed) {
         term.join(group);

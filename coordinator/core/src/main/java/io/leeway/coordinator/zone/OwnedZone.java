@@ -382,7 +382,6 @@ public final class OwnedZone {
                         member.fingerprint(),
                         member.limits(),
                         member.metrics().former().stream().filter(declared::contains).toList(),
-                        member.metrics().series(),
                         member.salt(),
                         member.fingerprintOfLabels()))
             .toList();

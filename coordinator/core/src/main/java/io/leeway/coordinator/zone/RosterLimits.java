@@ -50,7 +50,7 @@ final class RosterLimits {
   /** Whether an agent's hello could have led to this application. */
   static boolean fitsAHello(Member applicant) {
     WireWriter encoded = new WireWriter();
-    applicant.withSeries(List.of()).write(encoded);
+    applicant.write(encoded);
     return !applicant.hasLongId()
         && applicant.metrics().declared().size() <= Datagram.MAX_GAUGES
         && applicant.metrics().former().isEmpty()
@@ -117,9 +117,7 @@ final class RosterLimits {
       Map<String, Double> limits = member.limits().byMetric();
       bytes += MEMBER_BYTES + member.id().length();
       bytes += (long) MAP_ENTRY_BYTES * (member.labels().size() + limits.size());
-      bytes +=
-          (long) REFERENCE_BYTES
-              * (member.metrics().declared().size() + member.metrics().series().size());
+      bytes += (long) REFERENCE_BYTES * member.metrics().declared().size();
       Stream.of(
               member.labels().keySet(),
               member.labels().values(),

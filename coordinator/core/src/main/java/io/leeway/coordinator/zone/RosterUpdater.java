@@ -191,7 +191,7 @@ public final class RosterUpdater {
   boolean canRecord(Member applicant, String zone, RosterRequests applications, TimeFix now) {
     Member member =
         stands(applicant, zone, applications, now)
-            ? toEnrol(withSeriesThatCount(applicant), zone, applications.pins(), now.monotonicUs())
+            ? toEnrol(applicant, zone, applications.pins(), now.monotonicUs())
             : null;
     return member != null
         && (hasRoomFor(member, zone, now.monotonicUs()) || fitsAnnex(member, zone));
@@ -213,12 +213,6 @@ public final class RosterUpdater {
                 zone,
                 applications,
                 now),
-            lackingAmong(
-                applications.twins().stream().filter(twin -> isIn(twin.id(), zone)),
-                twin -> addsOnlySeries(twin) ? twin : null,
-                zone,
-                applications,
-                now),
             unrecordedTwins(zone, applications, now))
         .flatMap(Function.identity());
   }
@@ -235,7 +229,6 @@ public final class RosterUpdater {
         .filter(twin -> replica.catalog().version() >= Versions.V6)
         .filter(twin -> isIn(twin.id(), zone))
         .filter(twin -> !isOnRosterAsDescribed(twin))
-        .map(this::withSeriesThatCount)
         .filter(twin -> stands(twin, zone, applications, now))
         .collect(Collectors.groupingBy(Member::id, TreeMap::new, Collectors.toList()))
         .values()
@@ -275,12 +268,6 @@ public final class RosterUpdater {
     return standIns;
   }
 
-  /** A twin, or a server that only a standby hears, may add to its entry's series. */
-  private boolean addsOnlySeries(Member twin) {
-    List<String> listed = requireNonNull(rosters().member(twin.id())).metrics().series();
-    return isOnRosterAsDescribed(twin) && !listed.containsAll(twin.metrics().series());
-  }
-
   private boolean isOnRosterAsDescribed(Member member) {
     Member entry = rosters().member(member.id());
     return entry != null && entry.fingerprint() == member.fingerprint();
@@ -299,7 +286,6 @@ public final class RosterUpdater {
       RosterRequests applications,
       TimeFix now) {
     return applicants
-        .map(this::withSeriesThatCount)
         .filter(applicant -> stands(applicant, zone, applications, now))
         .flatMap(
             applicant ->
@@ -348,22 +334,12 @@ public final class RosterUpdater {
         .anyMatch(one -> retirements.isAfter(one, heardByUs, now.time().latestUs()));
   }
 
-  /** An older catalog would drop the series, and be asked for them again and again. */
-  private Member withSeriesThatCount(Member applicant) {
-    boolean areKept = replica.catalog().version() >= Versions.V6;
-    return applicant.withSeries(
-        applicant.metrics().series().stream()
-            .filter(name -> areKept && rosters().latest().metricIndex(name) >= 0)
-            .toList());
-  }
-
-  /** The names of a member's series, and a stand-in's id, come on top of what fits a hello. */
+  /** A stand-in's id comes on top of what fits a hello. */
   private static int membersPerCommand(List<Member> members) {
     int mostBytes = 0;
     for (Member member : members) {
-      int bytes = member.metrics().series().stream().mapToInt(name -> name.length() + 1).sum();
       int idBytes = StandIns.isStandIn(member.id()) ? StandIns.MAX_ID_BYTES : 0;
-      mostBytes = Math.max(mostBytes, bytes + idBytes);
+      mostBytes = Math.max(mostBytes, idBytes);
     }
     return MEMBERS_PER_COMMAND * Datagram.MAX_BYTES / (Datagram.MAX_BYTES + mostBytes);
   }

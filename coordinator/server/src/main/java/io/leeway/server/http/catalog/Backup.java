@@ -74,9 +74,8 @@ final class Backup {
     long salt;
 
     @JsonProperty
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     @JsonSetter(nulls = Nulls.FAIL)
-    List<String> series = List.of();
+    boolean inputs = true;
 
     @JsonCreator
     SavedSource(
@@ -91,7 +90,7 @@ final class Backup {
       this.labels = member.labels();
       this.limits = member.limits().byMetric();
       this.metrics = member.metrics().open() ? null : member.metrics().names();
-      this.series = member.metrics().series();
+      this.inputs = member.metrics().inputs();
       this.salt = member.salt();
     }
 
@@ -110,7 +109,7 @@ final class Backup {
           id,
           labels,
           Limits.of(limits),
-          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics).withSeries(series),
+          metrics == null ? MemberMetrics.ANY : MemberMetrics.ofNames(metrics).withInputs(inputs),
           salt);
     }
   }

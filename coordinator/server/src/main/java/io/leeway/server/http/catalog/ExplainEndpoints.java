@@ -9,7 +9,6 @@ import io.leeway.coordinator.admission.Quote;
 import io.leeway.coordinator.explain.Explanation;
 import io.leeway.coordinator.explain.QueryStatistics;
 import io.leeway.model.query.Query;
-import io.leeway.model.roster.Schemas;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -57,9 +56,8 @@ public final class ExplainEndpoints {
   /** What could not be registered is refused in the same words. */
   private Future<Query> resolve(ApiRequest request, Query asTyped, Routes routes) {
     return gateway
-        .readCostly(
-            request, catalog -> Schemas.of(asTyped.expression(), catalog.rosters().latest()))
-        .compose(schema -> routes.offLoop(request, () -> asTyped.withSchema(schema)))
+        .readCostly(request, catalog -> catalog.compilerFor(asTyped))
+        .compose(compiler -> routes.offLoop(request, compiler::get))
         .compose(
             query ->
                 gateway

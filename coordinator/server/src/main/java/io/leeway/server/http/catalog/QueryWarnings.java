@@ -22,7 +22,7 @@ public final class QueryWarnings {
     static final Findings NONE = new Findings(List.of(), false);
 
     static Findings of(Expression expression, LabelWarnings.Check check) {
-      return new Findings(check.of(expression), check.isOutdated(expression));
+      return new Findings(check.of(expression), false);
     }
   }
 

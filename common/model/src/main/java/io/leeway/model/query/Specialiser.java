@@ -1,0 +1,99 @@
+package io.leeway.model.query;
+
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.Binary;
+import io.leeway.protocol.expression.Call;
+import io.leeway.protocol.expression.LabelChoice;
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.LabelReplace;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.ServerExpressionCodec;
+import io.leeway.protocol.expression.WindowCall;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives what one server evaluates for a term. The term's tests of the labels that the server has
+ * chose it as a member, so they are left out, and queries that differ only in those share an
+ * expression. The result depends only on which labels the server lacks.
+ */
+public final class Specialiser {
+  private Specialiser() {}
+
+  /**
+   * Returns the expression over the series of a server that lacks some labels, or null if a test of
+   * one of those is beyond what an agent can evaluate.
+   */
+  public static @Nullable Aggregation of(Term term, Collection<String> lacked) {
+    List<Matcher> tests =
+        term.selector().matchers().stream().filter(Matcher::passesAbsent).toList();
+    List<Matcher> open = tests.stream().filter(test -> lacked.contains(test.label())).toList();
+    if (term.isOfGauge()) {
+      return inPlaceOfGauge(term, open);
+    }
+    List<Matcher> settled = tests.stream().filter(test -> !open.contains(test)).toList();
+    return open.stream().allMatch(test -> hasTest(term.expression(), test))
+        ? (Aggregation) without(settled, term.expression())
+        : null;
+  }
+
+  /** Each series counts as one server's gauge would. */
+  private static @Nullable Aggregation inPlaceOfGauge(Term term, List<Matcher> tests) {
+    try {
+      List<LabelMatcher> sent = tests.stream().map(test -> test.forAgents(test.label())).toList();
+      ServerExpression each =
+          term.reduction().contributionOf(new SeriesSelector(term.metric(), sent, Duration.ZERO));
+      Aggregation all =
+          switch (term.reduction().combination()) {
+            case SUM -> Aggregation.of(Aggregation.Function.SUM, each);
+            case MAX -> Aggregation.of(Aggregation.Function.MAX, each);
+            case MIN -> Aggregation.of(Aggregation.Function.MIN, each);
+            case HIGHEST, LOWEST, DISTRIBUTION ->
+                new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, each);
+          };
+      ServerExpressionCodec.encode(all);
+      return all;
+    } catch (IllegalArgumentException beyondAgents) {
+      return null;
+    }
+  }
+
+  private static boolean hasTest(ServerExpression expression, Matcher test) {
+    return expression.parts().stream()
+        .anyMatch(
+            part ->
+                part instanceof SeriesSelector series
+                    && series.matchers().stream().anyMatch(test::isSameAs));
+  }
+
+  private static ServerExpression without(List<Matcher> tests, ServerExpression part) {
+    List<ServerExpression> operands =
+        part.operands().stream().map(operand -> without(tests, operand)).toList();
+    if (part instanceof SeriesSelector series) {
+      List<LabelMatcher> left = new ArrayList<>(series.matchers());
+      tests.forEach(test -> left.removeIf(test::isSameAs));
+      return new SeriesSelector(series.metric(), left, series.offset());
+    } else if (part instanceof WindowCall call) {
+      return new WindowCall(
+          call.function(), (SeriesSelector) operands.get(0), call.window(), call.horizonS());
+    } else if (part instanceof Call call) {
+      return new Call(call.function(), operands);
+    } else if (part instanceof Binary binary) {
+      return new Binary(binary.operator(), operands.get(0), operands.get(1), binary.matching());
+    } else if (part instanceof Aggregation aggregation) {
+      return new Aggregation(aggregation.function(), aggregation.by(), operands.get(0));
+    } else if (part instanceof LabelReplace replace) {
+      return new LabelReplace(
+          operands.get(0),
+          replace.target(),
+          replace.replacement(),
+          replace.source(),
+          replace.pattern());
+    }
+    return part;
+  }
+}

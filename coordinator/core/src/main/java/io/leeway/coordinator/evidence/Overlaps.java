@@ -1,0 +1,190 @@
+package io.leeway.coordinator.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.TermResult;
+import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.evidence.Certifier.Group;
+import io.leeway.model.keyed.Combination;
+import io.leeway.model.keyed.Combiner;
+import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.query.Aggregate;
+import io.leeway.model.query.Expression;
+import io.leeway.model.roster.GroupOwners;
+import io.leeway.model.work.WorkMeter;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves series between the groups of a query's members at one instant. The servers that lack a
+ * label report their series by its values. Where other servers have one of those values themselves,
+ * that group {@linkplain GroupOwners answers for it}: it borrows the series, and misses the missing
+ * members that might have such series.
+ */
+final class Overlaps {
+  /** For combining what one group lends to one term of another. */
+  private static final long STEPS_PER_LOAN = 10;
+
+  private final Expression expression;
+  private final Function<ResolvedTerm, TermResult> results;
+  private final WorkMeter meter;
+  private final Map<SortedMap<String, String>, Group> groups = new LinkedHashMap<>();
+  private final GroupOwners owners;
+
+  /** The listed values of each summary, by the group that answers for them. */
+  private final Map<KeyedSummary, Map<Group, List<Labelled>>> shares = new IdentityHashMap<>();
+
+  private record Labelled(Map<String, String> labels, KeyedValue value) {}
+
+  /** What one group's term has of the values that another answers for, under that one's keys. */
+  private record Share(TermResult of, KeyedSummary overAll, KeyedSummary overReported) {}
+
+  Overlaps(
+      Expression expression,
+      Collection<? extends Group> all,
+      Function<ResolvedTerm, TermResult> results,
+      WorkMeter meter) {
+    this.expression = expression;
+    this.results = results;
+    this.meter = meter;
+    all.forEach(group -> groups.put(group.labels(), group));
+    this.owners = new GroupOwners(groups.keySet());
+  }
+
+  /** Returns whether any of a query's groups could have series of another. Usually none could. */
+  static boolean arePossible(Expression expression, Collection<? extends Group> all) {
+    return all.size() > 1
+        && all.stream().anyMatch(group -> group.labels().size() < expression.by().size());
+  }
+
+  List<Group> lendersTo(Group group) {
+    return owners.lendersTo(group.labels(), meter).stream()
+        .map(labels -> requireNonNull(groups.get(labels)))
+        .toList();
+  }
+
+  /** Returns the results of a group's terms, over just the series that it answers for. */
+  List<TermResult> resultsOf(Group group, List<Group> lenders) {
+    List<TermResult> merged = new ArrayList<>();
+    int lent = 0;
+    for (int index = 0; index < group.terms().size(); index++) {
+      ResolvedTerm term = group.terms().get(index);
+      List<String> keys = term.term().keys();
+      List<Share> loans = sharesOf(lenders, lent++, group, keys);
+      Share own = sharesOf(List.of(group), index, group, keys).get(0);
+      TermResult.Counts counts = own.of.counts();
+      // A mean of a gauge is one term, while a mean of series is a sum and then a count.
+      if (term.term().isOfGauge() && expression.uses().get(index).aggregate() == Aggregate.AVG) {
+        for (Share count : sharesOf(lenders, lent++, group, keys)) {
+          counts =
+              new TermResult.Counts(
+                  counts.overAll().plus(countIn(count.overAll)),
+                  counts.overReported().plus(countIn(count.overReported)));
+        }
+      }
+      merged.add(merge(term.question().combination(), own, loans, counts));
+    }
+    return merged;
+  }
+
+  private static TermResult merge(
+      Combination combination, Share own, List<Share> loans, TermResult.Counts counts) {
+    List<Share> all = Stream.concat(Stream.of(own), loans.stream()).toList();
+    KeyedSummary overReported = combine(combination, all.stream().map(Share::overReported));
+    MissingMembers missing =
+        MissingMembers.ofDisjoint(all.stream().map(share -> share.of.missingMembers()).toList());
+    // Lenders that have nothing to lend must not hide that none of a group's own members reported.
+    boolean isUnheard = own.of.summary().reporting() == 0 && overReported.listed().isEmpty();
+    int reporting =
+        isUnheard ? 0 : all.stream().mapToInt(share -> share.of.summary().reporting()).sum();
+    boolean isSharp = all.stream().allMatch(share -> share.of.summary().isSharp());
+    return new TermResult(
+        own.of.instantUs(),
+        reporting + missing.count(),
+        new TermSummary(
+            reporting, combination, overReported, own.of.summary().peak(), isSharp, List.of()),
+        missing,
+        all.stream().allMatch(share -> share.of.isSettled()),
+        combine(combination, all.stream().map(Share::overAll)),
+        overReported,
+        counts);
+  }
+
+  private List<Share> sharesOf(List<Group> holders, int index, Group owner, List<String> keys) {
+    meter.charge(STEPS_PER_LOAN * holders.size());
+    List<Share> found = new ArrayList<>(holders.size());
+    for (Group holder : holders) {
+      ResolvedTerm term = holder.terms().get(index);
+      TermResult result = results.apply(term);
+      UnaryOperator<KeyedSummary> owned =
+          summary ->
+              rekeyed(
+                  byOwner(summary, holder, term).getOrDefault(owner, List.of()),
+                  summary.unlisted(),
+                  keys);
+      found.add(
+          new Share(result, owned.apply(result.overAll()), owned.apply(result.overReported())));
+    }
+    return found;
+  }
+
+  private Map<Group, List<Labelled>> byOwner(
+      KeyedSummary summary, Group holder, ResolvedTerm term) {
+    Map<Group, List<Labelled>> byOwner = shares.get(summary);
+    if (byOwner == null) {
+      meter.charge(summary.listed().size());
+      byOwner = new IdentityHashMap<>();
+      for (KeyedValue value : summary.listed()) {
+        SortedMap<String, String> labels = term.term().labelsOf(value.key().values()).toMap();
+        labels.putAll(holder.labels());
+        Group owner = requireNonNull(groups.get(owners.ownerOf(labels)));
+        byOwner.computeIfAbsent(owner, first -> new ArrayList<>()).add(new Labelled(labels, value));
+      }
+      shares.put(summary, byOwner);
+    }
+    return byOwner;
+  }
+
+  /** A term without keys has one value, which is the unlisted one only if it is not listed. */
+  private static KeyedSummary rekeyed(
+      List<Labelled> values, @Nullable KeyedValue unlisted, List<String> keys) {
+    List<KeyedValue> listed = new ArrayList<>(values.size());
+    for (Labelled one : values) {
+      listed.add(
+          one.value.withKey(
+              new Key(keys.stream().map(name -> one.labels.getOrDefault(name, "")).toList())));
+    }
+    if (keys.isEmpty() && listed.isEmpty() && unlisted != null) {
+      listed.add(unlisted.withKey(Key.NONE));
+    }
+    return new KeyedSummary(listed, keys.isEmpty() ? null : unlisted);
+  }
+
+  private static KeyedSummary combine(Combination combination, Stream<KeyedSummary> parts) {
+    Combiner combiner = new Combiner(combination);
+    parts.forEach(combiner::add);
+    return combiner.uncut();
+  }
+
+  private static Range countIn(KeyedSummary counts) {
+    KeyedValue count = counts.get(Key.NONE);
+    Range none = Range.exactly(0);
+    if (count == null) {
+      return none;
+    }
+    return count.surely() > 0 ? count.range() : count.range().hull(none);
+  }
+}

@@ -1,0 +1,141 @@
+package io.leeway.coordinator.evidence;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.link.evidence.Subject;
+import io.leeway.link.evidence.Variant;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.query.Specialiser;
+import io.leeway.model.query.Term;
+import io.leeway.model.reduction.HistogramSum;
+import io.leeway.model.reduction.Reduction;
+import io.leeway.model.roster.CommonNames;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.EncodedExpression;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what a relay is asked about one term's members in its zone. What each member evaluates
+ * follows from its own record. The others decide only how briefly that can be written.
+ */
+final class Subjects {
+  /** A fleet has few sets of label names, but its servers could make up any number. */
+  private static final int KINDS_KEPT = 64;
+
+  private record OfVersion(long zoneVersion, Subject subject) {}
+
+  private final Term term;
+  private final List<String> openLabels;
+  private final Question question;
+  private final Map<List<String>, Variant.Asked> byLacked = new HashMap<>();
+
+  /** By zone number, the last subject for which each member had to be looked at. */
+  private final Map<Integer, OfVersion> mixed = new HashMap<>();
+
+  Subjects(Term term) {
+    this.term = term;
+    this.openLabels = term.selector().openLabels();
+    Reduction reduction = term.reduction();
+    ServerExpression usual =
+        term.isOfGauge()
+            ? reduction.contributionOf(term.expression())
+            : requireNonNull(Specialiser.of(term, List.of()));
+    this.question =
+        new Question(
+            EncodedExpression.of(usual),
+            reduction.combination(),
+            reduction instanceof HistogramSum sum ? sum.q() : null);
+  }
+
+  /** Returns what is asked of a member that has the term's labels, and its gauge if it has one. */
+  Question question() {
+    return question;
+  }
+
+  Subject of(Zone zone, Positions sources) {
+    Question common = commonQuestion(zone);
+    if (common != null) {
+      return new Subject(common, sources);
+    }
+    OfVersion known = mixed.get(zone.number());
+    if (known == null
+        || known.zoneVersion != zone.version()
+        || !known.subject.sources().equals(sources)) {
+      known =
+          new OfVersion(zone.version(), new Subject(question, sources, variantsOf(zone, sources)));
+      mixed.put(zone.number(), known);
+    }
+    return known.subject;
+  }
+
+  /** Returns null unless it is plain that all the zone's servers would be asked the same. */
+  private @Nullable Question commonQuestion(Zone zone) {
+    CommonNames common = zone.commonNames();
+    if (term.gaugeLabels() != null) {
+      return common.allGiveGaugeTo(term) ? question : null;
+    }
+    List<String> lacked = new ArrayList<>(0);
+    for (String label : openLabels) {
+      if (!zone.labelNames().contains(label)) {
+        lacked.add(label);
+      } else if (!common.allHave(label)) {
+        return null;
+      }
+    }
+    if (lacked.isEmpty()) {
+      return question;
+    }
+    EncodedExpression expression = askedWithout(lacked).expression();
+    return expression == null
+        ? null
+        : new Question(expression, question.combination(), question.histogramQuantile());
+  }
+
+  private List<Variant> variantsOf(Zone zone, Positions sources) {
+    Map<Variant.Asked, BitSet> byAsked = new LinkedHashMap<>();
+    for (int index = 0; index < sources.size(); index++) {
+      Member member = zone.member(sources.get(index));
+      if (!member.givesGaugeTo(term)) {
+        List<String> lacked = member.lacking(openLabels);
+        if (term.gaugeLabels() != null || !lacked.isEmpty()) {
+          byAsked
+              .computeIfAbsent(askedWithout(lacked), first -> new BitSet())
+              .set(sources.get(index));
+        }
+      }
+    }
+    List<Variant> variants = new ArrayList<>();
+    byAsked.forEach(
+        (asked, positions) -> variants.add(new Variant(asked, Positions.of(positions))));
+    return List.copyOf(variants);
+  }
+
+  private Variant.Asked askedWithout(List<String> lacked) {
+    if (byLacked.size() > KINDS_KEPT) {
+      byLacked.clear();
+    }
+    return byLacked.computeIfAbsent(lacked, this::specialise);
+  }
+
+  private Variant.Asked specialise(List<String> lacked) {
+    Aggregation series = Specialiser.of(term, lacked);
+    if (series == null) {
+      return new Variant.Asked(null, false, null);
+    }
+    EncodedExpression count =
+        term.isOfGauge() && term.reduction().equals(Reduction.SUM)
+            ? EncodedExpression.of(Aggregation.of(Aggregation.Function.COUNT, series.operand()))
+            : null;
+    return new Variant.Asked(EncodedExpression.of(series), term.gaugeLabels() != null, count);
+  }
+}
