@@ -50,7 +50,7 @@ class SourceTableTest {
     state.noteLeaving(true);
 
     List<Enrolled> roster =
-        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), List.of(), 7, 0));
+        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), 7, 0));
     sourceTable.assign(roster, 20);
 
     assertThat(sourceTable.rosterRequests(roster, 0, 20).split()).isEmpty();
@@ -63,8 +63,7 @@ class SourceTableTest {
     Hello alike = new Hello("s", 1, 0, false, new TreeMap<>(), List.of());
     Hello unlike = new Hello("s", 2, 0, false, new TreeMap<>(Map.of("pool", "b")), List.of());
     long fingerprint = Incarnation.of(alike, List.of(), 7).fingerprint();
-    sourceTable.assign(
-        List.of(new Enrolled("s", fingerprint, Limits.NONE, List.of(), List.of(), 7, 0)), 0);
+    sourceTable.assign(List.of(new Enrolled("s", fingerprint, Limits.NONE, List.of(), 7, 0)), 0);
     SourceState state = requireNonNull(sourceTable.find("s"));
 
     state.onOtherKey(alike, 10, timetable);

@@ -217,7 +217,7 @@ class UplinkTest {
   @Test
   void aRosterWithAnotherSaltHasAnotherHash() {
     assertThat(List.of(0L, 7L, 8L))
-        .map(salt -> new Assignment.Enrolled("s", 1, Limits.NONE, List.of(), List.of(), salt, 0))
+        .map(salt -> new Assignment.Enrolled("s", 1, Limits.NONE, List.of(), salt, 0))
         .map(source -> ShortAssignment.hashOf(List.of(source)))
         .doesNotHaveDuplicates();
   }

@@ -103,21 +103,20 @@ class ExpressionReporterTest {
   }
 
   @Test
-  void aWindowLastsThroughACorrectionWhoseOrdersComeApart() {
+  void aWindowLastsThroughAReplacementWhoseOrdersComeApart() {
     ServerExpression plain = lowestOf(USED);
-    ServerExpression corrected =
+    ServerExpression replaced =
         lowestOf(
             SeriesSelector.of(
                 "used",
                 new LabelMatcher("site", LabelMatcher.Kind.EQUAL, "a"),
-                SeriesSelector.markingWithdrawn(List.of("site")),
-                SeriesSelector.preferringGauge(List.of("site"), false)));
+                SeriesSelector.preferringGauge(List.of("site"))));
     order(plain);
     scrapeFor(12);
     assertThat(report(plain)).isEqualTo("7.0");
 
     for (List<ServerExpression> change :
-        List.of(List.of(plain, corrected), List.of(corrected, plain))) {
+        List.of(List.of(plain, replaced), List.of(replaced, plain))) {
       drop(change.get(0));
       scrapeFor(2);
       order(change.get(1));

@@ -84,7 +84,7 @@ class EpisodesTest {
     record("Hot", episode("ams"));
     Change late = change("Hot", episode("fra"));
 
-    apply(new PutQuery("Hot", Query.parse("max(load) > 9").withSchema(Schema.ofSeries(List.of()))));
+    apply(new PutQuery("Hot", Query.parse("max(load) > 9").withSchema(Schema.SERIES)));
     apply(new RecordEpisodes(List.of(late)));
 
     assertThat(open("Hot")).hasSize(2);

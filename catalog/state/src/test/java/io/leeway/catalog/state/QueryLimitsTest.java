@@ -93,7 +93,7 @@ class QueryLimitsTest {
                     n ->
                         new Member(
                                 "e" + n, new TreeMap<>(), Limits.NONE, MemberMetrics.of(List.of()))
-                            .withSeries(List.of("load")))
+                            .withInputs(true))
                 .toList()));
 
     assertThat(catalog.slowedQueries()).isEqualTo(Map.of("a", 4));

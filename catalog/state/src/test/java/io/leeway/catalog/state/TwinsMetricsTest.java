@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A twin is known by its hello, which names no series. It may be the source itself, relabelled. */
+/** A twin is known by its hello. It may be the source itself, relabelled. */
 class TwinsMetricsTest {
   private final Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
 
@@ -27,17 +27,17 @@ class TwinsMetricsTest {
     apply(new Command.Announce("c", "c:1", "c:2"));
     apply(new Command.DeclareMetric(new Metric("gauge", "", 0, 100, 1)));
     apply(new Command.DeclareMetric(new Metric("series", "", 0, 100, 1)));
-    apply(new Enrol("z", List.of(server("x", "gauge").withSeries(List.of("series")))));
+    apply(new Enrol("z", List.of(server("x", "gauge"))));
   }
 
   @Test
   void aStandInInItsSourcesZoneHasThatSourcesMetrics() {
-    assertThat(List.of("gauge", "series")).allMatch(metricsOfStandInIn("z")::hasGaugeOrSeries);
+    assertThat(List.of("gauge")).allMatch(metricsOfStandInIn("z")::mayHave);
   }
 
   @Test
   void oneInAnotherZoneHasOnlyItsOwn() {
-    assertThat(List.of("gauge", "series")).noneMatch(metricsOfStandInIn("y")::hasGaugeOrSeries);
+    assertThat(List.of("gauge")).noneMatch(metricsOfStandInIn("y")::mayHave);
   }
 
   private MemberMetrics metricsOfStandInIn(String zone) {

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class FormulaTest {
   private static final double INFINITY = Double.POSITIVE_INFINITY;
-  private static final Schema SERIES = Schema.ofSeries(List.of("a", "b", "le"));
+  private static final Schema SERIES = Schema.SERIES;
   private static final List<String> VALUES = List.of("", "x", "y");
 
   private static final List<String> OPERATORS =

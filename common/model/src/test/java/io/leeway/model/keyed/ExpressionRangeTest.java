@@ -6,7 +6,6 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.number.Range;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +35,7 @@ class ExpressionRangeTest {
   void followsFromTheFormAndTheDeclarations(String text, double lo, double hi) {
     ServerExpression expression =
         Query.parse(text + " within 1")
-            .withSchema(Schema.ofSeries(List.of()))
+            .withSchema(Schema.SERIES)
             .expression()
             .terms()
             .get(0)

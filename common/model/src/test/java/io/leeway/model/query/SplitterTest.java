@@ -172,7 +172,7 @@ class SplitterTest {
 
   @Test
   void aStoredQueryThatIsNowRefusedCanStillBeReadAndDecidesNothing() {
-    String stored = "sum(m) by (__name__) > 5 for 10s within 5% series (__name__)";
+    String stored = "sum(m) by (__name__) > 5 for 10s within 5% series ()";
 
     Query query = Query.parseStored(stored);
 
@@ -187,14 +187,14 @@ class SplitterTest {
   void aQueryThatCannotBeReadAsOneOfSeriesIsRefusedWhenItIsPut() {
     Query query = Query.parse("quantile(0.2, errors) by (pool) within 1");
 
-    assertThatThrownBy(() -> query.withSchema(Schema.ofSeries(List.of("pool"))))
+    assertThatThrownBy(
+            () -> query.withSchema(Schema.SERIES).expression().checkLabelsOfSeries("pool"::equals))
         .isInstanceOf(QuerySyntaxException.class);
   }
 
   private static Query ofSeries(String text) {
-    Query query = Query.parse(text);
-    List<String> labels = new ArrayList<>(query.expression().labels());
-    labels.removeAll(SERVER_LABELS);
-    return query.withSchema(Schema.ofSeries(labels));
+    Query query = Query.parse(text).withSchema(Schema.SERIES);
+    query.expression().checkLabelsOfSeries(label -> !SERVER_LABELS.contains(label));
+    return query;
   }
 }

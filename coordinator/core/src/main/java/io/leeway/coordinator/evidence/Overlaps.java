@@ -109,7 +109,11 @@ final class Overlaps {
     // Lenders that have nothing to lend must not hide that none of a group's own members reported.
     boolean isUnheard = own.of.summary().reporting() == 0 && overReported.listed().isEmpty();
     int reporting =
-        isUnheard ? 0 : all.stream().mapToInt(share -> share.of.summary().reporting()).sum();
+        all.stream()
+            .filter(
+                share -> !isUnheard && (share == own || !share.overAll.equals(KeyedSummary.EMPTY)))
+            .mapToInt(share -> share.of.summary().reporting())
+            .sum();
     boolean isSharp = all.stream().allMatch(share -> share.of.summary().isSharp());
     return new TermResult(
         own.of.instantUs(),

@@ -28,7 +28,7 @@ final class TrueGroups {
         rosters.stream()
             .map(roster -> TrueValue.groups(query, roster))
             .anyMatch(
-                groups -> groups.size() == labels.size() && groups.equals(Set.copyOf(labels))),
+                groups -> areListed(groups, labels, GaugesAsSeries.missesSeries(answer, query))),
         "its groups are not the roster's",
         answer);
     List<Result> groups = answer.groups().stream().map(Answer.Group::result).toList();
@@ -52,6 +52,18 @@ final class TrueGroups {
             || groups.stream().allMatch(group -> group.alert() == AlertState.CLEAR),
         "it is clear, and a group is not",
         answer);
+  }
+
+  /**
+   * A missing server that may have series adds its own group. If it lacks a label, its group is
+   * known only from its reports.
+   */
+  private static boolean areListed(
+      Set<Map<String, String>> groups, List<Map<String, String>> listed, boolean missesSeries) {
+    return Set.copyOf(listed).size() == listed.size()
+        && (missesSeries
+            ? groups.stream().allMatch(group -> listed.contains(group) || group.containsValue(""))
+            : groups.equals(Set.copyOf(listed)));
   }
 
   private void require(boolean kept, String complaint, Answer answer) {

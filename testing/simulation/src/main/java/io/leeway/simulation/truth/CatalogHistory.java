@@ -212,14 +212,13 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   private void noteDate(StandingQuery standing) {
     List<Revision> history = revisionsOf(standing.id());
     if (!history.isEmpty()) {
-      StandingQuery dated = standing.withQuery(standing.query().asStored());
+      StandingQuery dated = standing.withQuery(history.get(history.size() - 1).standing().query());
       history.set(history.size() - 1, new Revision(dated, Long.MAX_VALUE));
     }
   }
 
   private void noteQuery(String id) {
-    StandingQuery read = catalog().queries().get(id);
-    StandingQuery standing = read == null ? null : read.withQuery(read.query().asStored());
+    StandingQuery standing = catalog().queries().get(id);
     List<Revision> history = revisions.computeIfAbsent(id, query -> new ArrayList<>());
     Revision last = history.isEmpty() ? null : history.get(history.size() - 1);
     if (last != null && last.untilUs() == Long.MAX_VALUE) {

@@ -5,6 +5,7 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Aggregate;
 import io.leeway.model.query.Expression;
+import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.Count;
@@ -62,6 +63,32 @@ public final class TrueValue {
 
   public static Stream<Member> members(Term term, Roster roster) {
     return once(withMetric(term, roster));
+  }
+
+  /** Returns the servers whose series a query of gauges must ask for. None of them has any. */
+  public static Stream<Member> mayHaveSeries(Query query, Roster roster) {
+    return roster.zones().stream()
+        .flatMap(
+            zone ->
+                zone.members().stream()
+                    .filter(member -> !zone.maintenance().containsKey(member.id())))
+        .filter(member -> mayHaveSeries(member, query));
+  }
+
+  /**
+   * Such a server has inputs, lacks a gauge or a label, and fails no test of a label that it has.
+   */
+  public static boolean mayHaveSeries(Member member, Query query) {
+    boolean lacksLabel =
+        query.expression().labels().stream().anyMatch(label -> member.label(label).isEmpty());
+    return member.metrics().inputs()
+        && query.expression().terms().stream()
+            .filter(term -> lacksLabel || !hasMetric(member, term.metric()))
+            .anyMatch(
+                term ->
+                    term.selector().matchers().stream()
+                        .filter(test -> !member.label(test.label()).isEmpty())
+                        .allMatch(test -> test.accepts(member.label(test.label()))));
   }
 
   /** The sources that a term's labels select, whether they have its metric or not. */
@@ -145,7 +172,14 @@ public final class TrueValue {
   /** What a query asks of one of its groups. */
   public static Query ofGroup(Query query, Map<String, String> labels) {
     return new Query(
-        query.expression().ofGroup(labels),
+        query
+            .expression()
+            .narrowed(
+                labels.entrySet().stream()
+                    .map(
+                        label ->
+                            new Matcher(label.getKey(), Matcher.Operator.EQUALS, label.getValue()))
+                    .toList()),
         query.alert(),
         query.bound(),
         query.tolerance(),
@@ -215,10 +249,7 @@ public final class TrueValue {
 
   private static boolean hasMetric(Member member, String gauge) {
     MemberMetrics metrics = member.metrics();
-    return metrics.open()
-        || metrics.declared().contains(gauge)
-        || metrics.former().contains(gauge)
-        || metrics.series().contains(gauge);
+    return metrics.open() || metrics.declared().contains(gauge) || metrics.former().contains(gauge);
   }
 
   private static boolean passes(Member member, Term term) {

@@ -47,7 +47,7 @@ class RestartedRelayMembersTest {
             without,
             sent ->
                 sent instanceof Report report && reports.getAndIncrement() < count
-                    ? List.of(report.withDating(null).withHeld(null))
+                    ? List.of(report.withDating(null))
                     : List.of(sent));
 
     assertThat(fleet.answers("q", 8)).extracting(Answer::members).containsOnly(1);

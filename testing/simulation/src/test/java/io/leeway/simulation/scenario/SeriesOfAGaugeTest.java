@@ -3,18 +3,14 @@ package io.leeway.simulation.scenario;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.agent.series.Labels;
-import io.leeway.agent.series.Scrape;
+import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.RosterRequests;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
-import io.leeway.protocol.datagram.MetricList;
 import io.leeway.protocol.datagram.Report;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.Conditions;
@@ -22,12 +18,9 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One server has a gauge. The roster must learn that another, in another zone, has such series. */
+/** One server has a gauge. Another, in another zone, has an input and so may have such series. */
 class SeriesOfAGaugeTest {
   private static final Metric GPU = new Metric("gpu", "", 0, 100, 1);
 
@@ -60,7 +53,6 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 900: the roster cannot hear of series while their server is cut off")
   void seriesThatAppearWhileTheirServerIsCutOffAreMissed() {
     putSum();
     fleet.world.network().impair((from, to) -> from == withSeries, Conditions.CUT);
@@ -71,7 +63,6 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 900: an agent tells only of the metrics that are declared")
   void seriesOfAServerThatIsCutOffBeforeTheirMetricIsDeclaredAreMissed() {
     showSeries();
     fleet.runBeats(3);
@@ -83,37 +74,29 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  void noAnswerIsBoundedWithoutSeriesThatOnlyTheirRelayHasHeardOf() {
-    fleet.addServer("c", "fra", config -> config.gauges("gpu")).set(0, 0);
+  void seriesCountFromTheirFirstBeatWithNoChangeOfTheRoster() {
     putSum();
-    fleet.put("ams", "sum(gpu{site='ams'}) within 1");
-    fleet.put("c", "sum(gpu{instance='c'}) within 1");
-    Runnable mend = loseApplications();
+    fleet.runBeats(3);
+    Catalog catalog = fleet.world.coordinators().get(0).coordinatorApi().catalog();
+    long version = catalog.rosters().latest().version();
+
     showSeries();
 
-    assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.reason() == Reason.WARMING_UP);
-    assertThat(List.of(fleet.latest("ams"), fleet.latest("c")))
-        .allMatch(answer -> answer.status() == Status.BOUNDED);
-    mend.run();
-    assertOnlyEverBoundedWithTheSeries();
+    assertAllAreBoundedWithTheSeries(fleet.answers("q", 3));
+    assertThat(catalog.rosters().latest().version()).isEqualTo(version);
   }
 
   @Test
   void seriesThatAGaugeHidesCostNoAnswer() {
     putSum();
     fleet.show(withGauge, "gpu", "card", Map.of("0", 70.0));
-    fleet
-        .world
-        .network()
-        .corrupt(
-            fleet.world.relaysOf("ams").get(0),
-            sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
+    fleet.runBeats(2);
 
     assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.status() == Status.BOUNDED);
   }
 
   @Test
-  void seriesInAFarZoneWithoutMembersAreMissed() {
+  void seriesInAFarZoneCount() {
     putSum();
     Host relay = fleet.world.relaysOf("fra").get(0);
     fleet
@@ -121,35 +104,35 @@ class SeriesOfAGaugeTest {
         .network()
         .impair((from, to) -> from == relay && to != withSeries, Conditions.delayed(150_000, 0));
     fleet.runBeats(4);
-    loseApplications();
     showSeries();
 
-    assertThat(fleet.answers("q", 3)).noneMatch(answer -> answer.status() == Status.BOUNDED);
+    assertAllAreBoundedWithTheSeries(fleet.answers("q", 3));
   }
 
   @Test
-  void seriesInAZoneWithoutMembersAreMissedBetweenBeatsToo() {
+  void seriesCountBetweenBeatsToo() {
     fleet.declare(GPU);
     fleet.put("q", "sum(gpu) within 1 every 450ms");
     fleet.runBeats(4);
     assertThat(fleet.latest("q").timestampUs() % Timetable.DEFAULT.beatUs()).isNotZero();
-    loseApplications();
     showSeries();
     fleet.runBeats(1);
 
     for (int look = 0; look < 20; look++) {
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
-      assertThat(fleet.latest("q").reason()).isEqualTo(Reason.WARMING_UP);
+      assertAllAreBoundedWithTheSeries(List.of(fleet.latest("q")));
     }
   }
 
   @Test
-  void aDeadZoneWithoutMembersWidensNothing() {
+  void aDeadZoneIsMissedUnlessASelectorRulesItOut() {
     putSum();
+    fleet.put("ams", "sum(gpu{site='ams'}) within 1");
     fleet.runBeats(3);
     fleet.world.relaysOf("fra").forEach(Host::kill);
 
-    assertThat(fleet.answers("q", 5)).allMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(fleet.answers("ams", 5)).allMatch(answer -> answer.status() == Status.BOUNDED);
+    assertThat(fleet.latest("q").missingSources()).containsExactly("b");
   }
 
   @Test
@@ -165,7 +148,6 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 900: an agent of version 5 tells of no series")
   void theSeriesOfAnAgentOfVersion5Count() {
     downgrade(withSeries);
     showSeries();
@@ -203,60 +185,6 @@ class SeriesOfAGaugeTest {
   }
 
   @Test
-  void reportsMakeUpForLostNoticesAndLists() {
-    AtomicInteger lists = new AtomicInteger();
-    fleet
-        .world
-        .network()
-        .corrupt(withSeries, sent -> sent instanceof SeriesNotice ? List.of() : List.of(sent));
-    fleet
-        .world
-        .network()
-        .corrupt(
-            fleet.world.relaysOf("fra").get(0),
-            sent ->
-                sent instanceof MetricList && lists.incrementAndGet() < 3
-                    ? List.of()
-                    : List.of(sent));
-    showSeries();
-    putSum();
-    fleet.runBeats(4);
-
-    assertThat(lists).hasValue(3);
-    assertThat(fleet.latest("q").range()).isEqualTo(Range.exactly(151));
-  }
-
-  @Test
-  void reportsThatGoInPiecesDoSoToo() {
-    fleet
-        .world
-        .network()
-        .corrupt(withSeries, sent -> sent instanceof SeriesNotice ? List.of() : List.of(sent));
-    Scrape.Builder page = new Scrape.Builder(name -> true).add("gpu", Labels.NONE, 150);
-    IntStream.range(0, 900).forEach(n -> page.add("other", Labels.of("card", "c" + n), n + 0.3));
-    fleet.show(withSeries, page.build());
-    fleet.put("cards", "sum by (card) (other) within 1");
-    fleet.runBeats(3);
-    putSum();
-    fleet.runBeats(4);
-
-    assertThat(fleet.latest("q").range()).isEqualTo(Range.exactly(151));
-  }
-
-  @Test
-  void theyAreFoundInTheLongestListOfMetrics() {
-    for (int place = 1; place < MetricList.MAX_SIZE; place++) {
-      fleet.declare(new Metric("m%099d".formatted(place), "", 0, 1, 1));
-    }
-    fleet.runBeats(2);
-    showSeries();
-    putSum();
-    fleet.runBeats(4);
-
-    assertThat(fleet.latest("q").range()).isEqualTo(Range.exactly(151));
-  }
-
-  @Test
   void aSilentZoneOfGaugesCostsOnlyTheirRanges() {
     showSeries();
     putSum();
@@ -281,16 +209,6 @@ class SeriesOfAGaugeTest {
     assertThat(requireNonNull(fleet.latest("q").range()).hi()).isInfinite();
   }
 
-  /** Returns what lets them through again. */
-  private Runnable loseApplications() {
-    Host relay = fleet.world.relaysOf("fra").get(0);
-    fleet
-        .world
-        .network()
-        .corrupt(relay, sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
-    return () -> fleet.world.network().corrupt(relay, sent -> List.of(sent));
-  }
-
   /** Restarts an agent as one that says only what version 5 can. */
   private void downgrade(SourceHost server) {
     server.kill();
@@ -299,12 +217,7 @@ class SeriesOfAGaugeTest {
         .network()
         .corrupt(
             server,
-            sent -> {
-              if (sent instanceof Report report) {
-                return List.of(report.withDating(null).withHeld(null));
-              }
-              return sent instanceof SeriesNotice ? List.of() : List.of(sent);
-            });
+            sent -> List.of(sent instanceof Report report ? report.withDating(null) : sent));
     server.start();
   }
 
@@ -324,5 +237,11 @@ class SeriesOfAGaugeTest {
         .filteredOn(answer -> answer.status() == Status.BOUNDED)
         .contains(answers.get(5))
         .allMatch(answer -> Range.exactly(151).equals(answer.range()));
+  }
+
+  private static void assertAllAreBoundedWithTheSeries(List<Answer> answers) {
+    assertThat(answers)
+        .allMatch(answer -> answer.status() == Status.BOUNDED)
+        .allMatch(answer -> requireNonNull(answer.range()).contains(Range.exactly(151)));
   }
 }

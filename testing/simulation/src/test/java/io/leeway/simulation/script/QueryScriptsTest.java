@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs each script in src/test/resources/queries. docs/queries.md describes their language. */
 class QueryScriptsTest {
@@ -64,8 +63,6 @@ class QueryScriptsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 862: beside a server without the label, a silence widens every group of a sum")
   void aSilenceWidensOnlyItsOwnGroupBesideAServerWithoutTheLabel() {
     run(
         "groups beside no label",

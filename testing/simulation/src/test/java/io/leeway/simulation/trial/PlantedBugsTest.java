@@ -192,7 +192,7 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
           one.key(), one.hi(), one.hi(), one.surely(), one.possibly()))
       .toList();
   var summary = new io.leeway.model.keyed.KeyedSummary(ceilings, tally.summary().unlisted());
-  tally = new Tally(subject, summary, tally.unknown(), tally.peak(), false);
+  tally = new Tally(subject, summary, tally.unknown(), 0, tally.peak(), false);
 }
 """)),
 
@@ -441,7 +441,7 @@ reports[source] = new SourceReport(
 
     A_SOURCE_WITHOUT_THE_METRIC_IS_A_MEMBER(
         "Membership|TrueGroups",
-        new Patch("model.roster.Zone", "member.metrics().hasGaugeOrSeries(metric) &&", "")),
+        new Patch("model.roster.Zone", "member.metrics().mayHave(metric) &&", "")),
 
     A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES(
         "GaugesAsSeries",

@@ -83,11 +83,7 @@ class RandomBackupsTest {
   @Test
   void aRestoredSourceKeepsItsSeries() throws IOException {
     Member member =
-        new Member(
-            "a",
-            new TreeMap<>(),
-            Limits.NONE,
-            MemberMetrics.of(List.of()).withSeries(List.of("gpu")));
+        new Member("a", new TreeMap<>(), Limits.NONE, MemberMetrics.of(List.of()).withInputs(true));
     LoneReplica original = newCluster();
     commit(original, new Command.Enrol("z", List.of(member)), NOW_US);
 
