@@ -97,9 +97,11 @@ class SplitterTest {
     Query query = ofSeries(lines.get(0));
 
     Expression expression = query.expression();
-    List<String> found = new ArrayList<>(expression.terms().stream().map(Term::toString).toList());
-    if (expression.isGrouped()) {
-      found.add("for each " + expression.by());
+    List<String> dividing = expression.by().stream().filter(SERVER_LABELS::contains).toList();
+    List<String> keys = expression.by().stream().filter(label -> !dividing.contains(label)).toList();
+    List<String> found = new ArrayList<>(expression.lacking(keys).terms().stream().map(SplitterTest::onServers).toList());
+    if (!dividing.isEmpty()) {
+      found.add("for each " + dividing);
     }
     assertThat(found).isEqualTo(lines.subList(1, lines.size()));
     assertThat(Query.parse(query.storedText())).isEqualTo(query);
@@ -196,5 +198,12 @@ class SplitterTest {
     Query query = Query.parse(text).withSchema(Schema.SERIES);
     query.expression().checkLabelsOfSeries(label -> !SERVER_LABELS.contains(label));
     return query;
+  }
+
+  /** Spells a term as it is for the servers that have just the usual labels. */
+  private static String onServers(Term term) {
+    List<String> lacked = term.selector().openLabels().stream().filter(label -> !SERVER_LABELS.contains(label)).toList();
+    Selector own = new Selector(term.selector().matchers().stream().filter(test -> !lacked.contains(test.label())).toList());
+    return new Term(term.reduction(), requireNonNull(Specialiser.of(term, lacked)), own).toString();
   }
 }
