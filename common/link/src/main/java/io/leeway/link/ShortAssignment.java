@@ -31,7 +31,6 @@ public record ShortAssignment(String rosterHash, Assignment rest) implements Fra
             .anyMatch(
                 source ->
                     !source.lostGauges().isEmpty()
-                        || !source.series().isEmpty()
                         || source.salt() != 0
                         || source.fingerprintOfLabels() != 0);
     WireWriter out = new WireWriter(isNewer ? Versions.V6 : Versions.BASELINE);

@@ -296,7 +296,8 @@ public final class TrackedZone {
     }
   }
 
-  private GroupFilter groupOf(@Nullable Subject subject, Target target) {
+  /** Returns null if series stand in for the gauge on all the subject's sources. */
+  private @Nullable GroupFilter groupOf(@Nullable Subject subject, Target target) {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members =
@@ -305,7 +306,8 @@ public final class TrackedZone {
                 source ->
                     subject.variants().stream()
                         .noneMatch(other -> other.sources().contains(source)));
-    return new GroupFilter(subject.combination(), values(metric, members), target);
+    List<TrackedValue> gauges = values(metric, members);
+    return gauges.isEmpty() ? null : new GroupFilter(subject.combination(), gauges, target);
   }
 
   private List<TrackedValue> values(int metric, IntStream positions) {

@@ -55,8 +55,7 @@ class LeaseTest {
     long readUs = readMs * 1_000;
     Dating dating = new Dating(new TimeInterval(sentUs, sentUs), Dating.Basis.CONFIRMED);
     Report report =
-        new Report(
-            "s", 1, sentUs, instantMs * 1_000, 0, false, false, List.of(), null, dating, null);
+        new Report("s", 1, sentUs, instantMs * 1_000, 0, false, false, List.of(), null, dating);
     TimeFix now = new TimeFix(readUs, new TimeInterval(readUs, readUs));
     return lease.renew(report, now, stalledMs * 1_000, Timetable.DEFAULT);
   }

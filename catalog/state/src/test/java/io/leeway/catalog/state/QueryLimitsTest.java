@@ -92,7 +92,10 @@ class QueryLimitsTest {
                 .mapToObj(
                     n ->
                         new Member(
-                                "e" + n, new TreeMap<>(), Limits.NONE, MemberMetrics.of(List.of()).withInputs(true)))
+                            "e" + n,
+                            new TreeMap<>(),
+                            Limits.NONE,
+                            MemberMetrics.of(List.of()).withInputs(true)))
                 .toList()));
 
     assertThat(catalog.slowedQueries()).isEqualTo(Map.of("a", 4));

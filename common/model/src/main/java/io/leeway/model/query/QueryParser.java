@@ -127,7 +127,8 @@ final class QueryParser {
             && !Shapes.hasUnaggregatedSeries(syntax)
             && Shapes.isPerServer(syntax, Schema.SERIES);
     boolean replacesId = syntax.parts().anyMatch(part -> Shapes.replaces(part, Schema.ID));
-    return new Schema(schema.isDeclared() && !replacesId, schema.listsOffenders() && hasTwoForms);
+    return new Schema(
+        schema.isDeclared() && !replacesId, hasTwoForms && !schema.equals(Schema.GAUGES));
   }
 
   private Bound bound(Syntax syntax) {

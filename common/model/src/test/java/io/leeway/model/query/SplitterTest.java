@@ -98,8 +98,11 @@ class SplitterTest {
 
     Expression expression = query.expression();
     List<String> dividing = expression.by().stream().filter(SERVER_LABELS::contains).toList();
-    List<String> keys = expression.by().stream().filter(label -> !dividing.contains(label)).toList();
-    List<String> found = new ArrayList<>(expression.lacking(keys).terms().stream().map(SplitterTest::onServers).toList());
+    List<String> keys =
+        expression.by().stream().filter(label -> !dividing.contains(label)).toList();
+    List<String> found =
+        new ArrayList<>(
+            expression.lacking(keys).terms().stream().map(SplitterTest::onServers).toList());
     if (!dividing.isEmpty()) {
       found.add("for each " + dividing);
     }
@@ -202,8 +205,15 @@ class SplitterTest {
 
   /** Spells a term as it is for the servers that have just the usual labels. */
   private static String onServers(Term term) {
-    List<String> lacked = term.selector().openLabels().stream().filter(label -> !SERVER_LABELS.contains(label)).toList();
-    Selector own = new Selector(term.selector().matchers().stream().filter(test -> !lacked.contains(test.label())).toList());
+    List<String> lacked =
+        term.selector().openLabels().stream()
+            .filter(label -> !SERVER_LABELS.contains(label))
+            .toList();
+    Selector own =
+        new Selector(
+            term.selector().matchers().stream()
+                .filter(test -> !lacked.contains(test.label()))
+                .toList());
     return new Term(term.reduction(), requireNonNull(Specialiser.of(term, lacked)), own).toString();
   }
 }

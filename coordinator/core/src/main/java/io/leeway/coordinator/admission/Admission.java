@@ -177,7 +177,8 @@ public final class Admission {
     for (Term term : query.expression().terms()) {
       for (Matcher matcher : term.selector().matchers()) {
         boolean isOfServers =
-            !roster.lacksLabel(matcher.label()) && (term.isOfGauge() || roster.sources() > 0);
+            roster.labelNames().contains(matcher.label())
+                || roster.commonNames().allGiveGaugeTo(term);
         if (isOfServers
             && matcher.namedValues().stream()
                 .anyMatch(value -> value.length() > Names.MAX_LENGTH)) {

@@ -199,6 +199,7 @@ public final class Certifier {
     private final TermResults results;
     private final Map<Group, Evaluation> evaluations = new IdentityHashMap<>();
     private final Map<Group, List<Group>> lenders = new IdentityHashMap<>();
+    private final Map<Group, Integer> membersOfLenders = new IdentityHashMap<>();
     private final Map<Group, Evaluation> withLoans = new IdentityHashMap<>();
 
     private final Map<Expression, BitSet> moversByExpression = new IdentityHashMap<>();
@@ -438,13 +439,17 @@ public final class Certifier {
 
     private Evaluation evaluateWithLoans(
         Query query, Group group, List<TermResult> terms, WorkMeter meter) {
-      int members = countMembers(group.terms());
+      int ofLenders = 0;
       boolean agree = termsAgree(query, group);
       for (Group lender : lendersTo(group)) {
-        members += membersOfLenders.computeIfAbsent(lender, first -> countMembers(lender.terms()));
+        ofLenders +=
+            membersOfLenders.computeIfAbsent(lender, first -> countMembers(lender.terms()));
         agree &= termsAgree(query, lender);
       }
-      members = Math.min(members, terms.stream().mapToInt(TermResult::members).sum());
+      int lent =
+          terms.stream().mapToInt(TermResult::members).sum()
+              - group.terms().stream().mapToInt(term -> resultOf(term).members()).sum();
+      int members = countMembers(group.terms()) + Math.min(ofLenders, lent);
       return evaluate(query.ofGroup(group.labels()), group, terms, members, agree, meter);
     }
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class AlertDecidersTest {
   private static final Query QUERY =
-      Query.parse("sum by (app) (errors) > 5 for 1m").withSchema(new Schema(false, List.of("app")));
+      Query.parse("sum by (app) (errors) > 5 for 1m").withSchema(Schema.SERIES);
   private static final Query TOLERANT = Query.parse("max(load) > 5 for 1s tolerate 1 missing");
   private static final Result ANY = Result.unavailable(Reason.TOO_MANY_GROUPS);
   private static final Condition HOLDS = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);

@@ -365,7 +365,7 @@ class PageEndsTest {
   }
 
   private static StandingQuery ofSeries(String text) {
-    Query query = Query.parse(text).withSchema(new Schema(false, List.of("db")));
+    Query query = Query.parse(text).withSchema(Schema.SERIES);
     return new StandingQuery("Hot", query, 1, 0, "", Metadata.NONE);
   }
 
