@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * have come, and is otherwise asked for again like one that was lost.
  *
  * @param serial differs for each report that this incarnation sends in pieces
- * @param dating that of the report, whose bytes are in the oldest version and so have none
+ * @param dating that of the report, whose bytes leave it out
  */
 public record Fragment(
     String source,
@@ -45,8 +45,8 @@ public record Fragment(
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
     // Gauges alone always fit.
-    byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report);
-    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
+byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report.withDating(null));
+if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
       return List.of(report);
     }
     int count = (whole.length + BYTES - 1) / BYTES;

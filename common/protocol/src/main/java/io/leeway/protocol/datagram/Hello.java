@@ -1,5 +1,6 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.SortedMap;
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
  * @param hasInputs whether it has an input of series. One that does not say is taken to have one
+ * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
  */
 public record Hello(
     String source,
@@ -22,8 +24,19 @@ public record Hello(
     SortedMap<String, String> labels,
     List<String> gauges,
     Limits limits,
-    boolean hasInputs)
-    implements Datagram {
+    int version, boolean hasInputs) implements Datagram {
+  /** Creates the hello of an agent of this build. */
+  public Hello(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      boolean leaving,
+      SortedMap<String, String> labels,
+      List<String> gauges,
+      Limits limits, boolean hasInputs) {
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, Versions.CURRENT, hasInputs);
+  }
+
   /** Of a source that declares no limits, and has no inputs. */
   public Hello(
       String source,
@@ -48,7 +61,7 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
-    out.flag(hasInputs);
+out.unsigned(version).flag(hasInputs);
   }
 
   static Hello read(WireReader in) {
@@ -60,6 +73,6 @@ public record Hello(
         in.labels(),
         in.texts(),
         Limits.read(in),
-        !in.hasRemaining() || in.flag());
+in.hasRemaining() ? in.index() : 0, !in.hasRemaining() || in.flag());
   }
 }
