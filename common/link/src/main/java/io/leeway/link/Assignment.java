@@ -53,15 +53,12 @@ public record Assignment(
 
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
-out.texts(lostGauges).unsigned(salt).unsigned(fingerprintOfLabels);
+      out.texts(lostGauges).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
     static Enrolled read(WireReader in) {
       return new Enrolled(
-          in.text(),
-          in.unsigned(),
-          Limits.read(in),
-in.texts(), in.unsigned(), in.unsigned());
+          in.text(), in.unsigned(), Limits.read(in), in.texts(), in.unsigned(), in.unsigned());
     }
   }
 

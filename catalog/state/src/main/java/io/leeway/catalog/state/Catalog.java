@@ -235,7 +235,7 @@ public final class Catalog {
     if (!request.key().isEmpty()) {
       writeOrder.record(request, outcome);
     }
-lastCompiled = queries.follow(rosters.latest().metrics());
+    lastCompiled = queries.follow(rosters.latest().metrics());
     if (!request.key().isEmpty()) {
       outcomes.put(request.key().id(), outcome.withoutProblem());
       if (outcomes.size() > OUTCOMES_KEPT) {
@@ -356,8 +356,8 @@ lastCompiled = queries.follow(rosters.latest().metrics());
     return Outcome.done(revision);
   }
 
-private Outcome put(PutQuery put, long stampUs) {
-Query query = put.query().withDeclared(areGauges(put.query().expression()));
+  private Outcome put(PutQuery put, long stampUs) {
+    Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());

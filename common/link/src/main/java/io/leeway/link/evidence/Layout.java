@@ -276,7 +276,9 @@ public final class Layout {
       questions.clear();
     }
     return new Subject(
-        questions.computeIfAbsent(subject.question(), first -> first), subject.sources(), subject.variants());
+        questions.computeIfAbsent(subject.question(), first -> first),
+        subject.sources(),
+        subject.variants());
   }
 
   private void add(int number, Entry entry) {

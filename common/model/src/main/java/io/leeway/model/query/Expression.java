@@ -23,6 +23,7 @@ public final class Expression {
   private final List<Term> terms;
   private final List<Use> uses;
   private final List<String> by;
+  private final boolean isOfGroup;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
   private final Map<List<String>, Expression> byLacked = new ConcurrentHashMap<>();
@@ -40,6 +41,18 @@ public final class Expression {
       List<Term> terms,
       List<Use> uses,
       List<String> by) {
+    this(syntax, schema, formula, terms, uses, by, false);
+  }
+
+  private Expression(
+      Syntax syntax,
+      Schema schema,
+      Formula formula,
+      List<Term> terms,
+      List<Use> uses,
+      List<String> by,
+      boolean isOfGroup) {
+    this.isOfGroup = isOfGroup;
     this.syntax = syntax;
     this.schema = schema;
     this.formula = formula;
@@ -121,7 +134,7 @@ public final class Expression {
 
   /** Whether its answers have groups, by the labels of servers or of series. */
   public boolean hasLabels() {
-    return isGrouped() || !formula.labels().isEmpty();
+    return isGrouped() || isOfGroup || !formula.labels().isEmpty();
   }
 
   public boolean isRanking() {
@@ -176,7 +189,8 @@ public final class Expression {
   /** Returns the same question, asked of all the members that pass some further tests together. */
   public Expression narrowed(List<Matcher> tests) {
     List<Term> narrowed = terms.stream().map(term -> term.narrowed(tests)).toList();
-    return new Expression(syntax, schema, formula, narrowed, uses, List.of());
+    return new Expression(
+        syntax, schema, formula, narrowed, uses, List.of(), isOfGroup || isGrouped());
   }
 
   /**

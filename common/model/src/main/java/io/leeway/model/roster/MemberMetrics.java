@@ -78,11 +78,11 @@ public record MemberMetrics(
 
   void write(WireWriter out) {
     out.flag(open).texts(declared).texts(former);
-out.flag(inputs);
-}
+    out.flag(inputs);
+  }
 
-static MemberMetrics read(WireReader in) {
-return new MemberMetrics(in.flag(), in.texts(), in.texts(), in.flag());
+  static MemberMetrics read(WireReader in) {
+    return new MemberMetrics(in.flag(), in.texts(), in.texts(), in.flag());
   }
 
   private static List<String> checked(List<String> names) {

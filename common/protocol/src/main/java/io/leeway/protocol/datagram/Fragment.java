@@ -45,8 +45,9 @@ public record Fragment(
   /** The report itself if it fits one datagram, or else its pieces. */
   public static List<Datagram> split(Report report, long serial) {
     // Gauges alone always fit.
-byte[] whole = report.expressions() == null ? new byte[0] : WIRE.encode(report.withDating(null));
-if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
+    byte[] whole =
+        report.expressions() == null ? new byte[0] : WIRE.encode(report.withDating(null));
+    if (whole.length + Dating.MAX_BYTES <= MAX_BYTES) {
       return List.of(report);
     }
     int count = (whole.length + BYTES - 1) / BYTES;

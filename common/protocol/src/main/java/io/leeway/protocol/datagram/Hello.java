@@ -24,7 +24,9 @@ public record Hello(
     SortedMap<String, String> labels,
     List<String> gauges,
     Limits limits,
-    int version, boolean hasInputs) implements Datagram {
+    int version,
+    boolean hasInputs)
+    implements Datagram {
   /** Creates the hello of an agent of this build. */
   public Hello(
       String source,
@@ -33,8 +35,18 @@ public record Hello(
       boolean leaving,
       SortedMap<String, String> labels,
       List<String> gauges,
-      Limits limits, boolean hasInputs) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, Versions.CURRENT, hasInputs);
+      Limits limits,
+      boolean hasInputs) {
+    this(
+        source,
+        incarnation,
+        sentAtUs,
+        leaving,
+        labels,
+        gauges,
+        limits,
+        Versions.CURRENT,
+        hasInputs);
   }
 
   /** Of a source that declares no limits, and has no inputs. */
@@ -61,7 +73,7 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
-out.unsigned(version).flag(hasInputs);
+    out.unsigned(version).flag(hasInputs);
   }
 
   static Hello read(WireReader in) {
@@ -73,6 +85,7 @@ out.unsigned(version).flag(hasInputs);
         in.labels(),
         in.texts(),
         Limits.read(in),
-in.hasRemaining() ? in.index() : 0, !in.hasRemaining() || in.flag());
+        in.hasRemaining() ? in.index() : 0,
+        !in.hasRemaining() || in.flag());
   }
 }

@@ -48,8 +48,8 @@ public record TermSummary(
   private static final int HAS_PEAK = 2;
   private static final int FLAG_BITS = 2;
 
-/** This flag and the next are above the bits of the combination. */
-private static final int HAS_EXTRA_SERIES = 0x40;
+  /** This flag and the next are above the bits of the combination. */
+  private static final int HAS_EXTRA_SERIES = 0x40;
 
   private static final int HAS_SHARP_WIDTH = 0x80;
 
@@ -205,8 +205,8 @@ private static final int HAS_EXTRA_SERIES = 0x40;
 
   public static TermSummary read(WireReader in) {
     int octet = in.octet();
-boolean hasSharpWidth = (octet & HAS_SHARP_WIDTH) != 0;
-int flags = octet & ~(HAS_SHARP_WIDTH | HAS_EXTRA_SERIES);
+    boolean hasSharpWidth = (octet & HAS_SHARP_WIDTH) != 0;
+    int flags = octet & ~(HAS_SHARP_WIDTH | HAS_EXTRA_SERIES);
     WireReader.require(flags >> FLAG_BITS < Combination.values().length, "an unknown combination");
     int reporting = in.index();
     long extraSeries = (octet & HAS_EXTRA_SERIES) == 0 ? 0 : in.unsigned();

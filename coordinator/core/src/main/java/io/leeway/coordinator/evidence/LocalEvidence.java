@@ -217,7 +217,7 @@ public final class LocalEvidence {
     int keys = 0;
     for (Slice slice : term.resolveMembers(roster).slicesIn(heardZones)) {
       ZoneEvidence zone = heard(slice.zone().number());
-      if (!term.term().isOfGauge() && zone.relaySession().altersAny(slice)) {
+      if (zone.relaySession().altersAny(slice) && readsSeries(term, slice, zone)) {
         // The relay has checked the agents against the next roster, and not this one.
         Absence all =
             new Absence(slice.zone().number(), slice.positions(), Reason.WARMING_UP, false);
@@ -238,6 +238,11 @@ public final class LocalEvidence {
     TermSummary summary = sum.build(term.term(), request.listing());
     extraKeys += TermSummary.extraKeysOf(summary.values());
     return summary;
+  }
+
+  private static boolean readsSeries(ResolvedTerm term, Slice slice, ZoneEvidence zone) {
+    return !slice.zone().commonNames().allGiveGaugeTo(term.term())
+        || !zone.relaySession().zone().commonNames().allGiveGaugeTo(term.term());
   }
 
   /** Between beats, a session may have another version of its zone than the roster has. */

@@ -31,7 +31,7 @@ final class TrueNotices {
       for (Roster roster :
           truth.catalogHistory().rostersBetween(when.earliestUs(), when.latestUs())) {
         if (revision.standing().revision() == notice.revision()
-            && isTrue(notice, revision.standing().query(), roster)) {
+            && isTrue(notice, revision.standing().query().withDeclared(true), roster)) {
           return;
         }
       }

@@ -159,7 +159,10 @@ final class Recovery {
     Member wanted =
         server.isStaying()
             ? new Member(
-                server.id(), config.labels(), config.limits(), MemberMetrics.of(config.gauges()))
+                server.id(),
+                config.labels(),
+                config.limits(),
+                MemberMetrics.of(config.gauges()).withInputs(context.hasSeries()))
             : null;
     return Objects.equals(enrolled, wanted)
         ? Stream.empty()

@@ -222,7 +222,14 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     List<Revision> history = revisions.computeIfAbsent(id, query -> new ArrayList<>());
     Revision last = history.isEmpty() ? null : history.get(history.size() - 1);
     if (last != null && last.untilUs() == Long.MAX_VALUE) {
-      if (last.standing().equals(standing)) {
+      if (standing != null
+          && last.standing()
+              .equals(
+                  standing.withQuery(
+                      standing
+                          .query()
+                          .withDeclared(
+                              last.standing().query().expression().schema().isDeclared())))) {
         return;
       }
       history.set(history.size() - 1, new Revision(last.standing(), timeline.nowUs()));

@@ -1,10 +1,13 @@
 package io.leeway.simulation.truth;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +15,23 @@ import org.jspecify.annotations.Nullable;
 public final class Pages {
   private final Map<String, List<NavigableMap<Long, Page>>> bySource = new HashMap<>();
   private final Map<String, SeriesQuestion> questions = new HashMap<>();
+  private final Set<String> unrecorded = new HashSet<>();
 
   /** For one server's pages, by the time from which each stands. Twins have one each. */
   public NavigableMap<Long, Page> open(String source) {
     NavigableMap<Long, Page> pages = new TreeMap<>();
     bySource.computeIfAbsent(source, id -> new ArrayList<>()).add(pages);
     return pages;
+  }
+
+  /** Notes that some server has series of a metric, on a page that is not recorded here. */
+  public void noteSeriesOf(String metric) {
+    unrecorded.add(metric);
+  }
+
+  /** Returns whether any server has had such series of any of some metrics. */
+  public boolean hasUnrecordedSeriesOf(List<String> metrics) {
+    return !Collections.disjoint(unrecorded, metrics);
   }
 
   public void register(String expression, SeriesQuestion question) {

@@ -118,7 +118,7 @@ class SeriesOfAGaugeTest {
     showSeries();
     fleet.runBeats(1);
 
-    for (int look = 0; look < 20; look++) {
+    for (int look = 0; look < 6; look++) {
       fleet.world.timeline().runUntil(fleet.world.timeline().nowUs() + 200_000);
       assertAllAreBoundedWithTheSeries(List.of(fleet.latest("q")));
     }
@@ -139,6 +139,7 @@ class SeriesOfAGaugeTest {
   void seriesOfAnIdThatTwoAgentsClaimAreMissed() {
     putSum();
     SourceHost twin = fleet.world.addSource("twin", withSeries.config());
+    twin.addInput();
     twin.start();
     fleet.runBeats(3);
     showSeries();

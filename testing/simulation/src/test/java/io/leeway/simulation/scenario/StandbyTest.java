@@ -139,7 +139,7 @@ class StandbyTest {
 
   private static List<Message> inVersionFive(Message message) {
     if (message instanceof Report report) {
-      return List.of(report.withDating(null).withHeld(null));
+      return List.of(report.withDating(null));
     }
     return message instanceof StandbyReply ? List.of() : List.of(message);
   }

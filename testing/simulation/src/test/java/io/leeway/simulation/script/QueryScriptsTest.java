@@ -81,12 +81,11 @@ class QueryScriptsTest {
   }
 
   @Test
-  void aServerThatNeverHadAMetricDoesNotWidenItsQueries() {
+  void aServerThatCannotHaveAMetricDoesNotWidenItsQueries() {
     run(
         "rare gauge",
         """
         metric gpu 0 100 1
-        page b none=0
         source a site=ams gpu=10
         source b site=ams without=gpu
         query total sum(gpu) within 1
