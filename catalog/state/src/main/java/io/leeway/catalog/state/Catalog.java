@@ -221,19 +221,17 @@ public final class Catalog {
     if (earlier != null) {
       return earlier.recalled();
     }
-    writeOrder.ageUndatedKeys(stampUs);
-    Outcome refusal = writeOrder.refusalOf(request.key());
-    if (refusal != null) {
+    boolean isOfClient = request.key().check() != WriteKey.Check.NONE;
+    List<Edit> edits = isOfClient ? Edit.of(request.command(), this) : List.of();
+    Outcome refusal = writeOrder.refusalOf(request.key(), edits);
+    if (refusal != null && !deletesNothing(request.command())) {
       return refusal;
-    }
-    if (writeOrder.isStale(request) && !deletesNothing(request.command())) {
-      return WriteOrder.STALE;
     }
     revision++;
     Outcome outcome = applyOrRefuse(request, stampUs);
     placement.placeNew(rosters.latest().zones(), stampUs);
-    if (!request.key().isEmpty()) {
-      writeOrder.record(request, outcome);
+    if (isOfClient && outcome.kind() == Kind.DONE) {
+      writeOrder.record(request.key(), edits, stampUs);
     }
     lastCompiled = queries.follow(rosters.latest().metrics());
     if (!request.key().isEmpty()) {
@@ -261,7 +259,7 @@ public final class Catalog {
         return Outcome.failed(Kind.CONFLICT, "a user's query has the id of this ranking");
       }
       return request.command() instanceof PutQuery put
-          ? put(put, stampUs)
+          ? put(put, request.key().writer(), stampUs)
           : apply(request.command(), stampUs);
     } catch (RuntimeException e) {
       LOG.error("refused the command of revision {}, which could not be applied", revision, e);
@@ -356,8 +354,8 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-  private Outcome put(PutQuery put, long stampUs) {
-    Query query = put.query().withDeclared(areGauges(put.query().expression()));
+private Outcome put(PutQuery put, String token, long stampUs) {
+Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());
@@ -375,7 +373,8 @@ public final class Catalog {
     }
     // A token takes a query over only if it has room for one more.
     String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
-    queries.put(new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata()));
+    queries.put(
+        new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata(), token));
     return Outcome.done(revision);
   }
 
@@ -404,7 +403,8 @@ public final class Catalog {
                 saved.revision(),
                 sinceUs,
                 saved.owner(),
-                saved.metadata()));
+                saved.metadata(),
+                saved.changedBy()));
       }
     }
     return Outcome.done(revision);

@@ -503,7 +503,6 @@ paths:
               type: array
               items:
                 type: object
-                required: [targets]
                 properties:
                   targets: {type: array, items: {type: string}}
                   labels: {type: object, additionalProperties: {type: string}}
@@ -677,6 +676,11 @@ paths:
         "200": {description: This description., content: {application/yaml: {schema: {type: string}}}}
 
   /healthz:
+    head:
+      operationId: checkLiveness
+      security: []
+      summary: The same status, with no body.
+      responses: {default: {description: The status of a GET.}}
     get:
       operationId: getLiveness
       security: []
@@ -686,6 +690,11 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /readyz:
+    head:
+      operationId: checkReadiness
+      security: []
+      summary: The same status, with no body.
+      responses: {default: {description: The status of a GET.}}
     get:
       operationId: getReadiness
       security: []
@@ -713,7 +722,9 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
 
   /api/v1/query:
-    description: Prometheus's instant query, with query and time. Only selectors are understood.
+    description: >-
+      Prometheus's instant query, with query and time. Only selectors are understood. An end of one
+      query's interval is a 422 while that query has none to act on.
     get: {operationId: promQuery, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
     post: {operationId: promQueryByForm, responses: {default: {$ref: "#/components/responses/Prometheus"}}}
   /api/v1/query_range:
@@ -762,8 +773,9 @@ components:
       name: Leeway-After-Sequence
       in: header
       description: >-
-        The Leeway-Sequence header of an earlier reply, or 0. This try is then refused as stale_write
-        if what it writes has been written since with the same token.
+        The Leeway-Sequence header of the last reply that the client saw. This try is refused as
+        stale_write if anyone has written the same thing since. Without it, a write that would replace
+        or delete something, or create what was deleted, is refused as sequence_required.
       schema: {type: integer, format: int64}
     Stale:
       name: stale
@@ -855,7 +867,8 @@ components:
               type: string
               description: Only uncertain and internal leave open whether a write was made.
               enum: [bad_request, bad_query, unauthenticated, forbidden, not_found,
-                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain, stale_write]
+                     method_not_allowed, conflict, too_large, internal, unavailable, uncertain, stale_write,
+                     sequence_required]
             message: {type: string, description: What to do about it.}
             column: {type: integer, description: "Where a bad query goes wrong, counting from 1."}
 
@@ -866,6 +879,7 @@ components:
         id: {type: string}
         query: {type: string}
         revision: {type: integer, format: int64, description: Rises with each change.}
+        changed_by: {type: string, description: The token that changed it last. Absent without security.}
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}
@@ -1230,7 +1244,9 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         limits: {type: object, additionalProperties: {type: number}}
         metrics: {type: array, items: {type: string}}
-        series: {type: array, items: {type: string}, description: The declared metrics that it has had as series.}
+        inputs:
+          type: boolean
+          description: Whether its agent has an input of series, and so may have any metric. Left out, it is true.
         salt: {type: integer, format: int64, description: Names the key that the source enrolled with. It is no secret.}
 
     SavedEpisode:
@@ -1299,6 +1315,7 @@ components:
               query: {type: string}
               revision: {type: integer, format: int64}
               owner: {type: string, description: The token whose quota it counts against.}
+              changed_by: {type: string}
               labels: {$ref: "#/components/schemas/AlertLabels"}
               annotations: {$ref: "#/components/schemas/AlertAnnotations"}
 
