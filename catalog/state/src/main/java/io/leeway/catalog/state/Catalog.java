@@ -354,8 +354,8 @@ public final class Catalog {
     return Outcome.done(revision);
   }
 
-private Outcome put(PutQuery put, String token, long stampUs) {
-Query query = put.query().withDeclared(areGauges(put.query().expression()));
+  private Outcome put(PutQuery put, String token, long stampUs) {
+    Query query = put.query().withDeclared(areGauges(put.query().expression()));
     StandingQuery old = queries.byId().get(put.id());
     if (old != null && old.query().equals(query) && old.metadata().equals(put.metadata())) {
       return Outcome.done(old.revision());

@@ -12,7 +12,10 @@ final class PositionMap {
   /** Negative for a source that the other version does not have. */
   private final int[] targets;
 
-  /** The sources that have other labels, fewer gauges, or gauges in place of series, in the other version. */
+  /**
+   * The sources that have other labels, fewer gauges, or gauges in place of series, in the other
+   * version.
+   */
   private final BitSet altered = new BitSet();
 
   PositionMap(Zone from, Zone to) {
@@ -28,7 +31,8 @@ final class PositionMap {
   private static boolean isAltered(Member from, Member to) {
     return !from.labels().equals(to.labels())
         || (!from.metrics().equals(to.metrics())
-            && (from.metrics().inputs() || !to.metrics().names().containsAll(from.metrics().names())));
+            && (from.metrics().inputs()
+                || !to.metrics().names().containsAll(from.metrics().names())));
   }
 
   boolean altersAny(Positions positions) {
