@@ -1,5 +1,6 @@
 package io.leeway.relay.evidence;
 
+import io.leeway.protocol.keyed.ReportedNaN;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,6 +14,8 @@ import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -71,12 +74,12 @@ public final class TrueTallies {
      * Replaces the sum of a histogram's buckets with its cells, which have only those of the
      * listing's window.
      */
-    void makeCells(double q, List<String> labels) {
+    void makeCells(double q, Aggregation sum) {
       KeyedSummary buckets = combiner.uncut();
       combiner = new Combiner(subject.combination());
       KeyedSummary cells =
-          HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size());
-      combiner.add(HistogramCells.fit(cells, labels, q, listing.wanted()));
+          HistogramCells.of(buckets, sum, q, listing.window(), subject.sources().size());
+      combiner.add(HistogramCells.fit(cells, sum.by().labels(), q, listing.wanted()));
       listing = Listing.ALL;
     }
 
@@ -215,8 +218,10 @@ public final class TrueTallies {
   private void finish(int number) {
     Running running = requireNonNull(bySubject[number]);
     Double q = running.subject.question().histogramQuantile();
-    if (q != null) {
-      running.makeCells(q, columns.all().get(columns.columnOf(number)).keyLabels());
+    if (q != null
+        && columns.all().get(columns.columnOf(number)).expression() instanceof Aggregation sum
+        && sum.by().mode() == LabelChoice.Mode.ONLY) {
+      running.makeCells(q, sum);
     }
   }
 
@@ -261,7 +266,8 @@ public final class TrueTallies {
     Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
     demands[column] += reading.values().size();
     if (reason == null && choice.standsForGauge()) {
-      reason = countSeries(running, reading.values(), choice.countColumn());
+      reading = withoutNaN(reading, running.combination);
+      reason = reading.reason() != null ? reading.reason() : countSeries(running, reading.values(), choice.countColumn());
     }
     if (reason == null) {
       cells -= running.combiner.cells();
@@ -271,6 +277,16 @@ public final class TrueTallies {
       addPeak(running, column);
     }
     return reason;
+  }
+
+  /** Among gauges, a series that is NaN makes a sum unknown, and a max or a ranking passes over it. */
+  private static ExpressionReading withoutNaN(ExpressionReading reading, Combination combination) {
+    ReportedNaN nan = combination.direction() > 0 ? ReportedNaN.BELOW_ALL : ReportedNaN.ABOVE_ALL;
+    List<KeyedValue> numbers = reading.values().stream().filter(value -> !nan.isIn(value.range())).toList();
+    if (numbers.size() == reading.values().size()) {
+      return reading;
+    }
+    return combination.adds() ? ExpressionReading.unknown(Unknown.INPUT_FAILED) : new ExpressionReading(null, numbers);
   }
 
   /** Series can stand in for a gauge only if it is certain how many they are. */

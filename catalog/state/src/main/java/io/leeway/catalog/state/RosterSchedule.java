@@ -2,10 +2,12 @@ package io.leeway.catalog.state;
 
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -67,6 +69,14 @@ final class RosterSchedule {
 
   Roster latest() {
     return proposals.isEmpty() ? settled.lastEntry().getValue() : proposals.getLast().roster();
+  }
+
+  /** Returns the slots of a zone that are occupied at any instant whose roster is still known. */
+  BitSet slotsInUse(Zone zone) {
+    BitSet slots = new BitSet();
+    settled.values().forEach(roster -> slots.or(roster.versionOf(zone).occupied()));
+    proposals.forEach(proposal -> slots.or(proposal.roster().versionOf(zone).occupied()));
+    return slots;
   }
 
   long latestStartUs() {

@@ -5,6 +5,7 @@ import io.leeway.model.work.WorkMeter;
 import io.leeway.protocol.expression.LabelMatcher;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpressionCodec;
+import io.leeway.protocol.expression.Texts;
 import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -176,7 +177,7 @@ public final class Matcher {
 
   @Override
   public String toString() {
-    return label + operator.symbol + quoted(value) + ifAbsent.suffix;
+return Texts.name(label) + operator.symbol + quoted(value) + ifAbsent.suffix;
   }
 
   /** The same test for an agent, which may know the label by another name. */

@@ -1,5 +1,6 @@
 package io.leeway.model.query;
 
+import io.leeway.protocol.expression.Texts;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Threshold;
@@ -138,7 +139,7 @@ public final class ServerRanking {
   }
 
   private static String textOf(Cause cause, Query alert) {
-    String by = String.join(", ", alert.expression().by());
+    String by = String.join(", ", alert.expression().by().stream().map(Texts::name).toList());
     return "%s(%d, %s)%s %s"
         .formatted(
             cause.direction(),

@@ -32,34 +32,33 @@ public final class Specialiser {
     List<Matcher> tests =
         term.selector().matchers().stream().filter(Matcher::passesAbsent).toList();
     List<Matcher> open = tests.stream().filter(test -> lacked.contains(test.label())).toList();
-    if (term.isOfGauge()) {
-      return inPlaceOfGauge(term, open);
+    if (!term.isOfGauge() && !open.stream().allMatch(test -> hasTest(term.expression(), test))) {
+      return null;
     }
     List<Matcher> settled = tests.stream().filter(test -> !open.contains(test)).toList();
-    return open.stream().allMatch(test -> hasTest(term.expression(), test))
-        ? (Aggregation) without(settled, term.expression())
-        : null;
-  }
-
-  /** Each series counts as one server's gauge would. */
-  private static @Nullable Aggregation inPlaceOfGauge(Term term, List<Matcher> tests) {
     try {
-      List<LabelMatcher> sent = tests.stream().map(test -> test.forAgents(test.label())).toList();
-      ServerExpression each =
-          term.reduction().contributionOf(new SeriesSelector(term.metric(), sent, Duration.ZERO));
-      Aggregation all =
-          switch (term.reduction().combination()) {
-            case SUM -> Aggregation.of(Aggregation.Function.SUM, each);
-            case MAX -> Aggregation.of(Aggregation.Function.MAX, each);
-            case MIN -> Aggregation.of(Aggregation.Function.MIN, each);
-            case HIGHEST, LOWEST, DISTRIBUTION ->
-                new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, each);
-          };
-      ServerExpressionCodec.encode(all);
-      return all;
+      ServerExpression own = term.isOfGauge() ? inPlaceOfGauge(term, open) : without(settled, term.expression());
+      ServerExpressionCodec.encode(own);
+      return (Aggregation) own;
     } catch (IllegalArgumentException beyondAgents) {
       return null;
     }
+  }
+
+  /** Each series counts as one server's gauge would. */
+  private static Aggregation inPlaceOfGauge(Term term, List<Matcher> tests) {
+      List<LabelMatcher> sent = tests.stream().map(test -> test.forAgents(test.label())).toList();
+      ServerExpression each =
+          term.reduction().contributionOf(new SeriesSelector(term.metric(), sent, Duration.ZERO));
+      return switch (term.reduction().combination()) {
+            case SUM -> Aggregation.of(Aggregation.Function.SUM, each);
+            case MAX -> Aggregation.of(Aggregation.Function.MAX, each);
+            case MIN -> Aggregation.of(Aggregation.Function.MIN, each);
+            case LOWEST -> new Aggregation(Aggregation.Function.MIN, LabelChoice.ALL, each);
+ case HIGHEST, DISTRIBUTION ->
+                new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, each);
+          };
+      
   }
 
   private static boolean hasTest(ServerExpression expression, Matcher test) {

@@ -97,6 +97,11 @@ final class Overlaps {
       }
       merged.add(merge(term.question().combination(), own, loans, counts));
     }
+    for (Group lender : lenders) {
+      if (lender.terms().size() != lent) {
+        throw new IllegalStateException("the groups of " + expression + " have different terms");
+      }
+    }
     return merged;
   }
 

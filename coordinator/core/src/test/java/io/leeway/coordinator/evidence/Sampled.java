@@ -18,6 +18,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
