@@ -1,5 +1,6 @@
 package io.leeway.daemon.config;
 
+import io.leeway.daemon.otlp.OtlpConfig;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 
@@ -245,29 +246,30 @@ public final class ConfigFile {
         labels(section),
         section.map("gauges", identity()),
         section.map("rates", identity()),
-        staleness(section),
+        staleness(section, Staleness.DEFAULT),
         sampling,
         Clock.SYSTEM);
   }
 
   private Input otlp(Section section, Sampling sampling) {
     section.allowOnly(
-        "listen", "max_silence", "forget_after", "whole_collections", "unique_resources");
+        "listen", "labels", "metrics", "max_silence", "forget_after", "whole_collections", "unique_resources");
     return new OtlpInput(
         section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
-        staleness(section),
-        // With whole_collections, a delta that is left out counts as zero. A real SDK's metric with
-        // an idle series was bounded at all 45 beats with it, and at none without. It is off
-        // because a collection that is split after all makes a rate too low. Turn it on if every
-        // sender puts each collection in one request, and no Collector batches them. See
-        // journal/bug-310-otlp-rates.md.
-        section.flag("whole_collections"),
-        // With unique_resources, a sender may change its connection. Without it, one that sent a
-        // request in twenty by a second connection had a known rate at 6 of 120 collections; no
-        // count with it was recorded. It is off because two workers with one resource would pass
-        // for one sender, which once bounded a sum of 510 at 10. Turn it on if no two processes
-        // have the same resource. See journal/bug-836-pool-of-connections.md.
-        section.flag("unique_resources"),
+        new OtlpConfig(
+            labels(section),
+            metricNames(section),
+            staleness(section, OtlpConfig.DEFAULT_STALENESS),
+            // With whole_collections, a metric that loses a series stays known, which saves one
+            // collection: a minute, by default. It is off because the series may only be in another
+            // request, and a sum would then be too low. Turn it on if series often end, and neither
+            // a sender nor a Collector has a batch size. See journal/otlp-without-guesses.md.
+            section.flag("whole_collections"),
+            // With unique_resources, a Collector, a proxy and a sender that keeps no connection are
+            // admitted, where their metrics would never be known. It is off because two workers with
+            // one resource would pass for one sender, which once bounded a sum of 510 at 10. Turn it
+            // on if no two processes have the same resource. See journal/otlp-without-guesses.md.
+            section.flag("unique_resources")),
         sampling);
   }
 
@@ -294,12 +296,12 @@ public final class ConfigFile {
     return timeout;
   }
 
-  private static Staleness staleness(Section section) {
+  private static Staleness staleness(Section section, Staleness usual) {
     return new Staleness(
-        section.optional("max_silence", Notation::duration).orElse(Staleness.DEFAULT.maxSilence()),
+        section.optional("max_silence", Notation::duration).orElse(usual.maxSilence()),
         section
             .optional("forget_after", Notation::duration)
-            .orElse(Staleness.DEFAULT.forgetAfter()));
+            .orElse(usual.forgetAfter()));
   }
 
   private DaemonConfig.Relay relay(Section section) {

@@ -14,7 +14,7 @@ import java.util.UUID;
  * The senders whose series were dropped when their metric was given up, and that have not been
  * heard since. Each leaves its metric unknown until it is forgotten, as any silent sender does.
  */
-public final class AwaitedSenders {
+final class AwaitedSenders {
   /** Beyond so many, only the metric is remembered, and beyond twice as many, only the time. */
   private static final int MAX_SENDERS = 2_000;
 
@@ -31,12 +31,12 @@ public final class AwaitedSenders {
   private final Map<Key, Long> heardAtUs = new HashMap<>();
   private long overflowedAtUs = Long.MIN_VALUE;
 
-  public AwaitedSenders(Staleness staleness) {
+  AwaitedSenders(Staleness staleness) {
     this.staleness = staleness;
   }
 
   /** Notes that what a sender had sent by a certain time was not kept. */
-  public void onDropped(String metric, Object sender, long atUs) {
+  void onDropped(String metric, Object sender, long atUs) {
     if (SeriesLimits.isBeyondQueries(metric)) {
       return;
     }
@@ -50,14 +50,14 @@ public final class AwaitedSenders {
     }
   }
 
-  public void onKept(String metric, Object sender) {
+  void onKept(String metric, Object sender) {
     if (!heardAtUs.isEmpty()) {
       heardAtUs.remove(Key.of(metric, sender));
     }
   }
 
   /** Marks their metrics as unknown. A metric that is unknown already keeps its reason. */
-  public void report(Scrape.Builder scrape, long nowUs) {
+  void report(Scrape.Builder scrape, long nowUs) {
     long oldestUs = nowUs - staleness.forgetAfterUs();
     heardAtUs.values().removeIf(atUs -> atUs < oldestUs);
     heardAtUs.keySet().stream()

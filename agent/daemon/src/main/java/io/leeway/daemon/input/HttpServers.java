@@ -11,12 +11,6 @@ import java.util.Properties;
  * first of them reads for the whole process.
  */
 public final class HttpServers {
-  /**
-   * OTLP senders are told apart by their connections, so one must stay open from a push to the
-   * next. The JDK would close it after half of the minute that SDKs wait by default.
-   */
-  public static final Duration MAX_IDLE = Duration.ofMinutes(10);
-
   private static final Duration MAX_REQUEST = Duration.ofSeconds(10);
 
   private HttpServers() {}
@@ -25,7 +19,6 @@ public final class HttpServers {
   public static HttpServer create(InetSocketAddress listen) throws IOException {
     Properties system = System.getProperties();
     system.putIfAbsent("sun.net.httpserver.maxReqTime", Long.toString(MAX_REQUEST.toSeconds()));
-    system.putIfAbsent("sun.net.httpserver.idleInterval", Long.toString(MAX_IDLE.toSeconds()));
     return HttpServer.create(listen, 0);
   }
 }

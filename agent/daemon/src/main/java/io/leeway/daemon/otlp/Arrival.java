@@ -1,10 +1,9 @@
 package io.leeway.daemon.otlp;
 
 /**
- * How one sender's part of a request came.
+ * When and how a request came.
  *
- * @param atUs when it came, on the agent's monotonic clock
- * @param connection the number of its connection, which is higher for one that was opened later
- * @param namesItsProcess whether its resource has a process id or an instance id
+ * @param atUs the time on the agent's monotonic clock
+ * @param wallUs the time on its wall clock
  */
-record Arrival(long atUs, long connection, boolean namesItsProcess) {}
+record Arrival(long atUs, long wallUs, Connection connection) {}

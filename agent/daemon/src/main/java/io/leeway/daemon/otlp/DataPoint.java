@@ -1,5 +1,6 @@
 package io.leeway.daemon.otlp;
 
+import io.leeway.agent.series.Labels;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.DataPointFlags;
 import io.opentelemetry.proto.metrics.v1.ExponentialHistogramDataPoint;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * @param weight about how many series it makes
  */
 record DataPoint(
-    List<KeyValue> attributes,
+    Labels labels,
     long startNs,
     long timeNs,
     int flags,
@@ -54,7 +55,7 @@ record DataPoint(
 
   private static DataPoint of(NumberDataPoint data) {
     return new DataPoint(
-        data.getAttributesList(),
+        OtlpNames.of(data.getAttributesList()),
         data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),
@@ -66,7 +67,7 @@ record DataPoint(
   private static DataPoint of(SummaryDataPoint data) {
     int weight = 2 + data.getQuantileValuesCount();
     return new DataPoint(
-        data.getAttributesList(),
+        OtlpNames.of(data.getAttributesList()),
         data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),
@@ -78,7 +79,7 @@ record DataPoint(
   private static DataPoint of(HistogramDataPoint data) {
     int weight = 1 + data.getExplicitBoundsCount();
     return new DataPoint(
-        data.getAttributesList(),
+        OtlpNames.of(data.getAttributesList()),
         data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),
@@ -89,7 +90,7 @@ record DataPoint(
 
   private static DataPoint of(ExponentialHistogramDataPoint data) {
     return new DataPoint(
-        data.getAttributesList(),
+        OtlpNames.of(data.getAttributesList()),
         data.getStartTimeUnixNano(),
         data.getTimeUnixNano(),
         data.getFlags(),

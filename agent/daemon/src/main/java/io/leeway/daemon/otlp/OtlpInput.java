@@ -18,32 +18,13 @@ import org.jspecify.annotations.Nullable;
 public final class OtlpInput implements Input {
   private final List<?> settings;
   private final InetSocketAddress listen;
-  private final OtlpStreams streams;
-  private final PauseDetector pauses;
-  private final StepDetector steps = new StepDetector(Clock.SYSTEM);
-  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final OtlpReceiver receiver;
   private @Nullable OtlpServer server;
 
-  /**
-   * Makes an input that is yet to be opened.
-   *
-   * @param wholeCollections a promise that no sender splits a collection between requests
-   * @param uniqueResources a promise that no two processes have the same resource
-   */
-  public OtlpInput(
-      InetSocketAddress listen,
-      Staleness staleness,
-      boolean wholeCollections,
-      boolean uniqueResources,
-      Sampling sampling) {
+  public OtlpInput(InetSocketAddress listen, OtlpConfig config, Sampling sampling) {
     this.listen = listen;
-    this.settings = List.of(listen, staleness, wholeCollections, uniqueResources, sampling);
-    this.streams =
-        new OtlpStreams(
-            staleness,
-            sampling.maxAge(),
-            new Senders(wholeCollections, uniqueResources, OtlpInput::isCurrent));
-    this.pauses = new PauseDetector(Clock.SYSTEM, streams::onPause);
+    this.settings = List.of(listen, config, sampling);
+    this.receiver = new OtlpReceiver(config, sampling.maxAge());
   }
 
   @Override
@@ -63,9 +44,7 @@ public final class OtlpInput implements Input {
 
   @Override
   public void open() throws IOException {
-    server = new OtlpServer(listen, streams);
-    var unused =
-        timer.scheduleWithFixedDelay(pauses::tick, 0, PauseDetector.TICK_US, TimeUnit.MICROSECONDS);
+    server = new OtlpServer(listen, receiver);
   }
 
   @Override
@@ -75,22 +54,22 @@ public final class OtlpInput implements Input {
 
   @Override
   public void addFeeds(SeriesStore store) {
-    streams.addFeeds(store);
+    receiver.addFeeds(store);
   }
 
   @Override
   public void limitBytes(long most) {
-    streams.limitBytes(most);
+    receiver.limitBytes(most);
   }
 
   @Override
   public void removeFeeds() {
-    streams.removeFeeds();
+    receiver.removeFeeds();
   }
 
   @Override
   public void read(InputSample sample) throws IOException {
-    List<String> problems = streams.problems(sample.atUs());
+    List<String> problems = receiver.problems(sample.atUs());
     if (!problems.isEmpty()) {
       throw new IOException(String.join("; ", problems));
     }
@@ -98,23 +77,14 @@ public final class OtlpInput implements Input {
 
   @Override
   public void publish(InputSample sample) {
-    pauses.tick();
-    if (steps.hasStepped()) {
-      streams.onClockStepped(sample.atUs());
-    }
-    streams.publish(sample.atUs());
+    receiver.publish(sample.atUs());
   }
 
   @Override
   public synchronized void close() {
-    timer.shutdown();
     if (server != null) {
       server.close();
       server = null;
     }
-  }
-
-  static boolean isCurrent(long timeNs) {
-    return Math.abs(timeNs / 1e9 - Clock.SYSTEM.wallUs() / 1e6) <= Staleness.CURRENT_FOR_S;
   }
 }

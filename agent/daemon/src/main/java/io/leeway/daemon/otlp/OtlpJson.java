@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import java.math.BigDecimal;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OtlpJson {
   private static final int MAX_DEPTH = 64;
+  private static final int MAX_DIGITS = 40;
   private static final JsonFactory JSON =
       JsonFactory.builder()
           .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
@@ -35,6 +38,10 @@ final class OtlpJson {
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  static String quoted(String text) {
+    return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
   }
 
   private static Message.Builder readMessage(
@@ -76,14 +83,22 @@ final class OtlpJson {
     size.countValue();
     String text = in.getText();
     return switch (field.getJavaType()) {
-      case INT -> Integer.valueOf(text);
-      case LONG -> text.startsWith("-") ? Long.parseLong(text) : Long.parseUnsignedLong(text);
+      case INT -> Integer.valueOf(digitsOf(text));
+      case LONG -> text.startsWith("-") ? Long.parseLong(digitsOf(text)) : Long.parseUnsignedLong(digitsOf(text));
       case DOUBLE -> Double.valueOf(text);
       case BOOLEAN -> Boolean.valueOf(text);
       case BYTE_STRING -> ByteString.copyFrom(in.getBinaryValue());
       case ENUM -> readEnum(text, field);
       default -> text;
     };
+  }
+
+  /** Protobuf's JSON may spell an integer as 5.0 or 1e3. */
+  private static String digitsOf(String integer) throws IOException {
+    expect(integer.length() <= MAX_DIGITS, "an integer");
+    BigDecimal number = new BigDecimal(integer);
+    expect(-MAX_DIGITS <= number.scale() && number.scale() <= MAX_DIGITS, "an integer");
+    return number.scale() == 0 ? integer : number.stripTrailingZeros().toPlainString();
   }
 
   private static Object readEnum(String text, FieldDescriptor field) {

@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import java.math.BigDecimal;
+import java.util.Comparator;
 import static java.util.Map.entry;
 
 import io.leeway.agent.instrument.PrometheusNames;
@@ -79,21 +81,21 @@ final class OtlpNames {
     return Labels.of("job", job, "instance", attributes.get("service_instance_id"));
   }
 
-  /** Whether a resource's attributes say which of a service's processes it is. */
-  static boolean namesItsProcess(Labels attributes) {
-    return !attributes.get("service_instance_id").isEmpty()
-        || !attributes.get("process_pid").isEmpty();
-  }
-
-  /** The values of attributes whose names come out equal are joined with semicolons. */
+  /** The values of attributes whose names come out equal are joined, in the order of their keys. */
   static Labels of(List<KeyValue> attributes) {
     return Labels.of(
         attributes.stream()
+            .sorted(Comparator.comparing(KeyValue::getKey))
             .collect(
                 Collectors.groupingBy(
-                    attribute -> PrometheusNames.of(attribute.getKey()).intern(),
+                    attribute -> labelOf(attribute.getKey()).intern(),
                     Collectors.mapping(
                         attribute -> text(attribute.getValue()), Collectors.joining(";")))));
+  }
+
+  private static String labelOf(String key) {
+    boolean beginsWithDigit = !key.isEmpty() && Character.isDigit(key.charAt(0));
+    return PrometheusNames.of(beginsWithDigit ? "key_" + key : key).replace(':', '_');
   }
 
   private static String text(AnyValue value) {
@@ -101,14 +103,36 @@ final class OtlpNames {
       case STRING_VALUE -> value.getStringValue();
       case BOOL_VALUE -> Boolean.toString(value.getBoolValue());
       case INT_VALUE -> Long.toString(value.getIntValue());
-      case DOUBLE_VALUE -> Double.toString(value.getDoubleValue());
+      case DOUBLE_VALUE -> text(value.getDoubleValue());
       case ARRAY_VALUE ->
           value.getArrayValue().getValuesList().stream()
-              .map(OtlpNames::text)
+              .map(OtlpNames::json)
               .collect(Collectors.joining(",", "[", "]"));
-      case KVLIST_VALUE -> of(value.getKvlistValue().getValuesList()).toString();
+      case KVLIST_VALUE ->
+          value.getKvlistValue().getValuesList().stream()
+              .sorted(Comparator.comparing(KeyValue::getKey))
+              .map(entry -> OtlpJson.quoted(entry.getKey()) + ":" + json(entry.getValue()))
+              .collect(Collectors.joining(",", "{", "}"));
       case BYTES_VALUE -> Base64.getEncoder().encodeToString(value.getBytesValue().toByteArray());
       case VALUE_NOT_SET -> "";
+    };
+  }
+
+  /** Spells a number as JSON's writers do: 2, 0.5 or 1e+21. */
+  private static String text(double number) {
+    if (!Double.isFinite(number)) {
+      return Double.toString(number);
+    }
+    BigDecimal digits = BigDecimal.valueOf(number).stripTrailingZeros();
+    boolean isPlain = Math.abs(number) >= 1e-6 && Math.abs(number) < 1e21;
+    return isPlain ? digits.toPlainString() : digits.toString().replace('E', 'e');
+  }
+
+  private static String json(AnyValue value) {
+    return switch (value.getValueCase()) {
+      case STRING_VALUE, BYTES_VALUE -> OtlpJson.quoted(text(value));
+      case VALUE_NOT_SET -> "null";
+      default -> text(value);
     };
   }
 

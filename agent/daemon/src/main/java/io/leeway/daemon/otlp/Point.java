@@ -1,5 +1,6 @@
 package io.leeway.daemon.otlp;
 
+import java.util.stream.Stream;
 import io.leeway.agent.instrument.Buckets;
 import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.series.Labels;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The series that one set of attributes has in a {@link MetricStream}, and their latest values. */
+/** The series that one set of attributes has in one metric of one sender, and their latest values. */
 final class Point {
   /** One of its series: what it adds to the metric's name, and to the labels. */
   private record Part(String suffix, String label, String value) {
@@ -24,12 +25,12 @@ final class Point {
   }
 
   /** What the next cumulative data point of an exponential histogram is compared with. */
-  private record Cumulative(ExponentialCounts counts, long zeros, long startNs, long timeNs) {}
+  private record Cumulative(ExponentialCounts counts, long zeros) {}
 
   private static final class Value {
     double number;
 
-    /** The sum of what has been added to it, if it is of deltas. */
+    /** The sum of what has been added to it, if it is an exponential bucket. */
     @Nullable ExactSum total;
 
     /** Made when a query first wants it. */
@@ -45,91 +46,113 @@ final class Point {
   /** More than OpenTelemetry's 160 buckets for each sign, with some changes of scale. */
   private static final int MAX_PARTS = 1_000;
 
-  /** The share of a total by which the sum of its rounded deltas may exceed it. */
-  private static final double ROUNDING = 1e-9;
+  /** A start may be dated so much before the data point that it follows. */
+  private static final long SLACK_NS = 10_000_000;
 
   private static final int BYTES = 500;
   private static final int BYTES_PER_PART = 300;
   private static final String QUANTILE = "quantile";
 
-  final MetricStream stream;
-  final Arrivals arrivals;
+  private final String metric;
   private final Labels labels;
+  private final boolean isTotal;
   private final Map<Part, Value> values = new LinkedHashMap<>();
   private @Nullable List<Double> bounds;
   private @Nullable Cumulative lastCumulative;
-  private @Nullable Unknown problem;
+  private @Nullable Refusal problem;
+
+  /** The number of the last collection that had it, or 0. */
+  private long lastCollection;
+
+  private long heardAtUs;
+  private long startNs;
+  private long timeNs;
+  private boolean hasValue;
+
+  // These describe the step to the latest data point.
+  private boolean hasAppeared;
+  private boolean hasRestarted;
   private boolean seemsToGoOn;
   private boolean hasFallen;
+
+  /** Whether a bucket fell though nothing shows a reset, as when the zero bucket is widened. */
   private boolean hasMovedCounts;
-  private boolean followsGap;
-  private boolean isNew = true;
 
-  /** The sum of a sum's deltas, from the last that may have been a whole total. */
-  private double sinceWholeTotal;
-
-  /**
-   * Whether a sum has had a delta, since it was last collected, that follows a gap and is no less
-   * than those. An SDK that has lost sight of a callback's total sends all of it.
-   */
-  private boolean hasDoubtfulRise;
-
-  /** Whether its sum has fallen, since it was last collected, though its count has not. */
+  /** Whether its sum has fallen though its count has not. */
   private boolean hasNegativeValues;
 
-  Point(MetricStream stream, Labels labels, Arrivals arrivals) {
-    this.stream = stream;
-    this.arrivals = arrivals;
+  Point(String metric, Labels labels, boolean isTotal) {
+    this.metric = metric;
     this.labels = labels;
+    this.isTotal = isTotal;
   }
 
-  /** Returns why its values can no longer be trusted, or null if they can. */
-  @Nullable Unknown problem() {
-    return problem;
-  }
-
-  void take(DataPoint data, boolean afterGap) {
-    followsGap = afterGap;
+  /** Takes a data point. Returns why its metric is refused, or null if it is not. */
+  @Nullable Refusal take(DataPoint data, long collection, long nowUs) {
+    boolean isSecondValue = collection == lastCollection;
+    boolean keepsItsStart = data.hasStart() && data.startNs() == startNs;
+    boolean movesItsStart = data.hasStart() && startNs > 0 && !keepsItsStart;
+    boolean overlaps = movesItsStart && data.startNs() < timeNs - SLACK_NS;
+    hasAppeared = !hasValue || lastCollection < collection - 1;
+    hasRestarted = isTotal && movesItsStart;
     seemsToGoOn = false;
     hasFallen = false;
     hasMovedCounts = false;
-    data.update().accept(this);
+    hasNegativeValues = false;
+    lastCollection = collection;
+    heardAtUs = nowUs;
+    hasValue = data.hasValue();
+    if (hasValue) {
+      startNs = data.startNs();
+      timeNs = data.timeNs();
+      data.update().accept(this);
+    }
+    boolean isOfTwoProcesses = isSecondValue || overlaps || (isTotal && keepsItsStart && hasFallen);
+    return isOfTwoProcesses ? Refusal.SHARED_RESOURCE : problem;
   }
 
-  /** Whether the latest data point has a total that has not fallen, and so shows no reset. */
-  boolean seemsToGoOn() {
-    return seemsToGoOn;
+  String metric() {
+    return metric;
   }
 
-  /** Whether the latest data point has a count or a sum's total that is lower than the last. */
-  boolean hasFallen() {
-    return hasFallen;
+  /** Returns the name of each of its series. */
+  Stream<String> names() {
+    return values.keySet().stream().map(part -> metric + part.suffix());
+  }
+
+  boolean isTotal() {
+    return isTotal;
+  }
+
+  long lastCollection() {
+    return lastCollection;
+  }
+
+  long heardAtUs() {
+    return heardAtUs;
+  }
+
+  /** Whether its latest data point has a value, and not the flag that ends a series. */
+  boolean hasValue() {
+    return hasValue;
+  }
+
+  boolean hasRestarted() {
+    return hasRestarted;
   }
 
   /**
-   * Whether a bucket fell in the latest data point though nothing shows a reset, as when the zero
-   * bucket is widened. What each bucket has gained is then not known.
+   * Whether it has just appeared, and may have been counting before a certain time. No start time
+   * shows that a sum is new, since SDKs date a callback's total from when they first saw it.
    */
-  boolean hasMovedCounts() {
-    return hasMovedCounts;
-  }
-
-  /** Whether it has a delta that may be a whole total, as from a sender that has restarted. */
-  boolean hasDoubtfulRise() {
-    return hasDoubtfulRise;
+  boolean mayBeOlderThan(long sinceUs) {
+    boolean hasStartedSince = sinceUs * 1_000 + SLACK_NS < startNs && startNs < timeNs;
+    return hasAppeared && (values.containsKey(Part.NUMBER) || !hasStartedSince);
   }
 
   void take(NumberDataPoint data) {
-    double number = data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble();
-    boolean isRise = number >= 0 && Double.isFinite(number);
-    expect((data.hasAsInt() || data.hasAsDouble()) && (isRise || !isOfDeltas()));
-    if (isOfDeltas()) {
-      boolean mayBeWholeTotal =
-          followsGap && number > 0 && number >= sinceWholeTotal * (1 - ROUNDING);
-      sinceWholeTotal = mayBeWholeTotal ? number : sinceWholeTotal + number;
-      hasDoubtfulRise |= mayBeWholeTotal;
-    }
-    put(Part.NUMBER, number);
+    expect(data.hasAsInt() || data.hasAsDouble());
+    put(Part.NUMBER, data.hasAsInt() ? (double) data.getAsInt() : data.getAsDouble());
   }
 
   void take(SummaryDataPoint data) {
@@ -166,7 +189,7 @@ final class Point {
    */
   void take(ExponentialHistogramDataPoint data) {
     if (!ExponentialCounts.isValid(data)) {
-      problem = Unknown.MALFORMED;
+      problem = Refusal.MALFORMED;
       return;
     }
     put(Part.COUNT, (double) data.getCount());
@@ -175,7 +198,7 @@ final class Point {
     ExponentialCounts added = counts;
     long zeros = data.getZeroCount();
     Cumulative last = lastCumulative;
-    if (last != null && !startsAfter(last, data)) {
+    if (last != null && !hasRestarted) {
       ExponentialCounts since = added.minus(last.counts());
       if (!since.hasFallen() && zeros >= last.zeros()) {
         added = since;
@@ -185,11 +208,7 @@ final class Point {
         values.keySet().removeIf(part -> part.label().equals(Buckets.EXPONENTIAL_LABEL));
       }
     }
-    lastCumulative =
-        isOfDeltas()
-            ? null
-            : new Cumulative(
-                counts, data.getZeroCount(), data.getStartTimeUnixNano(), data.getTimeUnixNano());
+    lastCumulative = new Cumulative(counts, data.getZeroCount());
     added.forEach(this::addToBucket);
     if (zeros > 0) {
       addToBucket(Buckets.zero(data.getZeroThreshold()), (double) zeros);
@@ -201,81 +220,49 @@ final class Point {
     return BYTES + labels.bytes() + BYTES_PER_PART * values.size();
   }
 
-  /** Whether no collection that has closed has had it. */
-  boolean isNew() {
-    return isNew;
-  }
-
-  /**
-   * Whether it is of a sum, which may be a callback's reading of a total that is kept elsewhere.
-   */
-  boolean isSum() {
-    return values.containsKey(Part.NUMBER);
-  }
-
+  /** Adds its series. The windows start again if the values alone would misstate the last step. */
   void collect(Scrape.Builder scrape) {
-    isNew = false;
-    values.forEach((part, value) -> collect(part, value, scrape));
-    hasNegativeValues = false;
-    if (hasDoubtfulRise) {
-      scrape.doubtLastRise(stream.name());
-      hasDoubtfulRise = false;
+    if (hasMovedCounts || (hasRestarted && seemsToGoOn)) {
+      SenderSeries.markUnknown(metric, Unknown.WINDOW_FILLING, scrape);
+    } else {
+      values.forEach((part, value) -> collect(part, value, scrape));
     }
   }
 
-  /**
-   * A start that equals the data point's own time is not known, and shows no restart. Nor do the
-   * later data points that keep that start.
-   */
-  private static boolean startsAfter(Cumulative last, ExponentialHistogramDataPoint data) {
-    long startNs = data.getStartTimeUnixNano();
-    return startNs != last.startNs()
-        && last.timeNs() <= startNs
-        && startNs < data.getTimeUnixNano();
-  }
-
   private void collect(Part part, Value value, Scrape.Builder scrape) {
-    String metric = stream.name() + part.suffix();
-    if (scrape.accepts(metric)) {
+    String name = metric + part.suffix();
+    if (scrape.accepts(name)) {
       if (value.labels == null) {
         value.labels = labels.from(Labels.of(part.label(), part.value()));
       }
       if (part.equals(Part.NUMBER) && Double.isNaN(value.number)) {
         // A sender gives NaN for what it could not read, and max would pass over it.
-        scrape.unknown(metric, Unknown.INPUT_FAILED);
+        scrape.unknown(name, Unknown.INPUT_FAILED);
       } else if (value.total == null) {
-        scrape.add(metric, value.labels, value.number);
+        scrape.add(name, value.labels, value.number);
       } else {
-        value.total.addTo(scrape, metric, value.labels);
+        value.total.addTo(scrape, name, value.labels);
       }
       if (hasNegativeValues && part.equals(Part.SUM)) {
-        scrape.noteLastFall(metric);
+        scrape.noteLastFall(name);
       }
     }
   }
 
   private void put(Part part, double number) {
     if (part.equals(Part.SUM) && values.containsKey(part)) {
-      hasNegativeValues |= isOfDeltas() ? number < 0 : number < valueOf(part).number && !hasFallen;
+      hasNegativeValues = number < valueOf(part).number && !hasFallen;
     }
-    if (isOfDeltas()) {
-      valueOf(part).add(number);
-    } else {
-      Value value = valueOf(part);
-      seemsToGoOn |= 0 < value.number && value.number <= number;
-      hasFallen |= number < value.number && (part.equals(Part.NUMBER) || part.equals(Part.COUNT));
-      value.number = number;
-    }
+    Value value = valueOf(part);
+    seemsToGoOn |= 0 < value.number && value.number <= number;
+    hasFallen |= number < value.number && (part.equals(Part.NUMBER) || part.equals(Part.COUNT));
+    value.number = number;
   }
 
   private void expect(boolean makesSense) {
     if (!makesSense) {
-      problem = Unknown.MALFORMED;
+      problem = Refusal.MALFORMED;
     }
-  }
-
-  private boolean isOfDeltas() {
-    return stream.kind() == MetricStream.Kind.DELTA;
   }
 
   private void addToBucket(String bucket, double count) {
@@ -284,7 +271,7 @@ final class Point {
 
   private Value valueOf(Part part) {
     if (values.size() >= MAX_PARTS && !values.containsKey(part)) {
-      problem = Unknown.TOO_MANY_SERIES;
+      problem = Refusal.TOO_MANY_SERIES;
       return new Value();
     }
     return values.computeIfAbsent(part, first -> new Value());

@@ -20,7 +20,6 @@ import java.util.PriorityQueue;
  * resource.
  */
 final class MessyOtlp implements MessyInput {
-  private static final long EPOCH_US = 1_800_000_000_000_000L;
 
   /** The collection before may stand for this long after the next has begun to arrive. */
   private static final long PATIENCE_US = 1_000_000;
@@ -68,7 +67,7 @@ final class MessyOtlp implements MessyInput {
 
   MessyOtlp(Wild wild, boolean isUnreliable, SeriesStore store) {
     this.wild = wild;
-    this.port = new OtlpPort(store, !isUnreliable && !wild.setsTraps());
+    this.port = new OtlpPort(store);
     this.isUnreliable = isUnreliable;
     this.sendsDeltas = wild.oneIn(2);
     this.periodUs = wild.random.nextLong(2_100_000, 3_000_000);
@@ -245,7 +244,7 @@ final class MessyOtlp implements MessyInput {
   private static String points(List<Series> series, long timeUs) {
     String form = "{\"timeUnixNano\":\"%d000\",\"asDouble\":%s,\"attributes\":%s}";
     return series.stream()
-        .map(one -> form.formatted(EPOCH_US + timeUs, one.value(), attributes(one.labels())))
+        .map(one -> form.formatted(OtlpPort.EPOCH_US + timeUs, one.value(), attributes(one.labels())))
         .collect(joining(",", "[", "]"));
   }
 

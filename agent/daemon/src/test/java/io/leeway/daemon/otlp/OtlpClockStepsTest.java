@@ -2,36 +2,28 @@ package io.leeway.daemon.otlp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.SeriesLimits;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.time.Clock;
+import io.leeway.protocol.keyed.KeyedValue;
 import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sender counts 100 a second and pushes every 5 s, while its wall clock is stepped. */
+/** A sender counts 100 a second and pushes every 5 s, while its clock and the agent's disagree. */
 class OtlpClockStepsTest extends OtlpFixture {
   private final ServerExpression rate = rateOf("hits_total", 20);
-  private long stepUs;
 
-  /** How long the agent is kept from running after each reading of its wall clock. */
-  private long delayUs;
-
-  private final Clock clock =
-      new Clock() {
-        @Override
-        public long monotonicUs() {
-          return probe.nowUs;
-        }
-
-        @Override
-        public long wallUs() {
-          long wallUs = probe.wallUs() + stepUs;
-          probe.nowUs += delayUs;
-          return wallUs;
-        }
-      };
+  @BeforeEach
+  void wantTheRate() {
+    probe.want(rate);
+  }
 
   @ParameterizedTest(name = "by {0} s, and the first push to show it is at {1} s")
   @CsvSource({"6, 150", "-3, 150", "1, 150", "6, 155"})
@@ -39,47 +31,39 @@ class OtlpClockStepsTest extends OtlpFixture {
     pushThroughAStep(stepS, stepS, shownAtS);
   }
 
-  @Test
-  @ExpectedToFail("Bug 1260: a step of another host's clock looks like a change in delay")
-  void aStepOfAnotherHostsClockGivesNoWrongRate() throws IOException {
-    pushThroughAStep(0, -3, 150);
+  @ParameterizedTest
+  @ValueSource(ints = {-3, 2, 6, -20, 200})
+  void aStepOfAnotherHostsClockGivesNoWrongRate(int stepS) throws IOException {
+    pushThroughAStep(0, stepS, 150);
   }
 
   @Test
-  void aDelayBetweenTheReadingsOfTheTwoClocksIsNoStep() {
-    StepDetector steps = new StepDetector(clock);
-    for (int look = 0; look < 4; look++) {
-      delayUs = look % 2 == 0 ? 200_000 : 0;
-      assertThat(steps.hasStepped()).isFalse();
+  void aLatePushWidensTheRateToCoverBothClocksAndCostsNoWindow() throws IOException {
+    for (int timeS = 100; timeS <= 145; timeS += 5) {
+      push(5, timeS, timeS, timeS);
     }
-  }
-
-  @Test
-  void aStepThatADelayHidesIsNoticedAtTheNextLook() {
-    StepDetector steps = new StepDetector(clock);
-    stepUs = 100_000;
-    delayUs = 200_000;
-    assertThat(steps.hasStepped()).isFalse();
-    delayUs = 0;
-    assertThat(steps.hasStepped()).isTrue();
-    assertThat(steps.hasStepped()).isFalse();
+    push(9, 154, 150, 150);
+    assertThat(probe.read(rate)).matches("83\\.3\\d+\\.\\.100\\.0");
+    push(1, 155, 155, 155);
+    assertThat(probe.read(rate)).isEqualTo("100.0");
   }
 
   private void pushThroughAStep(int agentsS, int sendersS, int shownAtS) throws IOException {
-    StepDetector steps = new StepDetector(clock);
-    probe.want(rate);
     for (int timeS = 100; timeS <= 200; timeS += 5) {
       if (timeS == 150) {
         assertThat(probe.read(rate)).isEqualTo("100.0");
-        stepUs = agentsS * 1_000_000L;
       }
-      if (steps.hasStepped()) {
-        streams.onClockStepped(probe.nowUs);
+      push(5, timeS + (timeS >= 150 ? agentsS : 0), timeS + (timeS >= shownAtS ? sendersS : 0), timeS);
+      for (KeyedValue value : probe.store.read(rate, probe.nowUs + 1, probe.nowUs + 1).values()) {
+        assertThat(100.0).isBetween(value.lo(), value.hi());
       }
-      int stampS = timeS + (timeS >= shownAtS ? sendersS : 0);
-      pushAfter(5, "a", counter(CUMULATIVE, stampS, 100 * timeS));
-      assertThat(probe.read(rate)).matches("[A-Z_]+|100\\.0");
+      assertThat(probe.read(rate)).isNotEmpty();
     }
     assertThat(probe.read(rate)).isEqualTo("100.0");
+  }
+
+  private void push(int afterS, int agentsTimeS, int stampS, int trueTimeS) throws IOException {
+    wallUs = agentsTimeS * 1_000_000L;
+    pushAfter(afterS, "a", counter(CUMULATIVE, stampS, 100 * trueTimeS));
   }
 }

@@ -17,7 +17,7 @@ class OtlpConnectionsTest extends OtlpFixture {
 
   @Test
   void aSenderThatNeverKeepsItsConnectionHasARateIfResourcesAreUnique() throws IOException {
-    startAgainWith(new Senders(false, true, timeNs -> true));
+    startAgainWith(promising(false, true));
     assertThat(rateAt(230, timeS -> timeS)).isEqualTo("100.0");
   }
 
@@ -29,13 +29,13 @@ class OtlpConnectionsTest extends OtlpFixture {
   /** A collector may do this when two of its exports overlap. */
   @Test
   void aSenderThatUsesASecondConnectionOnceKeepsItsRateIfResourcesAreUnique() throws IOException {
-    startAgainWith(new Senders(false, true, timeNs -> true));
+    startAgainWith(promising(false, true));
     assertThat(rateAt(230, timeS -> timeS == 200 ? 2 : 1)).isEqualTo("100.0");
   }
 
   @Test
   void aSenderThatUsesAPoolInTurnHasARateIfResourcesAreUnique() throws IOException {
-    startAgainWith(new Senders(false, true, timeNs -> true));
+    startAgainWith(promising(false, true));
     assertThat(rateAt(230, timeS -> 1 + timeS / 5 % 3)).isEqualTo("100.0");
   }
 
@@ -55,8 +55,8 @@ class OtlpConnectionsTest extends OtlpFixture {
   }
 
   @Test
-  @ExpectedToFail("Bug 305: workers with one resource behind one connection pass for one sender")
   void workersThatShareAConnectionAreNotOneSender() throws IOException {
+    connection(connection).onIntermediarySeen();
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 160; timeS += 2) {
       pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));

@@ -1,5 +1,11 @@
 package io.leeway.daemon.otlp;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.daemon.input.MetricNames;
+import java.util.Map;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.SeriesProbe;
@@ -30,29 +36,43 @@ abstract class OtlpFixture {
   static final String JSON = "application/json";
 
   final SeriesProbe probe = new SeriesProbe();
-  OtlpStreams streams = streamsOf(new Senders(false, false, timeNs -> true));
+  OtlpReceiver receiver = receiverOf(promising(false, false));
 
   /** The number of the connection that requests come by. */
   long connection = 1;
 
+  /** The agent's wall clock when a request comes, or null if it shows the request's own time. */
+  @Nullable Long wallUs;
+
+  private final Map<Long, Connection> connections = new HashMap<>();
+  Receipt receipt = new Receipt();
+
   @BeforeEach
   void startBeforeThePresent() {
     probe.nowUs = Clock.SYSTEM.monotonicUs() - 9_000_000;
-    streams.addFeeds(probe.store);
-    streams.publish(probe.nowUs);
+    receiver.addFeeds(probe.store);
+    receiver.publish(probe.nowUs);
   }
 
-  void startAgainWith(Senders senders) {
-    streams.removeFeeds();
-    streams = streamsOf(senders);
+  void startAgainWith(OtlpConfig config) {
+    receiver.removeFeeds();
+    receiver = receiverOf(config);
     startBeforeThePresent();
   }
 
-  static OtlpStreams streamsOf(Senders senders) {
-    return new OtlpStreams(Staleness.DEFAULT, Duration.ofSeconds(2), senders);
+  static OtlpReceiver receiverOf(OtlpConfig config) {
+    return new OtlpReceiver(config, Duration.ofSeconds(2));
   }
 
-  /** Pushes two collections, a second apart, since a sender's first is never taken to be whole. */
+  static OtlpConfig promising(boolean wholeCollections, boolean uniqueResources) {
+    return new OtlpConfig(Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, wholeCollections, uniqueResources);
+  }
+
+  Connection connection(long number) {
+    return connections.computeIfAbsent(number, first -> new Connection());
+  }
+
+  /** Pushes two collections, a second apart, since a sender's first is in doubt for a while. */
   void begin(int afterS, String sender, String... metrics) throws IOException {
     String[] earlier =
         Arrays.stream(metrics)
@@ -72,15 +92,21 @@ abstract class OtlpFixture {
   }
 
   void publishAfterPause(int seconds) {
-    PauseDetector pauses = new PauseDetector(probe, streams::onPause);
     probe.nowUs += seconds * 1_000_000L;
-    pauses.tick();
-    streams.publish(probe.nowUs);
+    receiver.publish(probe.nowUs);
   }
 
+  /** Lets some seconds pass, in steps that are too short to be taken for a pause. */
   void publishAfter(int seconds) {
-    probe.nowUs += seconds * 1_000_000L;
-    streams.publish(probe.nowUs);
+    int left = seconds;
+    for (; left > 10; left -= 10) {
+      publishAfterPause(10);
+    }
+    publishAfterPause(left);
+  }
+
+  String problems() {
+    return String.join("; ", receiver.problems(probe.nowUs));
   }
 
   static ServerExpression rateOf(String metric, int seconds, String... by) {
@@ -153,6 +179,14 @@ abstract class OtlpFixture {
   }
 
   void take(MetricsData request, long nowUs) {
-    streams.take(request, connection, nowUs);
+    long ownTimeNs =
+        request.getResourceMetricsList().stream()
+            .flatMap(resource -> resource.getScopeMetrics(0).getMetricsList().stream())
+            .flatMap(metric -> DataPoint.allOf(metric).stream())
+            .mapToLong(DataPoint::timeNs)
+            .max()
+            .orElse(0);
+    Arrival arrival = new Arrival(nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, connection(connection));
+    receipt = requireNonNull(receiver.take(request, arrival));
   }
 }

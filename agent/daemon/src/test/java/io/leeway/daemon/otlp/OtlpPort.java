@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.Staleness;
@@ -9,26 +11,27 @@ import java.nio.charset.StandardCharsets;
 
 /** The OTLP input without its server, so that a test can say when each request arrives. */
 public final class OtlpPort {
-  private final OtlpStreams streams;
+  /** What the wall clock reads when the monotonic one reads zero. */
+  public static final long EPOCH_US = 1_800_000_000_000_000L;
 
-  public OtlpPort(SeriesStore store, boolean wholeCollections) {
-    streams =
-        new OtlpStreams(
-            Staleness.DEFAULT,
-            Sampling.DEFAULT.maxAge(),
-            new Senders(wholeCollections, false, timeNs -> true));
-    streams.addFeeds(store);
+  private final Map<Long, Connection> connections = new HashMap<>();
+  private final OtlpReceiver receiver;
+
+  public OtlpPort(SeriesStore store) {
+    receiver =
+OtlpFixture.receiverOf(OtlpFixture.promising(false, false));
+    receiver.addFeeds(store);
   }
 
   public void receive(String json, long connection, long nowUs) {
     try {
-      streams.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), connection, nowUs);
+      receiver.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), new Arrival(nowUs, EPOCH_US + nowUs, connections.computeIfAbsent(connection, first -> new Connection())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   public void sample(long nowUs) {
-    streams.publish(nowUs);
+    receiver.publish(nowUs);
   }
 }

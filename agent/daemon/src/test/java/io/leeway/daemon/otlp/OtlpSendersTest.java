@@ -33,25 +33,19 @@ class OtlpSendersTest extends OtlpFixture {
    * SDKs give such a series the start of the process, of the last collection, or of its callback.
    */
   @ParameterizedTest
-  @CsvSource({"2, 1", "2, 120", "2, 124", "1, 120"})
-  void aTotalThatACallbackFindsLateIsNotOneStepsRise(int temporality, int startS)
-      throws IOException {
+  @ValueSource(ints = {1, 120, 124})
+  void aTotalThatACallbackFindsLateIsNotOneStepsRise(int startS) throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
     for (int timeS = 100; timeS <= 120; timeS += 5) {
-      pushAfter(5, "a", counter(temporality, timeS, 0));
+      pushAfter(5, "a", counter(CUMULATIVE, timeS, 0));
     }
-    String found = with(SECOND_DISK, counter(temporality, 125, 1_000_000));
-    pushAfter(5, "a", counter(temporality, 125, 0), startedAt(startS, found));
+    String found = with(SECOND_DISK, counter(CUMULATIVE, 125, 1_000_000));
+    pushAfter(5, "a", counter(CUMULATIVE, 125, 0), startedAt(startS, found));
     assertThat(probe.read(rate)).isEqualTo("0.0..200000.0");
 
-    int next = temporality == DELTA ? 500 : 1_000_500;
-    String risen = with(SECOND_DISK, counter(temporality, 130, next));
-    pushAfter(
-        5,
-        "a",
-        counter(temporality, 130, 0),
-        startedAt(temporality == DELTA ? 125 : startS, risen));
+    String risen = with(SECOND_DISK, counter(CUMULATIVE, 130, 1_000_500));
+    pushAfter(5, "a", counter(CUMULATIVE, 130, 0), startedAt(startS, risen));
     assertThat(probe.read(rate)).isEqualTo("100.0");
   }
 
@@ -74,7 +68,7 @@ class OtlpSendersTest extends OtlpFixture {
     ServerExpression rate = rateOf("wait", 5);
     probe.want(rate);
     pushAfter(5, "a", exponential(95, 0, 0, "1"));
-    streams.onRequestTooLarge(probe.nowUs);
+    receiver.onRequestLost(Refusal.TOO_LARGE, probe.nowUs);
     for (int timeS = 100; timeS <= 120; timeS += 5) {
       pushAfter(5, "a", exponential(timeS, 0, 0, "1"));
     }
@@ -107,7 +101,7 @@ class OtlpSendersTest extends OtlpFixture {
       pushAfter(2, "", gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10));
       assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
     }
-    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("service.instance.id");
+    assertThat(String.join("; ", receiver.problems(probe.nowUs))).contains("service.instance.id");
     for (int timeS = 160; timeS < 190; timeS += 2) {
       pushAfter(2, "", gauge(timeS, "x", 10));
     }
@@ -124,11 +118,11 @@ class OtlpSendersTest extends OtlpFixture {
       pushAfter(2, sender, startedAt(startS, gauge(timeS, "x", 10)));
       assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
     }
-    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("unique_resources");
+    assertThat(String.join("; ", receiver.problems(probe.nowUs))).contains("unique_resources");
 
-    streams.removeFeeds();
-    streams = streamsOf(new Senders(false, true, timeNs -> true));
-    streams.addFeeds(probe.store);
+    receiver.removeFeeds();
+    receiver = receiverOf(promising(false, true));
+    receiver.addFeeds(probe.store);
     for (int timeS = 100; timeS < 130; timeS += 2) {
       connection++;
       pushAfter(2, sender, startedAt(startS, gauge(timeS, "x", 10)));
@@ -200,59 +194,6 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  void thePushesOfAnotherPipelineAreNotDeltasOfZero() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 20);
-    probe.want(rate);
-    for (int timeS = 100; timeS < 180; timeS++) {
-      if (timeS % 8 == 0) {
-        take(parse("a", startedAt(timeS - 8, counter(DELTA, timeS, 800))), probe.nowUs);
-      }
-      pushAfter(1, "a", gauge(timeS, "x", 1));
-      if (timeS > 130) {
-        assertThat(probe.read(rate)).isEqualTo("100.0");
-      }
-    }
-  }
-
-  @Test
-  void deltasThatAreStillOnTheirWayAreNotZeros() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate);
-    for (int timeS = 100; timeS <= 130; timeS += 5) {
-      pushAfter(5, "a", counter(DELTA, timeS, 500), with(SECOND_DISK, counter(DELTA, timeS, 500)));
-    }
-    pushAfter(5, "a", counter(DELTA, 135, 500));
-    assertThat(probe.read(rate)).isEqualTo("200.0");
-    publishAfter(1);
-    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
-    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("whole_collections");
-    pushAfter(1, "a", with(SECOND_DISK, counter(DELTA, 135, 500)));
-    assertThat(probe.read(rate)).isEqualTo("200.0");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, 200.0", "false, 175.0"})
-  void aDeltaMayStillComeAfterTheNextCollection(boolean comes, String atLast) throws IOException {
-    ServerExpression rate = rateOf("hits_total", 20);
-    probe.want(rate);
-    for (int timeS = 100; timeS <= 130; timeS += 5) {
-      pushBothDisks(timeS);
-    }
-    pushAfter(5, "a", counter(DELTA, 135, 500));
-    pushBothDisks(140);
-    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
-    if (comes) {
-      take(parse("a", with(SECOND_DISK, counter(DELTA, 135, 500))), probe.nowUs);
-    }
-    for (int timeS = 145; timeS <= (comes ? 160 : 145); timeS += 5) {
-      assertThat(probe.read(rate)).isIn("INPUT_FAILED", "WINDOW_FILLING");
-      pushBothDisks(timeS);
-    }
-    assertThat(probe.read(rate)).isEqualTo(atLast);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 310: nothing shows that a series which is not known is still on its way")
   void aNewSeriesThatIsStillOnItsWayIsNotLeftOut() throws IOException {
     ServerExpression rate = rateOf("hits_total", 5);
     probe.want(rate);
@@ -272,25 +213,6 @@ class OtlpSendersTest extends OtlpFixture {
       pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));
     }
     assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
-  }
-
-  /** The SDK for Java forgets a callback's last total if one collection lacks it. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aTotalThatACallbackFindsAgainIsNotOneStepsDelta(boolean hasRestarted) throws IOException {
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate);
-    int timeS = 100;
-    for (; timeS <= 130; timeS += 5) {
-      pushAfter(5, "a", startedAt(timeS - 5, counter(DELTA, timeS, 500)), gauge(timeS, "x", 1));
-    }
-    for (; !hasRestarted && timeS <= 170; timeS += 5) {
-      pushAfter(5, "a", gauge(timeS, "x", 1));
-    }
-    pushAfter(5, "a", startedAt(timeS - 3, counter(DELTA, timeS, 1_000_000)));
-    assertThat(probe.read(rate)).isEqualTo("0.0..200000.0");
-    pushAfter(5, "a", startedAt(timeS, counter(DELTA, timeS + 5, 500)));
-    assertThat(probe.read(rate)).isEqualTo("100.0");
   }
 
   /** Workers that are forked together collect within moments of each other, in either order. */
@@ -338,25 +260,13 @@ class OtlpSendersTest extends OtlpFixture {
   @Test
   void aRequestWithoutABodyHadNoMetric() throws IOException {
     probe.want(DEPTH);
-    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), receiver)) {
       assertThat(post(server, "text/plain", new byte[0])).isEqualTo(415);
       assertThat(post(server, JSON, new byte[0])).isEqualTo(200);
     }
     probe.nowUs = Clock.SYSTEM.monotonicUs();
     begin(2, "a", gauge(100, "x", 1));
     assertThat(probe.read(DEPTH)).isEqualTo("1.0");
-  }
-
-  @Test
-  void deltasThatOverlapAreOfTwoSenders() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate);
-    publishAfter(10);
-    for (int timeS = 100; timeS < 160; timeS += 4) {
-      pushAfter(1, "a", startedAt(timeS - 4, counter(DELTA, timeS, 400)));
-      pushAfter(3, "a", startedAt(timeS - 3, counter(DELTA, timeS + 1, 400)));
-      assertThat(probe.read(rate)).isIn("INPUT_FAILED", "AMBIGUOUS", "WINDOW_FILLING");
-    }
   }
 
   @Test
@@ -386,12 +296,12 @@ class OtlpSendersTest extends OtlpFixture {
   /** A collector that has been cut off sends its whole queue when it can. */
   @Test
   void aDataPointFromLongAgoIsNotCurrent() throws IOException {
-    startAgainWith(new Senders(false, false, OtlpInput::isCurrent));
+    startAgainWith(promising(false, false));
     probe.want(DEPTH);
     int nowS = (int) (Clock.SYSTEM.wallUs() / 1_000_000);
     begin(10, "a", gauge(nowS - 3_600, "x", 5));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
-    assertThat(String.join("; ", streams.problems(probe.nowUs))).contains("clock");
+    assertThat(String.join("; ", receiver.problems(probe.nowUs))).contains("clock");
     for (int timeS = nowS; timeS < nowS + 30; timeS += 5) {
       pushAfter(5, "a", gauge(timeS, "x", 900));
     }
@@ -433,7 +343,7 @@ class OtlpSendersTest extends OtlpFixture {
   void aRequestThatCannotBeReadMayHaveHadAnyMetric(String type, String body, int status)
       throws IOException {
     probe.want(DEPTH);
-    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), receiver)) {
       assertThat(post(server, type, body.getBytes(UTF_8))).isEqualTo(status);
     }
     probe.nowUs = Clock.SYSTEM.monotonicUs();
@@ -454,7 +364,7 @@ class OtlpSendersTest extends OtlpFixture {
         .getMetricsBuilder(0)
         .getGaugeBuilder()
         .addAllDataPoints(Collections.nCopies(300_000, NumberDataPoint.getDefaultInstance()));
-    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), receiver)) {
       assertThat(post(server, JSON, text)).isEqualTo(413);
       assertThat(post(server, "application/x-protobuf", request.build().toByteArray()))
           .isEqualTo(413);
@@ -473,9 +383,5 @@ class OtlpSendersTest extends OtlpFixture {
             .build();
     assertThat(OtlpNames.of(Collections.nCopies(400_000, attribute)).get("k").length())
         .isEqualTo(30 * 400_000 - 1);
-  }
-
-  private void pushBothDisks(int timeS) throws IOException {
-    pushAfter(5, "a", counter(DELTA, timeS, 500), with(SECOND_DISK, counter(DELTA, timeS, 500)));
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.daemon.otlp;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.daemon.input.MetricNames;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.Aggregation;
@@ -35,31 +38,6 @@ class OtlpTest extends OtlpFixture {
   }
 
   @Test
-  void aRateIsMeasuredOnTheSendersClockHoweverLateItsPushesCome() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 10);
-    probe.want(rate);
-    pushAfter(10, "a", counter(CUMULATIVE, 100, 1_000));
-    pushAfter(2, "a", counter(CUMULATIVE, 105, 1_050));
-    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
-    pushAfter(9, "a", counter(CUMULATIVE, 110, 1_100));
-    assertThat(probe.read(rate)).isEqualTo("10.0");
-  }
-
-  @Test
-  void aDeltaCountsOnceThoughItIsSentAgainAndIsZeroWhenAWholeCollectionLeavesItOut()
-      throws IOException {
-    startAgainWith(new Senders(true, false, timeNs -> true));
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate);
-    pushAfter(10, "a", counter(DELTA, 95, 7));
-    pushAfter(5, "a", counter(DELTA, 100, 7));
-    pushAfter(5, "a", counter(DELTA, 105, 50), counter(DELTA, 105, 50));
-    assertThat(probe.read(rate)).isEqualTo("10.0");
-    pushAfter(5, "a", gauge(110, "a", 1));
-    assertThat(probe.read(rate)).isEqualTo("0.0");
-  }
-
-  @Test
   void aSenderThatFallsSilentIsUnknownAndAtLastGone() throws IOException {
     ServerExpression depth = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
     probe.want(depth);
@@ -71,10 +49,10 @@ class OtlpTest extends OtlpFixture {
     pushAfter(5, "b", gauge(115, "x", 2));
     pushAfter(5, "b", gauge(120, "x", 2));
     assertThat(probe.read(depth)).isEqualTo("INPUT_FAILED");
-    assertThat(streams.problems(probe.nowUs))
+    assertThat(receiver.problems(probe.nowUs))
         .singleElement()
         .asString()
-        .startsWith("depth has not");
+        .startsWith("{instance=a, job=shop} has stopped");
     pushAfter(290, "b", gauge(410, "x", 2));
     assertThat(probe.read(depth)).isEqualTo("2.0");
   }
@@ -91,91 +69,12 @@ class OtlpTest extends OtlpFixture {
     assertThat(probe.read("depth")).isEqualTo("[exported_instance, a, job, shop, queue, y]=3.0");
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {200_000, 3_000_000})
-  void aCollectionThatIsSplitIsNeverShownInPart(long apartUs) throws IOException {
-    ServerExpression depth = Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
-    probe.want(depth);
-    begin(10, "a", gauge(100, "x", 100), gauge(100, "y", 100));
-    probe.nowUs += 4_000_000;
-    take(parse("a", gauge(105, "x", 50)), probe.nowUs);
-    for (long untilUs = probe.nowUs + apartUs; probe.nowUs < untilUs; probe.nowUs += 100_000) {
-      streams.publish(probe.nowUs);
-      assertThat(probe.read(depth)).isIn("200.0", "INPUT_FAILED");
-    }
-    pushAfter(1, "a", gauge(105, "y", 160));
-    assertThat(probe.read(depth)).isEqualTo("210.0");
-  }
-
-  @Test
-  void aDeltaThatComesOutOfOrderCountsOnceAndStartsTheWindowAgain() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate, SeriesSelector.of("hits_total"));
-    pushAfter(10, "a", counter(DELTA, 100, 1));
-    pushAfter(5, "a", counter(DELTA, 105, 10));
-    pushAfter(1, "a", counter(DELTA, 103, 100));
-    pushAfter(1, "a", counter(DELTA, 103, 100));
-    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
-    assertThat(probe.read("hits_total")).endsWith("=111.0");
-  }
-
-  @Test
-  void aDeltaThatIsTooLateToBeToldFromARepeatLeavesItsMetricUnknown() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate, SeriesSelector.of("hits_total"));
-    pushAfter(10, "a", counter(DELTA, 100, 10));
-    for (int timeS = 101; timeS <= 132; timeS++) {
-      pushAfter(1, "a", counter(DELTA, timeS, 10));
-    }
-    pushAfter(1, "a", counter(DELTA, 101, 10), counter(DELTA, 133, 10));
-    assertThat(probe.read("hits_total")).as("a repeat, 31 late").endsWith("=340.0");
-
-    pushAfter(1, "a", counter(DELTA, 101, 10));
-    assertThat(probe.read("hits_total")).as("a repeat, 32 late").isEqualTo("AMBIGUOUS");
-    for (int timeS = 134; timeS < 170; timeS++) {
-      assertThat(probe.read(rate)).isIn("AMBIGUOUS", "INPUT_FAILED", "WINDOW_FILLING", "10.0");
-      pushAfter(1, "a", counter(DELTA, timeS, 10));
-    }
-    assertThat(probe.read(rate)).isEqualTo("10.0");
-  }
-
-  @Test
-  void aPauseInTheMiddleOfACollectionIsNotTakenForItsEnd() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 5);
-    probe.want(rate);
-    pushAfter(10, "a", counter(DELTA, 95, 50), gauge(95, "x", 1));
-    pushAfter(5, "a", counter(DELTA, 100, 50), gauge(100, "x", 1));
-    pushAfter(5, "a", counter(DELTA, 105, 50), gauge(105, "x", 1));
-    probe.nowUs += 4_000_000;
-    take(parse("a", gauge(110, "x", 1)), probe.nowUs);
-    publishAfterPause(3);
-    assertThat(probe.read(rate)).isEqualTo("INPUT_FAILED");
-    pushAfter(1, "a", counter(DELTA, 110, 50));
-    assertThat(probe.read(rate)).isEqualTo("10.0");
-  }
-
   @Test
   void aLongPauseIsNotTakenForTheEndOfASender() throws IOException {
     probe.want("depth");
     begin(10, "a", gauge(100, "x", 1));
     publishAfterPause(400);
     assertThat(probe.read("depth")).isEqualTo("NOT_EVALUATED");
-  }
-
-  @Test
-  void aWindowDoesNotBridgeAPauseInWhichASenderMayHaveGivenUp() throws IOException {
-    ServerExpression rate = rateOf("hits_total", 200);
-    probe.want(rate);
-    for (int timeS = 100; timeS <= 320; timeS += 5) {
-      pushAfter(5, "a", counter(DELTA, timeS, 50));
-    }
-    assertThat(probe.read(rate)).isEqualTo("10.0");
-    publishAfterPause(30);
-    pushAfter(1, "a", counter(DELTA, 325, 50));
-    for (int timeS = 355; timeS <= 370; timeS += 5) {
-      pushAfter(5, "a", counter(DELTA, timeS, 50));
-    }
-    assertThat(probe.read(rate)).isEqualTo("WINDOW_FILLING");
   }
 
   @Test
@@ -240,7 +139,7 @@ class OtlpTest extends OtlpFixture {
     for (int i = 0; i < collectionsBefore; i++, timeS += 5) {
       pushAfter(5, "a", counter(CUMULATIVE, timeS, 7));
       if (wasRequestRefused && i == 1) {
-        streams.onRequestTooLarge(probe.nowUs);
+        receiver.onRequestLost(Refusal.TOO_LARGE, probe.nowUs);
       }
     }
     for (int i = 0; i < 2; i++, timeS += 5) {
@@ -318,12 +217,14 @@ class OtlpTest extends OtlpFixture {
 
   @Test
   void overHttpItTakesBothEncodingsAndRefusesWhatIsWrongOrTooLarge() throws IOException {
+    startAgainWith(promising(false, true));
     probe.want("depth", "hits_total");
-    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), streams)) {
-      take(parse("a", counter(CUMULATIVE, 99, 4), gauge(99, "x", 0)), probe.nowUs);
-      byte[] protobuf = parse("a", counter(CUMULATIVE, 100, 5)).toByteArray();
+    try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), receiver)) {
+      publishAfter(9);
+      int nowS = (int) (Clock.SYSTEM.wallUs() / 1_000_000);
+      byte[] protobuf = parse("a", counter(CUMULATIVE, nowS - 1, 5)).toByteArray();
       assertThat(post(server, "application/x-protobuf", protobuf)).isEqualTo(200);
-      assertThat(post(server, JSON, json("a", gauge(100, "x", 1)))).isEqualTo(200);
+      assertThat(post(server, JSON, json("a", counter(CUMULATIVE, nowS, 5), gauge(nowS, "x", 1)))).isEqualTo(200);
       probe.nowUs = Clock.SYSTEM.monotonicUs();
       publishAfter(1);
       assertThat(probe.read("depth")).endsWith("=1.0");
@@ -331,9 +232,65 @@ class OtlpTest extends OtlpFixture {
 
       assertThat(post(server, JSON, protobuf)).isEqualTo(400);
       assertThat(post(server, "text/plain", protobuf)).isEqualTo(415);
-      assertThat(post(server, JSON, new byte[OtlpServer.MAX_REQUEST_BYTES + 1])).isEqualTo(413);
+      assertThat(post(server, JSON, new byte[OtlpHandler.MAX_REQUEST_BYTES + 1])).isEqualTo(413);
       publishAfter(1);
       assertThat(probe.read("depth")).isEqualTo("TOO_MANY_SERIES");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          2fa      | 'stringValue':'on'  | {key_2fa=on, pod_name=b}
+          pod.name | 'stringValue':'a'   | {pod_name=a;b}
+          a:b      | 'doubleValue':2.0   | {a_b=2, pod_name=b}
+          k        | 'doubleValue':1e21  | {k=1e+21, pod_name=b}
+          k        | 'intValue':1e3      | {k=1000, pod_name=b}
+          k        | 'arrayValue':{'values':[{'stringValue':'x'},{'intValue':5.0}]}  | {k=["x",5], pod_name=b}
+          k        | 'kvlistValue':{'values':[{'key':'a','value':{'boolValue':true}}]} | {k={"a":true}, pod_name=b}
+          """)
+  void labelsAreThoseThatPrometheusGives(String key, String value, String expected) throws IOException {
+    String attributes = "'attributes':[{'key':'pod_name','value':{'stringValue':'b'}},{'key':'%s','value':{%s}}]".formatted(key, value);
+    MetricsData request = parse("a", with(attributes, counter(CUMULATIVE, 100, 1)));
+    assertThat(DataPoint.allOf(request.getResourceMetrics(0).getScopeMetrics(0).getMetrics(0)).get(0).labels()).hasToString(expected);
+  }
+
+  @Test
+  void aMetricOfTwoScopesHasTheSeriesOfBoth() throws IOException {
+    probe.want("hits_total");
+    for (int timeS = 100; timeS <= 110; timeS += 5) {
+      pushAfter(5, "a", counter(CUMULATIVE, timeS, 1) + "]},{'scope':{'name':'db'},'metrics':[" + counter(CUMULATIVE, timeS, 2));
+    }
+    assertThat(probe.read("hits_total")).contains("shop]=1.0", "shop, otel_scope_name, db]=2.0");
+  }
+
+  @Test
+  void aMetricThatASenderGainsHasAWindowAtOnce() throws IOException {
+    ServerExpression rate = rateOf("hits_total", 20);
+    probe.want(rate);
+    for (int timeS = 100; timeS <= 130; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 1));
+    }
+    pushAfter(5, "a", gauge(135, "x", 1), counter(CUMULATIVE, 135, 40));
+    assertThat(probe.read(rate)).isEqualTo("0.0..2.0");
+  }
+
+  @Test
+  void byDefaultASenderThatPushesOnceAMinuteIsAwaitedAfterAStartAndThenAlwaysKnown() throws IOException {
+    receiver.removeFeeds();
+    receiver = receiverOf(new OtlpConfig(Labels.NONE, new MetricNames(List.of("depth")), OtlpConfig.DEFAULT_STALENESS, false, false));
+    receiver.addFeeds(probe.store);
+    probe.want("depth", "node_load1");
+    for (int second = 0; second < 400; second++) {
+      if (second % 60 == 5 && second > 60) {
+        take(parse("a", gauge(second, "x", 7)), probe.nowUs);
+      }
+      publishAfter(1);
+      assertThat(probe.read("depth")).matches(second < 74 ? "[A-Z_]+" : ".*=7.0");
+      assertThat(probe.read("node_load1")).isEmpty();
     }
   }
 }

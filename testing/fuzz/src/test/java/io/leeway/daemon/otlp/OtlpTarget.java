@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.daemon.input.MetricNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.leeway.agent.series.SeriesStore;
@@ -20,7 +22,7 @@ public final class OtlpTarget implements Target {
       """
       {"resourceMetrics":[{"resource":{"attributes":[{"key":"service.name","value":{"intValue":1}}]},
       "scopeMetrics":[{"metrics":[
-      {"name":"x","unit":"1","sum":{"aggregationTemporality":1,"dataPoints":[{"timeUnixNano":"1","asInt":"2"}]}},
+      {"name":"x","unit":"1","sum":{"aggregationTemporality":2,"dataPoints":[{"timeUnixNano":"1","asInt":"2"}]}},
       {"name":"x","summary":{"dataPoints":[{"timeUnixNano":1,"quantileValues":[{"quantile":0.5}]}]}},
       {"name":"x","histogram":{"aggregationTemporality":2,
         "dataPoints":[{"timeUnixNano":2,"explicitBounds":[1],"bucketCounts":[1,2]}]}},
@@ -40,13 +42,13 @@ public final class OtlpTarget implements Target {
     }
     SeriesStore store = new SeriesStore(Clock.SYSTEM, "s1", Map.of());
     store.setExpressions(List.of(SeriesSelector.of("x"), SeriesSelector.of("x_bucket")));
-    OtlpStreams streams =
-        new OtlpStreams(
-            Staleness.DEFAULT, Duration.ofSeconds(2), new Senders(false, false, timeNs -> true));
-    streams.addFeeds(store);
-    streams.take(data, 1, 0);
-    streams.publish(0);
-    streams.publish(2 * Staleness.DEFAULT.forgetAfterUs());
+    OtlpReceiver receiver =
+        new OtlpReceiver(
+            new OtlpConfig(Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, true, true), Duration.ofSeconds(2));
+    receiver.addFeeds(store);
+    receiver.take(data, new Arrival(0, 0, new Connection()));
+    receiver.publish(1_000_000);
+    receiver.publish(2 * Staleness.DEFAULT.forgetAfterUs());
   }
 
   @Override

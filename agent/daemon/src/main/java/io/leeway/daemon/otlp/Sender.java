@@ -1,0 +1,191 @@
+package io.leeway.daemon.otlp;
+
+import io.leeway.agent.instrument.Histogram;
+import io.leeway.agent.series.Feed;
+import io.leeway.agent.series.FeedConfig;
+import io.leeway.agent.series.Labels;
+import io.leeway.agent.series.Scrape;
+import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.input.UnknownMetrics;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.time.TimeInterval;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process that pushes metrics. Each of its collections is a scrape of its feed, as a page is of
+ * an exporter's.
+ *
+ * <p>A refusal makes metrics unknown and starts their windows again. A doubt, which a later request
+ * may settle, only makes them unknown. All are in doubt while the process may have ended, been
+ * replaced or gained a twin. A metric that has lost a series is in doubt until the next collection,
+ * since the rest may be on its way.
+ */
+final class Sender implements AutoCloseable {
+  /** A collection is held for this long, in case another part of it follows. */
+  private static final long QUIET_US = 500_000;
+
+  /**
+   * A collection that has none before it to be compared with is in doubt for this long, which is
+   * what an SDK gives an export.
+   */
+  private static final long FIRST_DOUBT_US = 10_000_000;
+
+  /** If more collections than this come between two samples, the windows start again. */
+  private static final int MAX_HELD = 16;
+
+  private record Held(Scrape scrape, TimeInterval madeAt, long dueAtUs, Set<String> shrunk) {}
+
+  private record Doubted(Set<String> metrics) implements Predicate<String> {
+    static @Nullable Doubted of(Set<String> names) {
+      return names.isEmpty()
+          ? null
+          : new Doubted(
+              names.stream()
+                  .flatMap(name -> Histogram.metricsOf(name).stream())
+                  .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public boolean test(String metric) {
+      return metrics.contains(metric);
+    }
+  }
+
+  private final OtlpConfig config;
+  private final SeriesStore store;
+  private final Labels origin;
+  private final FeedConfig feedConfig;
+  private final UnknownMetrics doubted;
+  private final SenderConduct conduct;
+  private final SenderClock clock = new SenderClock();
+  private final SenderSeries series;
+  private final List<Held> held = new ArrayList<>();
+  private @Nullable Feed feed;
+  private Set<String> shrunk = Set.of();
+  private Receipt lastReceipt = new Receipt();
+  private long heardAtUs;
+  private boolean wasLastAccepted;
+  private long firstDoubtedUntilUs = Long.MIN_VALUE;
+  private boolean mayBeReplaced;
+
+  /** {@code maxAge} is the longest time between two calls of {@link #publish}. */
+  Sender(MetricCollection first, OtlpConfig config, SeriesStore store, Duration maxAge) {
+    this.config = config;
+    this.store = store;
+    this.origin = first.origin();
+    this.feedConfig =
+        FeedConfig.of(config.staleness().maxSilence().plus(maxAge))
+            .withLabels(origin.from(config.labels()));
+    this.doubted = new UnknownMetrics(store, feedConfig.labels());
+    this.conduct = new SenderConduct(config, first.arrival());
+    this.series = new SenderSeries(config.staleness());
+    this.heardAtUs = first.arrival().atUs();
+  }
+
+  SenderSeries series() {
+    return series;
+  }
+
+  String job() {
+    return origin.get("job");
+  }
+
+  /** Returns what was refused of its latest collection. */
+  Receipt lastReceipt() {
+    return lastReceipt;
+  }
+
+  /** Takes a collection, and returns whether it may be the first of a process. */
+  boolean take(MetricCollection collection, Scrape.Builder scrape, long maxBytes) {
+    heardAtUs = collection.arrival().atUs();
+    if (conduct.isRepeat(collection)) {
+      return false;
+    }
+    boolean hadEnded = conduct.mayHaveEnded(heardAtUs);
+    Refusal refusal = conduct.judge(collection);
+    lastReceipt = new Receipt();
+    mayBeReplaced = false;
+    if (refusal != null) {
+      lastReceipt.refuse(refusal, "the collection of " + origin, collection.pointCount());
+      restartWindows(refusal.reason(), heardAtUs);
+      wasLastAccepted = false;
+      return false;
+    }
+    boolean isFirst = !wasLastAccepted;
+    wasLastAccepted = true;
+    boolean isInDoubt = isFirst && !config.wholeCollections();
+    firstDoubtedUntilUs =
+        isInDoubt ? heardAtUs + FIRST_DOUBT_US : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
+    if (clock.adjustTo(collection) || held.size() >= MAX_HELD) {
+      restartWindows(Unknown.WINDOW_FILLING, heardAtUs);
+    }
+    SenderSeries.Changes changes = series.take(collection, maxBytes, scrape, lastReceipt);
+    Set<String> awaited = config.wholeCollections() ? Set.of() : changes.shrunk();
+    held.add(new Held(scrape.build(), clock.timeOf(collection), heardAtUs + QUIET_US, awaited));
+    return isFirst || hadEnded || changes.hasRestarted();
+  }
+
+  /** Notes that another process of the job has started, perhaps in this one's place. */
+  void onRivalStarted() {
+    mayBeReplaced = true;
+  }
+
+  /** Makes all its metrics unknown until its next collection, and empties their windows. */
+  void restartWindows(Unknown reason, long nowUs) {
+    Scrape.Builder scrape = new Scrape.Builder(metric -> true);
+    series.names().forEach(name -> SenderSeries.markUnknown(name, reason, scrape));
+    held.clear();
+    held.add(new Held(scrape.build(), new TimeInterval(nowUs, nowUs), Long.MIN_VALUE, Set.of()));
+  }
+
+  /** Publishes the collections that are due, and which metrics are in doubt. */
+  void publish(long nowUs) {
+    List<Held> due = held.stream().takeWhile(it -> it.dueAtUs() <= nowUs).toList();
+    held.subList(0, due.size()).clear();
+    if (!due.isEmpty()) {
+      shrunk = due.get(due.size() - 1).shrunk();
+    }
+    boolean isAllInDoubt =
+        mayBeReplaced
+            || nowUs < firstDoubtedUntilUs
+            || conduct.mayHaveEnded(nowUs)
+            || conduct.mayBeTwoProcesses(nowUs);
+    doubted.changeTo(
+        Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
+  }
+
+  boolean isForgotten(long nowUs) {
+    return nowUs - heardAtUs > config.staleness().forgetAfterUs();
+  }
+
+  /** Returns what an operator should be told. */
+  List<String> problems(long nowUs) {
+    if (lastReceipt.messages().isEmpty() && conduct.mayHaveEnded(nowUs)) {
+      return List.of(
+          origin
+              + " has stopped, or has closed its connection: if it is alive, have it push more often than max_silence, and keep its connection unless unique_resources is set");
+    }
+    return lastReceipt.messages();
+  }
+
+  @Override
+  public void close() {
+    if (feed != null) {
+      feed.close();
+    }
+    doubted.close();
+  }
+
+  /** The feed is added only now, since one that has not been read may have any metric. */
+  private void publish(Held collection) {
+    feed = feed == null ? store.addFeed(feedConfig) : feed;
+    TimeInterval madeAt = collection.madeAt();
+    feed.publish(collection.scrape(), madeAt.earliestUs(), madeAt.widthUs());
+  }
+}

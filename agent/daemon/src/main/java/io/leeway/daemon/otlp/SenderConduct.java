@@ -1,0 +1,99 @@
+package io.leeway.daemon.otlp;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a resource's requests are those of one process that sends whole collections in order.
+ * After any sign that they are not, all are refused for {@code max_silence}, in which time a second
+ * process or another part would show again.
+ */
+final class SenderConduct {
+  private static final int REPEATS_NOTICED = 32;
+
+  private final OtlpConfig config;
+  private final long maxSilenceUs;
+  private final Deque<Long> fingerprints = new ArrayDeque<>();
+  private Arrival last;
+  private long lastTimeUs = Long.MIN_VALUE;
+  private int[] lastSeries = {};
+  private long reconnectedAtUs = Long.MIN_VALUE;
+
+  /** Until then, the connection before may turn out to be another process's. */
+  private long doubtedUntilUs = Long.MIN_VALUE;
+
+  private @Nullable Refusal refusal;
+  private long refusedUntilUs = Long.MIN_VALUE;
+
+  SenderConduct(OtlpConfig config, Arrival first) {
+    this.config = config;
+    this.maxSilenceUs = config.staleness().maxSilenceUs();
+    this.last = first;
+  }
+
+  /** Notes a collection, and returns whether it has come before. */
+  boolean isRepeat(MetricCollection collection) {
+    long fingerprint = collection.fingerprint();
+    if (fingerprints.contains(fingerprint)) {
+      return true;
+    }
+    fingerprints.add(fingerprint);
+    if (fingerprints.size() > REPEATS_NOTICED) {
+      fingerprints.remove();
+    }
+    return false;
+  }
+
+  /** Returns why a collection is refused, or null if it is not. */
+  @Nullable Refusal judge(MetricCollection collection) {
+    Refusal ofContents = judgeContents(collection);
+    Refusal ofConnection = config.uniqueResources() ? null : judgeConnection(collection.arrival());
+    last = collection.arrival();
+    if (ofContents != null || ofConnection != null) {
+      refusal = ofConnection == null ? ofContents : ofConnection;
+      refusedUntilUs = last.atUs() + maxSilenceUs;
+    }
+    return last.atUs() <= refusedUntilUs ? refusal : null;
+  }
+
+  /** Whether the process may have ended, since it is silent or has closed its connection. */
+  boolean mayHaveEnded(long nowUs) {
+    return nowUs - last.atUs() > maxSilenceUs
+        || (!config.uniqueResources() && !last.connection().isOpen());
+  }
+
+  boolean mayBeTwoProcesses(long nowUs) {
+    return nowUs <= doubtedUntilUs;
+  }
+
+  private @Nullable Refusal judgeConnection(Arrival arrival) {
+    if (arrival.connection().isOfIntermediary()) {
+      return Refusal.INTERMEDIARY;
+    } else if (arrival.connection() == last.connection()) {
+      return null;
+    }
+    boolean isSecondChange = reconnectedAtUs >= arrival.atUs() - maxSilenceUs;
+    reconnectedAtUs = arrival.atUs();
+    doubtedUntilUs = last.atUs() + maxSilenceUs;
+    return isSecondChange ? Refusal.SHARED_RESOURCE : null;
+  }
+
+  /** Two requests are parts if they have the same time, or no series in common. */
+  private @Nullable Refusal judgeContents(MetricCollection collection) {
+    int[] before = lastSeries;
+    int[] series = collection.seriesHashes();
+    int order = Long.compare(collection.timeUs(), lastTimeUs);
+    lastTimeUs = collection.timeUs();
+    lastSeries = series;
+    boolean areApart =
+        before.length > 0
+            && series.length > 0
+            && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
+    if (order == 0 || areApart) {
+      return Refusal.IN_PARTS;
+    }
+    return order < 0 ? Refusal.OUT_OF_ORDER : null;
+  }
+}

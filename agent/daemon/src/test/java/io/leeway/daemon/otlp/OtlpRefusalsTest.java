@@ -1,0 +1,157 @@
+package io.leeway.daemon.otlp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.agent.series.SeriesLimits;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.io.IOException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the agent cannot be sure of is unknown, and its sender is told what to set. */
+class OtlpRefusalsTest extends OtlpFixture {
+  private static final String UNKNOWN = "[A-Z_]+";
+  private static final ServerExpression RATE = rateOf("hits_total", 10);
+  private static final ServerExpression DEPTH =
+      Aggregation.of(Aggregation.Function.SUM, SeriesSelector.of("depth"));
+
+  @BeforeEach
+  void wantBoth() {
+    probe.want(RATE, DEPTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric(boolean hasPromises) throws IOException {
+    startAgainWith(promising(hasPromises, hasPromises));
+    for (int timeS = 100; timeS <= 150; timeS += 5) {
+      pushAfter(5, "a", counter(DELTA, timeS, 500), gauge(timeS, "x", 7));
+      assertThat(probe.read(RATE)).matches(UNKNOWN);
+      assertRefused(1, "hits_total is refused", "TEMPORALITY_PREFERENCE=cumulative");
+    }
+    for (int timeS = 155; timeS <= 400; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 7));
+      assertThat(probe.read(RATE)).matches(UNKNOWN);
+      assertThat(probe.read(DEPTH)).isEqualTo("7.0");
+    }
+    for (int timeS = 405; timeS <= 415; timeS += 5) {
+      pushAfter(5, "a", counter(CUMULATIVE, timeS, 100 * timeS), gauge(timeS, "x", 7));
+    }
+    assertThat(probe.read(RATE)).isEqualTo("100.0");
+  }
+
+  @Test
+  void aMetricThatItsSdkHasCutIsUnknown() throws IOException {
+    String overflow = "'attributes':[{'key':'otel.metric.overflow','value':{'boolValue':true}}]";
+    for (int timeS = 100; timeS <= 150; timeS += 5) {
+      pushAfter(5, "a", counter(CUMULATIVE, timeS, timeS), with(overflow, counter(CUMULATIVE, timeS, 99 * timeS)));
+    }
+    assertThat(probe.read(RATE)).isEqualTo("TOO_MANY_SERIES");
+    assertRefused(2, "cardinality limit");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 0", "100, 3", "120, 0", "120, 3"})
+  void aCollectionThatIsSplitIsNeverShownInPart(int splitsFromS, int apartS) throws IOException {
+    for (int timeS = 100; timeS <= 180; timeS += 5) {
+      if (timeS < splitsFromS || timeS > 150) {
+        pushAfter(5, "a", gauge(timeS, "x", 50), gauge(timeS, "y", 160));
+      } else {
+        pushAfter(5 - apartS, "a", gauge(timeS, "x", 50));
+        assertThat(probe.read(DEPTH)).matches(UNKNOWN);
+        pushAfter(apartS, "a", gauge(timeS, "y", 160));
+        assertThat(probe.read(DEPTH)).matches(UNKNOWN);
+        assertRefused(1, "batch size");
+      }
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("210.0");
+  }
+
+  @Test
+  void aCollectionIsHeldUntilASecondPartWithNewSeriesWouldHaveCome() throws IOException {
+    begin(10, "a", gauge(100, "x", 1));
+    take(parse("a", gauge(101, "x", 50)), probe.nowUs);
+    probe.nowUs += 400_000;
+    receiver.publish(probe.nowUs);
+    assertThat(probe.read(DEPTH)).isEqualTo("1.0");
+    take(parse("a", gauge(101, "y", 160)), probe.nowUs);
+    publishAfter(1);
+    assertThat(probe.read(DEPTH)).matches(UNKNOWN);
+  }
+
+  @Test
+  void twoPipelinesWithOneResourceAreRefused() throws IOException {
+    for (int timeS = 100; timeS < 180; timeS++) {
+      pushAfter(1, "a", timeS % 8 == 0 ? counter(CUMULATIVE, timeS, timeS) : gauge(timeS, "x", 1));
+      if (timeS >= 104) {
+        assertThat(probe.read(RATE)).matches(UNKNOWN);
+        assertRefused(1, "its own resource");
+      }
+    }
+  }
+
+  @Test
+  void aCollectionThatIsSentAgainCostsNothing() throws IOException {
+    for (int timeS = 100; timeS <= 120; timeS += 5) {
+      pushAfter(4, "a", counter(CUMULATIVE, timeS, 100 * timeS));
+      pushAfter(1, "a", counter(CUMULATIVE, 100, 10_000));
+    }
+    assertThat(probe.read(RATE)).isEqualTo("100.0");
+    assertThat(receipt.messages()).isEmpty();
+  }
+
+  @Test
+  void aCollectorIsAdmittedOnlyByAPromiseAndMayThenBatchCollections() throws IOException {
+    connection(connection).onIntermediarySeen();
+    pushABatchOfTwoProcesses();
+    assertThat(probe.read(DEPTH)).isEqualTo("AMBIGUOUS");
+    assertRefused(4, "unique_resources = true");
+
+    startAgainWith(promising(false, true));
+    pushABatchOfTwoProcesses();
+    assertThat(probe.read(DEPTH)).isEqualTo("510.0");
+  }
+
+  @Test
+  void aSeriesThatIsLeftOutHasEndedAtOnceIfCollectionsArePromisedWhole() throws IOException {
+    startAgainWith(promising(true, false));
+    pushAfter(10, "a", gauge(100, "x", 1), gauge(100, "y", 2));
+    pushAfter(5, "a", gauge(105, "y", 2));
+    assertThat(probe.read(DEPTH)).isEqualTo("2.0");
+  }
+
+  @Test
+  void aMetricWithTooManySeriesSpoilsNoOther() throws IOException {
+    for (int second = 100; second <= 115; second += 5) {
+      int timeS = second;
+      String many = IntStream.rangeClosed(0, SeriesLimits.SERIES_PER_METRIC).mapToObj(i -> gauge(timeS, "q" + i, 1)).collect(Collectors.joining(","));
+      pushAfter(5, "a", many, counter(CUMULATIVE, timeS, 100 * timeS));
+    }
+    assertThat(probe.read(DEPTH)).isEqualTo("TOO_MANY_SERIES");
+    assertThat(probe.read(RATE)).isEqualTo("100.0");
+    assertRefused(SeriesLimits.SERIES_PER_METRIC + 1, "depth is refused");
+  }
+
+  private void pushABatchOfTwoProcesses() throws IOException {
+    var batch = parse("a", gauge(100, "x", 1)).toBuilder()
+        .mergeFrom(parse("b", gauge(100, "x", 2)))
+        .mergeFrom(parse("a", gauge(101, "x", 500)))
+        .mergeFrom(parse("b", gauge(101, "x", 10)));
+    take(batch.build(), probe.nowUs);
+    publishAfter(2);
+  }
+
+  private void assertRefused(int points, String... advice) {
+    assertThat(receipt.rejectedPoints()).isEqualTo(points);
+    assertThat(String.join("; ", receipt.messages())).contains(advice);
+    assertThat(problems()).contains(advice);
+  }
+}
