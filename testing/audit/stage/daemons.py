@@ -78,7 +78,9 @@ INPUT_QUERIES = {
     for zone in workload.ZONES
     for metric, form in _ASKED
 }
-CALM_IDS = [id for id, query in INPUT_QUERIES.items() if query["input"] not in _NEVER_CALM]
+# Deltas are refused.
+_NEVER_KNOWN = [*_NEVER_CALM, "deltas_total"]
+CALM_IDS = [id for id, query in INPUT_QUERIES.items() if query["input"] not in _NEVER_KNOWN]
 
 
 def steady_queries(dice):

@@ -52,8 +52,7 @@ def _possible_series(record, server, metric, at_us):
         # What has arrived, and a paused daemon may be two intervals behind at either end.
         "ticks": [(750, 1250)],
         "cumulative_total": [(1000, 1000)] * 2,
-        # A delta that is over 0.5 s behind the rest of its collection is zero until it comes.
-        "deltas_total": [(850, 1000)] * 2,
+        "deltas_total": [(1000, 1000)] * 2,
     }[metric]
     # An empty page is evidence for as long as it stands. The outage that follows is none.
     is_flaky = metric in ("inflight", "page_clock")

@@ -236,7 +236,7 @@ public final class ConfigFile {
             .or(() -> token)
             .map(file -> new Endpoint.Login(username.orElse(null), file))
             .orElse(null),
-        section.optional("ca_file", folder::resolve).orElse(null));
+        section.optional("ca_file", folder::resolve).map(CaFile::new).orElse(null));
   }
 
   private Input statsd(Section section, Sampling sampling) {

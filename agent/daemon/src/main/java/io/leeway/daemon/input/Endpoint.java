@@ -1,5 +1,6 @@
 package io.leeway.daemon.input;
 
+import javax.net.ssl.SSLSocketFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  * Where a page is, and what it takes to be let in.
  *
  * @param timeout the longest that one read may take
- * @param caFile the authorities that an HTTPS server is checked against, in place of the JDK's
+ * @param authorities what an HTTPS server is checked against, in place of the JDK's list
  */
-public record Endpoint(URI url, Duration timeout, @Nullable Login login, @Nullable Path caFile) {
+public record Endpoint(URI url, Duration timeout, @Nullable Login login, @Nullable Authorities authorities) {
   /** Prometheus, too, waits ten seconds. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Makes sockets that trust certain certificate authorities. */
+  public interface Authorities {
+    SSLSocketFactory sockets() throws IOException;
+  }
 
   /**
    * A secret that is kept in a file. The file is read for each request, so it can be replaced.
@@ -49,6 +55,6 @@ public record Endpoint(URI url, Duration timeout, @Nullable Login login, @Nullab
   }
 
   Endpoint at(URI other) {
-    return new Endpoint(other, timeout, login, caFile);
+    return new Endpoint(other, timeout, login, authorities);
   }
 }

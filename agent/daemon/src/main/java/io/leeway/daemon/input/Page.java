@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import io.leeway.client.TlsTrust;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -107,9 +106,9 @@ final class Page {
     if (login != null && mayBeToldTheSecret(url)) {
       connection.setRequestProperty("Authorization", login.authorization());
     }
-    Path caFile = endpoint.caFile();
-    if (caFile != null && connection instanceof HttpsURLConnection secure) {
-      tls = tls == null ? TlsTrust.inAuthority(caFile).getSocketFactory() : tls;
+    Endpoint.Authorities authorities = endpoint.authorities();
+    if (authorities != null && connection instanceof HttpsURLConnection secure) {
+      tls = tls == null ? authorities.sockets() : tls;
       secure.setSSLSocketFactory(tls);
     }
     return connection;

@@ -85,6 +85,10 @@ record MetricCollection(UUID resource, Labels origin, List<Entry> metrics, Arriv
     return Math.abs(timeNs / 1e9 - arrival.wallUs() / 1e6) <= Staleness.CURRENT_FOR_S;
   }
 
+  boolean isDated() {
+    return currentTimesUs(metrics.stream()).findAny().isPresent();
+  }
+
   /** Returns the time of its latest data point, on the sender's clock. */
   long timeUs() {
     return currentTimesUs(metrics.stream()).max().orElse(arrival.wallUs());

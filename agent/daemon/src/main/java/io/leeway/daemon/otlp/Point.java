@@ -72,6 +72,7 @@ final class Point {
   // These describe the step to the latest data point.
   private boolean hasAppeared;
   private boolean hasRestarted;
+  private boolean startedAfterGap;
   private boolean seemsToGoOn;
   private boolean hasFallen;
 
@@ -94,7 +95,10 @@ final class Point {
     boolean movesItsStart = data.hasStart() && startNs > 0 && !keepsItsStart;
     boolean overlaps = movesItsStart && data.startNs() < timeNs - SLACK_NS;
     hasAppeared = !hasValue || lastCollection < collection - 1;
-    hasRestarted = isTotal && movesItsStart;
+    // Some gauges start anew after every collection, which shows no restart.
+    boolean startsAfterGap = movesItsStart && data.startNs() > timeNs + SLACK_NS;
+    hasRestarted = isTotal ? movesItsStart : startsAfterGap && !startedAfterGap;
+    startedAfterGap = startsAfterGap;
     seemsToGoOn = false;
     hasFallen = false;
     hasMovedCounts = false;
@@ -222,7 +226,7 @@ final class Point {
 
   /** Adds its series. The windows start again if the values alone would misstate the last step. */
   void collect(Scrape.Builder scrape) {
-    if (hasMovedCounts || (hasRestarted && seemsToGoOn)) {
+    if (hasMovedCounts || (isTotal && hasRestarted && seemsToGoOn)) {
       SenderSeries.markUnknown(metric, Unknown.WINDOW_FILLING, scrape);
     } else {
       values.forEach((part, value) -> collect(part, value, scrape));

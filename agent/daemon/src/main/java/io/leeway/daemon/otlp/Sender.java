@@ -107,7 +107,7 @@ final class Sender implements AutoCloseable {
     if (conduct.isRepeat(collection)) {
       return false;
     }
-    boolean hadEnded = conduct.mayHaveEnded(heardAtUs);
+    boolean mayBeReturning = conduct.mayBeReturning(heardAtUs);
     Refusal refusal = conduct.judge(collection);
     lastReceipt = new Receipt();
     mayBeReplaced = false;
@@ -128,7 +128,7 @@ final class Sender implements AutoCloseable {
     SenderSeries.Changes changes = series.take(collection, maxBytes, scrape, lastReceipt);
     Set<String> awaited = config.wholeCollections() ? Set.of() : changes.shrunk();
     held.add(new Held(scrape.build(), clock.timeOf(collection), heardAtUs + QUIET_US, awaited));
-    return isFirst || hadEnded || changes.hasRestarted();
+    return isFirst || mayBeReturning || changes.hasRestarted();
   }
 
   /** Notes that another process of the job has started, perhaps in this one's place. */
@@ -155,7 +155,7 @@ final class Sender implements AutoCloseable {
         mayBeReplaced
             || nowUs < firstDoubtedUntilUs
             || conduct.mayHaveEnded(nowUs)
-            || conduct.mayBeTwoProcesses(nowUs);
+            || conduct.mayBeTwoProcesses();
     doubted.changeTo(
         Doubted.of(isAllInDoubt ? series.names() : shrunk), () -> due.forEach(this::publish));
   }

@@ -18,6 +18,7 @@ final class SenderConduct {
   private final Deque<Long> fingerprints = new ArrayDeque<>();
   private Arrival last;
   private long lastTimeUs = Long.MIN_VALUE;
+  private long longestGapUs;
   private int[] lastSeries = {};
   private long reconnectedAtUs = Long.MIN_VALUE;
 
@@ -50,6 +51,7 @@ final class SenderConduct {
   @Nullable Refusal judge(MetricCollection collection) {
     Refusal ofContents = judgeContents(collection);
     Refusal ofConnection = config.uniqueResources() ? null : judgeConnection(collection.arrival());
+    longestGapUs = Math.max(longestGapUs, collection.arrival().atUs() - last.atUs());
     last = collection.arrival();
     if (ofContents != null || ofConnection != null) {
       refusal = ofConnection == null ? ofContents : ofConnection;
@@ -64,8 +66,15 @@ final class SenderConduct {
         || (!config.uniqueResources() && !last.connection().isOpen());
   }
 
-  boolean mayBeTwoProcesses(long nowUs) {
-    return nowUs <= doubtedUntilUs;
+  /** Whether a request that comes now may be from a process that was stopped since the last. */
+  boolean mayBeReturning(long nowUs) {
+    boolean hasAPace = fingerprints.size() > 3;
+    return mayHaveEnded(nowUs) || (hasAPace && nowUs - last.atUs() > longestGapUs * 3 / 2);
+  }
+
+  /** Whether its last collection came while the connection before could still have been in use. */
+  boolean mayBeTwoProcesses() {
+    return last.atUs() < doubtedUntilUs;
   }
 
   private @Nullable Refusal judgeConnection(Arrival arrival) {
@@ -91,7 +100,7 @@ final class SenderConduct {
         before.length > 0
             && series.length > 0
             && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
-    if (order == 0 || areApart) {
+    if ((order == 0 && collection.isDated()) || areApart) {
       return Refusal.IN_PARTS;
     }
     return order < 0 ? Refusal.OUT_OF_ORDER : null;

@@ -39,7 +39,7 @@ final class SenderSeries {
    * What a collection showed, besides its values.
    *
    * @param shrunk the metrics that lack a series which the collection before had
-   * @param hasRestarted whether a total has started again since then
+   * @param hasRestarted whether a series has started again since then
    */
   record Changes(Set<String> shrunk, boolean hasRestarted) {}
 

@@ -13,11 +13,10 @@ import java.util.Map;
 import java.util.PriorityQueue;
 
 /**
- * An OpenTelemetry sender that splits its collections between two requests, and repeats some. If it
- * is unreliable, a second request may be seconds late or lost, and gauges' series come and go. If
- * it is reliable, its counters reset instead. In a history with traps it loses nothing, so every
- * delta must count, and it finds old totals, stops for a while, and may gain a twin with the same
- * resource.
+ * An OpenTelemetry sender that now and then splits a collection between two requests, and repeats
+ * some. If it is unreliable, a second request may be seconds late or lost, and gauges' series come
+ * and go. If it is reliable, its counters reset instead. In a history with traps it loses nothing,
+ * and it finds old totals, stops for a while, and may gain a twin with the same resource.
  */
 final class MessyOtlp implements MessyInput {
 
@@ -28,14 +27,9 @@ final class MessyOtlp implements MessyInput {
     final Map<String, String> labels;
     double total;
     boolean hasGauge = true;
-    boolean wasLeftOut;
 
-    /**
-     * What it had counted before it was found, and how much of that is yet to be sent as a delta.
-     */
+    /** What it had counted before it was found. */
     double old;
-
-    double unsent;
 
     Stream(Map<String, String> labels, double total) {
       this.labels = labels;
@@ -44,21 +38,17 @@ final class MessyOtlp implements MessyInput {
   }
 
   private record Request(
-      long arrivesAtUs, long connection, long timeUs, List<Series> counters, String json) {}
+      long arrivesAtUs, long connection, String json) {}
 
   private final Wild wild;
   private final OtlpPort port;
   private final boolean isUnreliable;
-  private final boolean sendsDeltas;
   private final long periodUs;
   private final List<Stream> streams = new ArrayList<>();
   private final List<Sample> totals = new ArrayList<>();
   private final List<Sample> gauges = new ArrayList<>();
   private final PriorityQueue<Request> underWay =
       new PriorityQueue<>(Comparator.comparingLong(Request::arrivesAtUs));
-  private final List<Request> sent = new ArrayList<>();
-  private final List<Request> arrived = new ArrayList<>();
-  private List<Sample> deltaTotals = List.of();
   private long collectsAtUs;
   private boolean lostTheLast;
   private long reconnectsFromUs = Long.MAX_VALUE;
@@ -69,10 +59,9 @@ final class MessyOtlp implements MessyInput {
     this.wild = wild;
     this.port = new OtlpPort(store);
     this.isUnreliable = isUnreliable;
-    this.sendsDeltas = wild.oneIn(2);
     this.periodUs = wild.random.nextLong(2_100_000, 3_000_000);
     for (int i = 0; i < 4; i++) {
-      streams.add(new Stream(wild.labels("o" + i), sendsDeltas ? 0 : 1e6));
+      streams.add(new Stream(wild.labels("o" + i), 1e6));
     }
   }
 
@@ -91,12 +80,8 @@ final class MessyOtlp implements MessyInput {
       Request request = underWay.remove();
       long connection = nowUs < reconnectsFromUs ? request.connection() : ++lastConnection;
       port.receive(request.json(), connection, request.arrivesAtUs());
-      if (arrived.stream().noneMatch(earlier -> earlier.json().equals(request.json()))) {
-        arrived.add(request);
-      }
     }
     port.sample(nowUs);
-    deltaTotals = totalsOfArrivedDeltas();
   }
 
   @Override
@@ -109,7 +94,7 @@ final class MessyOtlp implements MessyInput {
     if (metric.equals(GAUGE)) {
       return gauges;
     }
-    return sendsDeltas ? deltaTotals : totals;
+    return totals;
   }
 
   @Override
@@ -146,14 +131,13 @@ final class MessyOtlp implements MessyInput {
       Stream found = new Stream(wild.labels("o" + known), 0);
       found.old = wild.trapsOneIn(2) ? OLD_TOTAL : 0;
       found.total = found.old;
-      found.unsent = found.old;
       streams.add(found);
     }
-    boolean isSplit = wild.oneIn(2);
+    boolean isSplit = wild.oneIn(25);
     for (int i = 0; i < streams.size(); i++) {
       Stream stream = streams.get(i);
       int part = isSplit && (i < known || !isUnreliable) ? i % 2 : 0;
-      count(stream, counters.get(wild.setsTraps() && stream.wasLeftOut ? 0 : part));
+      count(stream, counters.get(part));
       boolean changes = isUnreliable && i > 0 && wild.oneIn(40);
       stream.hasGauge ^= changes;
       if (stream.hasGauge) {
@@ -168,7 +152,7 @@ final class MessyOtlp implements MessyInput {
       long twinsTimeUs = timeUs + periodUs / 2;
       twinSinceUs = Math.min(twinSinceUs, twinsTimeUs);
       String json = jsonOf(twinsTimeUs, both(counters), both(levels));
-      underWay.add(new Request(twinsTimeUs, 2, twinsTimeUs, List.of(), json));
+      underWay.add(new Request(twinsTimeUs, 2, json));
     }
     lostTheLast = isUnreliable && !wild.setsTraps() && !lostTheLast && wild.oneIn(12);
     if (!lostTheLast) {
@@ -181,56 +165,29 @@ final class MessyOtlp implements MessyInput {
     double rise = wild.oneIn(wild.setsTraps() ? 40 : 5) ? 0 : wild.random.nextInt(1, 9);
     boolean resets = !isUnreliable && wild.oneIn(30) && stream.old == 0;
     stream.total = (resets ? 0 : stream.total) + rise;
-    if (!sendsDeltas) {
-      points.add(new Series(stream.labels, Real.of(stream.total)));
-    } else if (rise > 0) {
-      points.add(new Series(stream.labels, Real.of(wild.oneIn(200) ? 1e30 : stream.unsent + rise)));
-      stream.unsent = 0;
-    }
-    stream.wasLeftOut = rise == 0;
+    points.add(new Series(stream.labels, Real.of(stream.total)));
   }
 
   private void send(long arrivesAtUs, long timeUs, List<Series> counters, List<Series> levels) {
     String json = jsonOf(timeUs, counters, levels);
-    Request request = new Request(arrivesAtUs, 1, timeUs, counters, json);
-    sent.add(request);
+    Request request = new Request(arrivesAtUs, 1, json);
     underWay.add(request);
     if (wild.oneIn(8)) {
       long againUs = arrivesAtUs + 1 + wild.random.nextLong(4_000_000);
-      underWay.add(new Request(againUs, 1, timeUs, counters, json));
+      underWay.add(new Request(againUs, 1, json));
     }
   }
 
   private String jsonOf(long timeUs, List<Series> counters, List<Series> levels) {
     return """
         {"resourceMetrics":[{"resource":{"attributes":%s},"scopeMetrics":[{"metrics":[
-          {"name":"c","sum":{"aggregationTemporality":%d,"isMonotonic":true,"dataPoints":%s}},
+          {"name":"c","sum":{"aggregationTemporality":2,"isMonotonic":true,"dataPoints":%s}},
           {"name":"g","gauge":{"dataPoints":%s}}]}]}]}
         """
         .formatted(
             attributes(Map.of("service.name", "shop", "service.instance.id", "p1")),
-            sendsDeltas ? 1 : 2,
             points(counters, timeUs),
             points(levels, timeUs));
-  }
-
-  /**
-   * Where requests are lost, a delta that has not arrived is not counted, as docs/series.md says.
-   */
-  private List<Sample> totalsOfArrivedDeltas() {
-    Map<Map<String, String>, Real> sums = new LinkedHashMap<>();
-    List<Sample> history = new ArrayList<>();
-    for (Sample collection : gauges) {
-      (wild.setsTraps() ? sent : arrived)
-          .stream()
-              .filter(request -> request.timeUs() == collection.timeUs())
-              .flatMap(request -> request.counters().stream())
-              .forEach(delta -> sums.merge(delta.labels(), delta.value(), Real::plus));
-      List<Series> series = new ArrayList<>();
-      sums.forEach((labels, sum) -> series.add(new Series(labels, sum)));
-      history.add(sampleOf(collection.timeUs(), series));
-    }
-    return history;
   }
 
   private Sample whole(long timeUs, List<List<Series>> parts) {

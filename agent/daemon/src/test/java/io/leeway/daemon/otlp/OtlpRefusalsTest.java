@@ -116,6 +116,7 @@ class OtlpRefusalsTest extends OtlpFixture {
     assertRefused(4, "unique_resources = true");
 
     startAgainWith(promising(false, true));
+    publishAfter(10);
     pushABatchOfTwoProcesses();
     assertThat(probe.read(DEPTH)).isEqualTo("510.0");
   }

@@ -50,8 +50,8 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 1, 0.0..2.0", "100, 120, 0.0..2.0", "100, 122, 2.0", "115, 122, 0.0..2.0"})
-  void aHistogramIsNewIfALongHeardSenderSaysThatItHasJustStarted(
+  @CsvSource({"100, 1, 0.0..2.0", "100, 120, 0.0..2.0", "100, 122, 2.0", "115, 122, 2.0"})
+  void aHistogramIsNewIfItsSenderSaysThatItHasJustStarted(
       int firstS, int startS, String expected) throws IOException {
     ServerExpression rate = rateOf("wait", 5);
     probe.want(rate);
@@ -64,17 +64,16 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  void aHistogramMayBeOldOnceARequestHasBeenLost() throws IOException {
+  void aHistogramThatAppearsAfterALostRequestIsNoRise() throws IOException {
     ServerExpression rate = rateOf("wait", 5);
     probe.want(rate);
-    pushAfter(5, "a", exponential(95, 0, 0, "1"));
-    receiver.onRequestLost(Refusal.TOO_LARGE, probe.nowUs);
     for (int timeS = 100; timeS <= 120; timeS += 5) {
       pushAfter(5, "a", exponential(timeS, 0, 0, "1"));
     }
+    receiver.onRequestLost(Refusal.TOO_LARGE, probe.nowUs);
     String found = with(SECOND_DISK, exponential(125, 0, 0, "10"));
     pushAfter(5, "a", exponential(125, 0, 0, "1"), startedAt(122, found));
-    assertThat(probe.read(rate)).isEqualTo("0.0..2.0");
+    assertThat(probe.read(rate)).isIn("TOO_MANY_SERIES", "WINDOW_FILLING");
   }
 
   @Test
@@ -160,11 +159,10 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  void aMetricThatItsCollectionLeavesOutAltogetherStandsForASecond() throws IOException {
+  void aMetricThatItsCollectionLeavesOutAltogetherIsAwaitedUntilTheNext() throws IOException {
     probe.want(DEPTH);
     begin(10, "a", gauge(100, "x", 5), counter(CUMULATIVE, 100, 1));
     pushAfter(1, "a", counter(CUMULATIVE, 101, 1));
-    pushAfter(1, "a", counter(CUMULATIVE, 102, 1));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
 
     pushAfter(1, "a", gauge(103, "x", 6), counter(CUMULATIVE, 103, 1));
@@ -172,14 +170,15 @@ class OtlpSendersTest extends OtlpFixture {
   }
 
   @Test
-  void theLastValueBeforeAClockWentBackStandsForASecond() throws IOException {
+  void aClockThatGoesBackCostsMaxSilence() throws IOException {
     probe.want(DEPTH);
     begin(10, "a", gauge(100, "x", 5));
     pushAfter(1, "a", gauge(41, "x", 900));
     pushAfter(1, "a", gauge(42, "x", 900));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
 
-    pushAfter(1, "a", gauge(103, "x", 900));
+    pushAfter(5, "a", gauge(47, "x", 900));
+    begin(7, "a", gauge(54, "x", 900));
     assertThat(probe.read(DEPTH)).isEqualTo("900.0");
   }
 
@@ -264,6 +263,7 @@ class OtlpSendersTest extends OtlpFixture {
       assertThat(post(server, "text/plain", new byte[0])).isEqualTo(415);
       assertThat(post(server, JSON, new byte[0])).isEqualTo(200);
     }
+    publishAfter(9);
     probe.nowUs = Clock.SYSTEM.monotonicUs();
     begin(2, "a", gauge(100, "x", 1));
     assertThat(probe.read(DEPTH)).isEqualTo("1.0");
@@ -296,12 +296,13 @@ class OtlpSendersTest extends OtlpFixture {
   /** A collector that has been cut off sends its whole queue when it can. */
   @Test
   void aDataPointFromLongAgoIsNotCurrent() throws IOException {
-    startAgainWith(promising(false, false));
     probe.want(DEPTH);
     int nowS = (int) (Clock.SYSTEM.wallUs() / 1_000_000);
+    wallUs = nowS * 1_000_000L;
     begin(10, "a", gauge(nowS - 3_600, "x", 5));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
     assertThat(String.join("; ", receiver.problems(probe.nowUs))).contains("clock");
+    wallUs = null;
     for (int timeS = nowS; timeS < nowS + 30; timeS += 5) {
       pushAfter(5, "a", gauge(timeS, "x", 900));
     }
@@ -316,7 +317,8 @@ class OtlpSendersTest extends OtlpFixture {
     pushAfter(4, "a", gauge(115, "x", 100));
     assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
     pushAfter(1, "a", gauge(115, "y", 100));
-    assertThat(probe.read(DEPTH)).isEqualTo("200.0");
+    assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    assertThat(problems()).contains("come in parts");
   }
 
   /** Micrometer sends NaN for a gauge whose function throws. */
@@ -346,6 +348,7 @@ class OtlpSendersTest extends OtlpFixture {
     try (OtlpServer server = new OtlpServer(new InetSocketAddress("127.0.0.1", 0), receiver)) {
       assertThat(post(server, type, body.getBytes(UTF_8))).isEqualTo(status);
     }
+    publishAfter(9);
     probe.nowUs = Clock.SYSTEM.monotonicUs();
     begin(2, "a", gauge(100, "x", 1));
     assertThat(probe.read(DEPTH)).isEqualTo("MALFORMED");

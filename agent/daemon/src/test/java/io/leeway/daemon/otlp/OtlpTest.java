@@ -92,6 +92,9 @@ class OtlpTest extends OtlpFixture {
     pushAfter(5, "a", gauge(110, "x", 1), gauge(110, "y", 1));
     assertThat(probe.read(peak)).isEqualTo("9.0");
     pushAfter(1, "a", gauge(105, "y", 20));
+    assertThat(probe.read(peak)).isEqualTo("INPUT_FAILED");
+    pushAfter(5, "a", gauge(116, "x", 1), gauge(116, "y", 1));
+    begin(8, "a", gauge(124, "x", 1), gauge(124, "y", 1));
     assertThat(probe.read(peak)).isEqualTo("WINDOW_FILLING");
   }
 
@@ -114,7 +117,7 @@ class OtlpTest extends OtlpFixture {
     probe.want("depth");
     pushAfter(10, "a", gauge(100, "x", 100));
     publishAfter(2);
-    assertThat(probe.read("depth")).isEqualTo("NOT_EVALUATED");
+    assertThat(probe.read("depth")).isEqualTo("INPUT_FAILED");
   }
 
   @Test
