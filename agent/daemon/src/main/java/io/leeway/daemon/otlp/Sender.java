@@ -171,7 +171,9 @@ final class Sender implements AutoCloseable {
           origin
               + " has stopped, or has closed its connection: if it is alive, have it push more often than max_silence, and keep its connection unless unique_resources is set");
     }
-    return lastReceipt.messages();
+    return lastReceipt.messages().isEmpty() && conduct.mayBeTwoProcesses()
+        ? List.of(origin + " has changed its connection, and is unknown until the old one has ended")
+        : lastReceipt.messages();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.leeway.daemon.otlp;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -20,10 +22,11 @@ final class SenderConduct {
   private long lastTimeUs = Long.MIN_VALUE;
   private long longestGapUs;
   private int[] lastSeries = {};
+  private long doubtedUntilUs = Long.MIN_VALUE;
   private long reconnectedAtUs = Long.MIN_VALUE;
 
-  /** Until then, the connection before may turn out to be another process's. */
-  private long doubtedUntilUs = Long.MIN_VALUE;
+  /** When each earlier connection that is still open was last used. */
+  private final Map<Connection, Long> othersHeardAtUs = new HashMap<>();
 
   private @Nullable Refusal refusal;
   private long refusedUntilUs = Long.MIN_VALUE;
@@ -72,12 +75,18 @@ final class SenderConduct {
     return mayHaveEnded(nowUs) || (hasAPace && nowUs - last.atUs() > longestGapUs * 3 / 2);
   }
 
-  /** Whether its last collection came while the connection before could still have been in use. */
   boolean mayBeTwoProcesses() {
-    return last.atUs() < doubtedUntilUs;
+    return !othersHeardAtUs.isEmpty() || last.atUs() < doubtedUntilUs;
   }
 
+  /**
+   * An earlier connection that is still open may be a silent process's, and is awaited as any is.
+   * The process of one that has closed would have opened another within {@code max_silence}.
+   */
   private @Nullable Refusal judgeConnection(Arrival arrival) {
+    long forgottenUs = arrival.atUs() - config.staleness().forgetAfterUs();
+    othersHeardAtUs.remove(arrival.connection());
+    othersHeardAtUs.entrySet().removeIf(it -> !it.getKey().isOpen() || it.getValue() < forgottenUs);
     if (arrival.connection().isOfIntermediary()) {
       return Refusal.INTERMEDIARY;
     } else if (arrival.connection() == last.connection()) {
@@ -85,6 +94,7 @@ final class SenderConduct {
     }
     boolean isSecondChange = reconnectedAtUs >= arrival.atUs() - maxSilenceUs;
     reconnectedAtUs = arrival.atUs();
+    othersHeardAtUs.put(last.connection(), last.atUs());
     doubtedUntilUs = last.atUs() + maxSilenceUs;
     return isSecondChange ? Refusal.SHARED_RESOURCE : null;
   }

@@ -78,11 +78,26 @@ class OtlpConnectionsTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isEqualTo("10.0");
   }
 
+  @Test
+  void aTwinDoesNotStandInForASilentProcessWhoseConnectionIsStillOpen() throws IOException {
+    probe.want(DEPTH);
+    begin(10, "a", gauge(100, "x", 500));
+    connection++;
+    for (int timeS = 105; timeS < 300; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 10));
+      assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    }
+    closeOtherConnections();
+    pushAfter(5, "a", gauge(300, "x", 10));
+    assertThat(probe.read(DEPTH)).isEqualTo("10.0");
+  }
+
   private String rateAt(int endS, IntUnaryOperator connectionAt) throws IOException {
     ServerExpression rate = rateOf("hits_total", 60);
     probe.want(rate);
     for (int timeS = 100; timeS <= endS; timeS += 5) {
       connection = connectionAt.applyAsInt(timeS);
+ closeOtherConnections();
       pushAfter(5, "a", startedAt(1, counter(CUMULATIVE, timeS, 100 * timeS)));
     }
     return probe.read(rate);

@@ -68,6 +68,12 @@ abstract class OtlpFixture {
     return new OtlpConfig(Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, wholeCollections, uniqueResources);
   }
 
+  void closeOtherConnections() {
+    Connection kept = connection(connection);
+    connections.values().stream().filter(other -> other != kept).forEach(Connection::onClose);
+    connections.values().removeIf(other -> other != kept);
+  }
+
   Connection connection(long number) {
     return connections.computeIfAbsent(number, first -> new Connection());
   }

@@ -85,6 +85,7 @@ class OtlpSendersTest extends OtlpFixture {
       pushAfter(2, "a", gauge(timeS, "x", connection == 1 ? 500 : 10));
       assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
     }
+    closeOtherConnections();
     for (int timeS = 160; timeS < 190; timeS += 2) {
       pushAfter(2, "a", gauge(timeS, "x", 10));
     }
@@ -101,6 +102,7 @@ class OtlpSendersTest extends OtlpFixture {
       assertThat(probe.read(DEPTH)).isIn("NOT_EVALUATED", "INPUT_FAILED", "AMBIGUOUS");
     }
     assertThat(String.join("; ", receiver.problems(probe.nowUs))).contains("service.instance.id");
+    closeOtherConnections();
     for (int timeS = 160; timeS < 190; timeS += 2) {
       pushAfter(2, "", gauge(timeS, "x", 10));
     }
@@ -236,6 +238,7 @@ class OtlpSendersTest extends OtlpFixture {
       publishAfter(collectTogether ? 4 : 0);
       assertThat(probe.read(DEPTH)).isNotIn("500.0", "10.0");
     }
+    closeOtherConnections();
     for (int timeS = 160; timeS < 190; timeS += 2) {
       pushAfter(2, "a", startedAt(1, gauge(timeS, "x", 10)));
     }
@@ -248,6 +251,7 @@ class OtlpSendersTest extends OtlpFixture {
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 220; timeS += 5) {
       connection = 1 + timeS / 30 % 2;
+ closeOtherConnections();
       pushAfter(5, "a", startedAt(1, gauge(timeS, "x", 10)));
       if (timeS > 120) {
         assertThat(probe.read(DEPTH)).isEqualTo(timeS % 30 == 0 ? "INPUT_FAILED" : "10.0");
