@@ -5,6 +5,7 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
@@ -43,6 +44,9 @@ final class Uplink {
     void onHeartbeat(Heartbeat heartbeat, long punctualUs);
 
     void onAssignment(Assignment assignment);
+
+    /** The roster of the last assignment has changed, and its session goes on. */
+    void onReassignment(Assignment changed);
 
     /** Any other frame from the owner. */
     void onOwnerFrame(Frame frame);
@@ -123,6 +127,8 @@ final class Uplink {
       onAssignment(link, whole);
     } else if (frame instanceof ShortAssignment brief) {
       onShortAssignment(link, brief);
+    } else if (frame instanceof Reassignment change) {
+      onReassignment(link, change);
     } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
       listener.onOwnerFrame(frame);
     }
@@ -253,6 +259,17 @@ final class Uplink {
     assignment = next;
     rosterHash = ShortAssignment.hashOf(next.sources());
     listener.onAssignment(next);
+  }
+
+  private void onReassignment(CoordinatorLink link, Reassignment change) {
+    if (assignment == null || link != assignedBy || !links.isToOwner(link)) {
+      abandoned.add(link);
+      leave(link);
+      return;
+    }
+    assignment = change.applyTo(assignment);
+    rosterHash = ShortAssignment.hashOf(assignment.sources());
+    listener.onReassignment(assignment);
   }
 
   private void onFailure(CoordinatorLink failed, long nowUs) {

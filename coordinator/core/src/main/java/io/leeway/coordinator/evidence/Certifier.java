@@ -20,6 +20,7 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.work.WorkMeter;

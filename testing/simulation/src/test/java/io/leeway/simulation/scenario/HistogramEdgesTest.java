@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Quantiles of histograms whose rank falls on or beside an unusual bucket. */
 class HistogramEdgesTest {
@@ -102,7 +101,6 @@ class HistogramEdgesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 607: equal rates are rounded apart, so no bucket is known to be empty")
   void theGreatestObservationIsBoundedThoughTheTopBucketsAreEmpty() {
     fleet.put("max", "histogram_quantile(1, sum by (le) (rate(waits[10s]))) within 5%");
 
