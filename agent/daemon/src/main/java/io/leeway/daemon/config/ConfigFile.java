@@ -1,6 +1,5 @@
 package io.leeway.daemon.config;
 
-import io.leeway.daemon.otlp.OtlpConfig;
 import static java.util.Objects.requireNonNull;
 import static java.util.function.Function.identity;
 
@@ -16,6 +15,7 @@ import io.leeway.daemon.input.Sampling;
 import io.leeway.daemon.input.SeriesName;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.input.StatsdInput;
+import io.leeway.daemon.otlp.OtlpConfig;
 import io.leeway.daemon.otlp.OtlpInput;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
@@ -253,7 +253,13 @@ public final class ConfigFile {
 
   private Input otlp(Section section, Sampling sampling) {
     section.allowOnly(
-        "listen", "labels", "metrics", "max_silence", "forget_after", "whole_collections", "unique_resources");
+        "listen",
+        "labels",
+        "metrics",
+        "max_silence",
+        "forget_after",
+        "whole_collections",
+        "unique_resources");
     return new OtlpInput(
         section.optional("listen", this::address).orElseGet(() -> address(OTLP_ADDRESS)),
         new OtlpConfig(
@@ -266,8 +272,10 @@ public final class ConfigFile {
             // a sender nor a Collector has a batch size. See journal/otlp-without-guesses.md.
             section.flag("whole_collections"),
             // With unique_resources, a Collector, a proxy and a sender that keeps no connection are
-            // admitted, where their metrics would never be known. It is off because two workers with
-            // one resource would pass for one sender, which once bounded a sum of 510 at 10. Turn it
+            // admitted, where their metrics would never be known. It is off because two workers
+            // with
+            // one resource would pass for one sender, which once bounded a sum of 510 at 10. Turn
+            // it
             // on if no two processes have the same resource. See journal/otlp-without-guesses.md.
             section.flag("unique_resources")),
         sampling);
@@ -299,9 +307,7 @@ public final class ConfigFile {
   private static Staleness staleness(Section section, Staleness usual) {
     return new Staleness(
         section.optional("max_silence", Notation::duration).orElse(usual.maxSilence()),
-        section
-            .optional("forget_after", Notation::duration)
-            .orElse(usual.forgetAfter()));
+        section.optional("forget_after", Notation::duration).orElse(usual.forgetAfter()));
   }
 
   private DaemonConfig.Relay relay(Section section) {

@@ -1,6 +1,5 @@
 package io.leeway.daemon.input;
 
-import javax.net.ssl.SSLSocketFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeout the longest that one read may take
  * @param authorities what an HTTPS server is checked against, in place of the JDK's list
  */
-public record Endpoint(URI url, Duration timeout, @Nullable Login login, @Nullable Authorities authorities) {
+public record Endpoint(
+    URI url, Duration timeout, @Nullable Login login, @Nullable Authorities authorities) {
   /** Prometheus, too, waits ten seconds. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 

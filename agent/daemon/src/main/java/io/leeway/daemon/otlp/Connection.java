@@ -13,7 +13,9 @@ final class Connection {
     isOpen = false;
   }
 
-  /** Whether it has shown itself to be a Collector's or a proxy's, which many processes may share. */
+  /**
+   * Whether it has shown itself to be a Collector's or a proxy's, which many processes may share.
+   */
   boolean isOfIntermediary() {
     return isOfIntermediary;
   }

@@ -111,7 +111,8 @@ record MetricCollection(UUID resource, Labels origin, List<Entry> metrics, Arriv
         .flatMapToLong(
             metric ->
                 metric.points().stream()
-                    .mapToLong(point -> ((long) point.fingerprint() << 32) + metric.name().hashCode()))
+                    .mapToLong(
+                        point -> ((long) point.fingerprint() << 32) + metric.name().hashCode()))
         .reduce(0, (hash, next) -> 31 * hash + next);
   }
 

@@ -106,7 +106,9 @@ final class OtlpHandler {
   /** A body in an unknown encoding could pass for protobuf that has only unknown fields. */
   private static byte[] bodyOf(ClassicHttpRequest request) throws IOException {
     byte[] sent =
-        request.getEntity() == null ? new byte[0] : readWithinLimit(request.getEntity().getContent());
+        request.getEntity() == null
+            ? new byte[0]
+            : readWithinLimit(request.getEntity().getContent());
     String encoding = header(request, "Content-Encoding");
     if (sent.length == 0 || encoding.isEmpty() || encoding.equals("identity")) {
       return sent;

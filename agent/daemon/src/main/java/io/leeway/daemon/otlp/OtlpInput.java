@@ -4,14 +4,9 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.input.Input;
 import io.leeway.daemon.input.InputSample;
 import io.leeway.daemon.input.Sampling;
-import io.leeway.daemon.input.Staleness;
-import io.leeway.protocol.time.Clock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Takes pushes as they come, and publishes what they said at the next sample. */

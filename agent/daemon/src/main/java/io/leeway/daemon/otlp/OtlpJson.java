@@ -1,16 +1,16 @@
 package io.leeway.daemon.otlp;
 
-import java.math.BigDecimal;
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.io.IOException;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +84,10 @@ final class OtlpJson {
     String text = in.getText();
     return switch (field.getJavaType()) {
       case INT -> Integer.valueOf(digitsOf(text));
-      case LONG -> text.startsWith("-") ? Long.parseLong(digitsOf(text)) : Long.parseUnsignedLong(digitsOf(text));
+      case LONG ->
+          text.startsWith("-")
+              ? Long.parseLong(digitsOf(text))
+              : Long.parseUnsignedLong(digitsOf(text));
       case DOUBLE -> Double.valueOf(text);
       case BOOLEAN -> Boolean.valueOf(text);
       case BYTE_STRING -> ByteString.copyFrom(in.getBinaryValue());

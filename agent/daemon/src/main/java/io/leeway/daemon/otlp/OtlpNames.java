@@ -1,7 +1,5 @@
 package io.leeway.daemon.otlp;
 
-import java.math.BigDecimal;
-import java.util.Comparator;
 import static java.util.Map.entry;
 
 import io.leeway.agent.instrument.PrometheusNames;
@@ -10,8 +8,10 @@ import io.opentelemetry.proto.common.v1.AnyValue;
 import io.opentelemetry.proto.common.v1.KeyValue;
 import io.opentelemetry.proto.metrics.v1.Metric;
 import io.opentelemetry.proto.resource.v1.Resource;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;

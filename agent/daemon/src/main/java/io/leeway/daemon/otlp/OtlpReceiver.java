@@ -133,7 +133,9 @@ final class OtlpReceiver {
     return problems;
   }
 
-  /** Returns a collection's sender, or null if there is no room for it or for its metrics' names. */
+  /**
+   * Returns a collection's sender, or null if there is no room for it or for its metrics' names.
+   */
   private @Nullable Sender senderOf(MetricCollection collection, SeriesStore store) {
     if (senders.size() < MAX_SENDERS && !collection.origin().areTooLong()) {
       senders.computeIfAbsent(

@@ -1,6 +1,5 @@
 package io.leeway.daemon.otlp;
 
-import java.util.stream.Stream;
 import io.leeway.agent.instrument.Buckets;
 import io.leeway.agent.instrument.ExactSum;
 import io.leeway.agent.series.Labels;
@@ -13,9 +12,12 @@ import io.opentelemetry.proto.metrics.v1.SummaryDataPoint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The series that one set of attributes has in one metric of one sender, and their latest values. */
+/**
+ * The series that one set of attributes has in one metric of one sender, and their latest values.
+ */
 final class Point {
   /** One of its series: what it adds to the metric's name, and to the labels. */
   private record Part(String suffix, String label, String value) {

@@ -121,7 +121,9 @@ final class Sender implements AutoCloseable {
     wasLastAccepted = true;
     boolean isInDoubt = isFirst && !config.wholeCollections();
     firstDoubtedUntilUs =
-        isInDoubt ? heardAtUs + FIRST_DOUBT_US : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
+        isInDoubt
+            ? heardAtUs + FIRST_DOUBT_US
+            : Math.min(firstDoubtedUntilUs, heardAtUs + QUIET_US);
     if (clock.adjustTo(collection) || held.size() >= MAX_HELD) {
       restartWindows(Unknown.WINDOW_FILLING, heardAtUs);
     }
@@ -172,7 +174,8 @@ final class Sender implements AutoCloseable {
               + " has stopped, or has closed its connection: if it is alive, have it push more often than max_silence, and keep its connection unless unique_resources is set");
     }
     return lastReceipt.messages().isEmpty() && conduct.mayBeTwoProcesses()
-        ? List.of(origin + " has changed its connection, and is unknown until the old one has ended")
+        ? List.of(
+            origin + " has changed its connection, and is unknown until the old one has ended")
         : lastReceipt.messages();
   }
 

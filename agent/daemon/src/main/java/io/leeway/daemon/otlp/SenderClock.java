@@ -16,7 +16,9 @@ final class SenderClock {
 
   private boolean lastDisagreed = true;
 
-  /** Returns whether the offset has changed, so that no window may reach back past this collection. */
+  /**
+   * Returns whether the offset has changed, so that no window may reach back past this collection.
+   */
   boolean adjustTo(MetricCollection collection) {
     long lagUs = collection.arrival().wallUs() - collection.timeUs();
     long shownUs = Math.abs(lagUs) <= AGREEMENT_US ? 0 : lagUs;

@@ -1,10 +1,10 @@
 package io.leeway.daemon.otlp;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -142,7 +142,9 @@ final class SenderSeries {
   /** A second scope's series are told from those of the first by the name of the scope. */
   private Labels labelsOf(MetricCollection.Entry metric, DataPoint data) {
     boolean isFirst = firstScopes.getOrDefault(metric.name(), 0) == metric.scope().hashCode();
-    return isFirst ? data.labels() : data.labels().from(Labels.of("otel_scope_name", metric.scope()));
+    return isFirst
+        ? data.labels()
+        : data.labels().from(Labels.of("otel_scope_name", metric.scope()));
   }
 
   private Changes collect(Scrape.Builder scrape) {

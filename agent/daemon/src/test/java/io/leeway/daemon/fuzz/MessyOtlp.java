@@ -7,7 +7,6 @@ import io.leeway.daemon.input.Staleness;
 import io.leeway.daemon.otlp.OtlpPort;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -37,8 +36,7 @@ final class MessyOtlp implements MessyInput {
     }
   }
 
-  private record Request(
-      long arrivesAtUs, long connection, String json) {}
+  private record Request(long arrivesAtUs, long connection, String json) {}
 
   private final Wild wild;
   private final OtlpPort port;
@@ -201,7 +199,9 @@ final class MessyOtlp implements MessyInput {
   private static String points(List<Series> series, long timeUs) {
     String form = "{\"timeUnixNano\":\"%d000\",\"asDouble\":%s,\"attributes\":%s}";
     return series.stream()
-        .map(one -> form.formatted(OtlpPort.EPOCH_US + timeUs, one.value(), attributes(one.labels())))
+        .map(
+            one ->
+                form.formatted(OtlpPort.EPOCH_US + timeUs, one.value(), attributes(one.labels())))
         .collect(joining(",", "[", "]"));
   }
 

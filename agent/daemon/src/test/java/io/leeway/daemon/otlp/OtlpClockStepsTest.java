@@ -2,14 +2,9 @@ package io.leeway.daemon.otlp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.agent.series.SeriesLimits;
-import io.leeway.protocol.expression.Aggregation;
-import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.io.IOException;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +48,11 @@ class OtlpClockStepsTest extends OtlpFixture {
       if (timeS == 150) {
         assertThat(probe.read(rate)).isEqualTo("100.0");
       }
-      push(5, timeS + (timeS >= 150 ? agentsS : 0), timeS + (timeS >= shownAtS ? sendersS : 0), timeS);
+      push(
+          5,
+          timeS + (timeS >= 150 ? agentsS : 0),
+          timeS + (timeS >= shownAtS ? sendersS : 0),
+          timeS);
       for (KeyedValue value : probe.store.read(rate, probe.nowUs + 1, probe.nowUs + 1).values()) {
         assertThat(100.0).isBetween(value.lo(), value.hi());
       }

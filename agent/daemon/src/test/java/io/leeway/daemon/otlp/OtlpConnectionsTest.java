@@ -8,7 +8,6 @@ import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that give one process and one start time come by several connections, or by one. */
 class OtlpConnectionsTest extends OtlpFixture {
@@ -97,7 +96,7 @@ class OtlpConnectionsTest extends OtlpFixture {
     probe.want(rate);
     for (int timeS = 100; timeS <= endS; timeS += 5) {
       connection = connectionAt.applyAsInt(timeS);
- closeOtherConnections();
+      closeOtherConnections();
       pushAfter(5, "a", startedAt(1, counter(CUMULATIVE, timeS, 100 * timeS)));
     }
     return probe.read(rate);

@@ -1,12 +1,10 @@
 package io.leeway.daemon.otlp;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** A histogram gains one value of 50 every 5 s, but for one of -50 at 150 s. */
 class OtlpFallingSumTest extends OtlpFixture {

@@ -1,14 +1,11 @@
 package io.leeway.daemon.otlp;
 
-import io.leeway.agent.series.Labels;
-import io.leeway.daemon.input.MetricNames;
-import java.util.Map;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
+import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -23,9 +20,12 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The OTLP input with a clock that tests move, and the requests that they send it. */
@@ -65,7 +65,8 @@ abstract class OtlpFixture {
   }
 
   static OtlpConfig promising(boolean wholeCollections, boolean uniqueResources) {
-    return new OtlpConfig(Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, wholeCollections, uniqueResources);
+    return new OtlpConfig(
+        Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, wholeCollections, uniqueResources);
   }
 
   void closeOtherConnections() {
@@ -192,7 +193,8 @@ abstract class OtlpFixture {
             .mapToLong(DataPoint::timeNs)
             .max()
             .orElse(0);
-    Arrival arrival = new Arrival(nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, connection(connection));
+    Arrival arrival =
+        new Arrival(nowUs, wallUs == null ? ownTimeNs / 1_000 : wallUs, connection(connection));
     receipt = requireNonNull(receiver.take(request, arrival));
   }
 }

@@ -1,13 +1,11 @@
 package io.leeway.daemon.otlp;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.leeway.agent.series.SeriesStore;
-import io.leeway.daemon.input.Sampling;
-import io.leeway.daemon.input.Staleness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The OTLP input without its server, so that a test can say when each request arrives. */
 public final class OtlpPort {
@@ -18,14 +16,18 @@ public final class OtlpPort {
   private final OtlpReceiver receiver;
 
   public OtlpPort(SeriesStore store) {
-    receiver =
-OtlpFixture.receiverOf(OtlpFixture.promising(false, false));
+    receiver = OtlpFixture.receiverOf(OtlpFixture.promising(false, false));
     receiver.addFeeds(store);
   }
 
   public void receive(String json, long connection, long nowUs) {
     try {
-      receiver.take(OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)), new Arrival(nowUs, EPOCH_US + nowUs, connections.computeIfAbsent(connection, first -> new Connection())));
+      receiver.take(
+          OtlpJson.parse(json.getBytes(StandardCharsets.UTF_8)),
+          new Arrival(
+              nowUs,
+              EPOCH_US + nowUs,
+              connections.computeIfAbsent(connection, first -> new Connection())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

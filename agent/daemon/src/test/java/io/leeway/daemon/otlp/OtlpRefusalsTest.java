@@ -6,7 +6,6 @@ import io.leeway.agent.series.SeriesLimits;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.keyed.KeyedValue;
 import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,7 +29,8 @@ class OtlpRefusalsTest extends OtlpFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric(boolean hasPromises) throws IOException {
+  void deltasAreNeverKnownEvenWhileTheyAreIdleAndSpoilNoOtherMetric(boolean hasPromises)
+      throws IOException {
     startAgainWith(promising(hasPromises, hasPromises));
     for (int timeS = 100; timeS <= 150; timeS += 5) {
       pushAfter(5, "a", counter(DELTA, timeS, 500), gauge(timeS, "x", 7));
@@ -52,7 +52,11 @@ class OtlpRefusalsTest extends OtlpFixture {
   void aMetricThatItsSdkHasCutIsUnknown() throws IOException {
     String overflow = "'attributes':[{'key':'otel.metric.overflow','value':{'boolValue':true}}]";
     for (int timeS = 100; timeS <= 150; timeS += 5) {
-      pushAfter(5, "a", counter(CUMULATIVE, timeS, timeS), with(overflow, counter(CUMULATIVE, timeS, 99 * timeS)));
+      pushAfter(
+          5,
+          "a",
+          counter(CUMULATIVE, timeS, timeS),
+          with(overflow, counter(CUMULATIVE, timeS, 99 * timeS)));
     }
     assertThat(probe.read(RATE)).isEqualTo("TOO_MANY_SERIES");
     assertRefused(2, "cardinality limit");
@@ -133,7 +137,10 @@ class OtlpRefusalsTest extends OtlpFixture {
   void aMetricWithTooManySeriesSpoilsNoOther() throws IOException {
     for (int second = 100; second <= 115; second += 5) {
       int timeS = second;
-      String many = IntStream.rangeClosed(0, SeriesLimits.SERIES_PER_METRIC).mapToObj(i -> gauge(timeS, "q" + i, 1)).collect(Collectors.joining(","));
+      String many =
+          IntStream.rangeClosed(0, SeriesLimits.SERIES_PER_METRIC)
+              .mapToObj(i -> gauge(timeS, "q" + i, 1))
+              .collect(Collectors.joining(","));
       pushAfter(5, "a", many, counter(CUMULATIVE, timeS, 100 * timeS));
     }
     assertThat(probe.read(DEPTH)).isEqualTo("TOO_MANY_SERIES");
@@ -142,10 +149,11 @@ class OtlpRefusalsTest extends OtlpFixture {
   }
 
   private void pushABatchOfTwoProcesses() throws IOException {
-    var batch = parse("a", gauge(100, "x", 1)).toBuilder()
-        .mergeFrom(parse("b", gauge(100, "x", 2)))
-        .mergeFrom(parse("a", gauge(101, "x", 500)))
-        .mergeFrom(parse("b", gauge(101, "x", 10)));
+    var batch =
+        parse("a", gauge(100, "x", 1)).toBuilder()
+            .mergeFrom(parse("b", gauge(100, "x", 2)))
+            .mergeFrom(parse("a", gauge(101, "x", 500)))
+            .mergeFrom(parse("b", gauge(101, "x", 10)));
     take(batch.build(), probe.nowUs);
     publishAfter(2);
   }

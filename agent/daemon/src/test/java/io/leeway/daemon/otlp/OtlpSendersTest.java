@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What honest senders do that can pass for something else. */
 class OtlpSendersTest extends OtlpFixture {
@@ -51,8 +50,8 @@ class OtlpSendersTest extends OtlpFixture {
 
   @ParameterizedTest
   @CsvSource({"100, 1, 0.0..2.0", "100, 120, 0.0..2.0", "100, 122, 2.0", "115, 122, 2.0"})
-  void aHistogramIsNewIfItsSenderSaysThatItHasJustStarted(
-      int firstS, int startS, String expected) throws IOException {
+  void aHistogramIsNewIfItsSenderSaysThatItHasJustStarted(int firstS, int startS, String expected)
+      throws IOException {
     ServerExpression rate = rateOf("wait", 5);
     probe.want(rate);
     for (int timeS = firstS; timeS <= 120; timeS += 5) {
@@ -251,7 +250,7 @@ class OtlpSendersTest extends OtlpFixture {
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 220; timeS += 5) {
       connection = 1 + timeS / 30 % 2;
- closeOtherConnections();
+      closeOtherConnections();
       pushAfter(5, "a", startedAt(1, gauge(timeS, "x", 10)));
       if (timeS > 120) {
         assertThat(probe.read(DEPTH)).isEqualTo(timeS % 30 == 0 ? "INPUT_FAILED" : "10.0");

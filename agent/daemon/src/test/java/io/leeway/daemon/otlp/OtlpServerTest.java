@@ -1,15 +1,15 @@
 package io.leeway.daemon.otlp;
 
-import org.junit.jupiter.api.Test;
-import io.leeway.protocol.time.Clock;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.protocol.time.Clock;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,20 +51,26 @@ class OtlpServerTest extends OtlpFixture {
     "User-Agent: OpenTelemetry Collector Contrib/0.120.0 (linux/amd64), true",
     "X-Forwarded-For: 192.0.2.1, true"
   })
-  void anIntermediaryIsToldInAPartialSuccessWhatToSet(String header, boolean isRefused) throws IOException {
-    try (OtlpServer server = newServer(); Socket socket = connect(server)) {
+  void anIntermediaryIsToldInAPartialSuccessWhatToSet(String header, boolean isRefused)
+      throws IOException {
+    try (OtlpServer server = newServer();
+        Socket socket = connect(server)) {
       send(socket, "Application/JSON\r\n" + header, json("a", gauge(nowS(), "x", 1)));
-      assertThat(lastReply(socket)).startsWith("HTTP/1.1 200")
+      assertThat(lastReply(socket))
+          .startsWith("HTTP/1.1 200")
           .contains(isRefused ? "{\"partialSuccess\":{\"rejectedDataPoints\":\"1\"" : "\r\n{}");
     }
   }
 
   @ParameterizedTest
   @CsvSource({"2, 400", "9000000, 413"})
-  void anErrorIsAStatusInTheRequestsOwnTypeHoweverLargeThatWas(int bytes, int status) throws IOException {
-    try (OtlpServer server = newServer(); Socket socket = connect(server)) {
+  void anErrorIsAStatusInTheRequestsOwnTypeHoweverLargeThatWas(int bytes, int status)
+      throws IOException {
+    try (OtlpServer server = newServer();
+        Socket socket = connect(server)) {
       send(socket, "application/x-protobuf", new byte[bytes]);
-      assertThat(lastReply(socket)).startsWith("HTTP/1.1 " + status)
+      assertThat(lastReply(socket))
+          .startsWith("HTTP/1.1 " + status)
           .contains("Content-Type: application/x-protobuf", "\r\n\r\n\u0012");
     }
   }

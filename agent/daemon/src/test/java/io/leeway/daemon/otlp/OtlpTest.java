@@ -1,10 +1,9 @@
 package io.leeway.daemon.otlp;
 
-import io.leeway.agent.series.Labels;
-import io.leeway.daemon.input.MetricNames;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.series.Labels;
+import io.leeway.daemon.input.MetricNames;
 import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -14,10 +13,10 @@ import io.opentelemetry.proto.metrics.v1.MetricsData;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class OtlpTest extends OtlpFixture {
   @ParameterizedTest
@@ -227,7 +226,8 @@ class OtlpTest extends OtlpFixture {
       int nowS = (int) (Clock.SYSTEM.wallUs() / 1_000_000);
       byte[] protobuf = parse("a", counter(CUMULATIVE, nowS - 1, 5)).toByteArray();
       assertThat(post(server, "application/x-protobuf", protobuf)).isEqualTo(200);
-      assertThat(post(server, JSON, json("a", counter(CUMULATIVE, nowS, 5), gauge(nowS, "x", 1)))).isEqualTo(200);
+      assertThat(post(server, JSON, json("a", counter(CUMULATIVE, nowS, 5), gauge(nowS, "x", 1))))
+          .isEqualTo(200);
       probe.nowUs = Clock.SYSTEM.monotonicUs();
       publishAfter(1);
       assertThat(probe.read("depth")).endsWith("=1.0");
@@ -255,17 +255,29 @@ class OtlpTest extends OtlpFixture {
           k        | 'arrayValue':{'values':[{'stringValue':'x'},{'intValue':5.0}]}  | {k=["x",5], pod_name=b}
           k        | 'kvlistValue':{'values':[{'key':'a','value':{'boolValue':true}}]} | {k={"a":true}, pod_name=b}
           """)
-  void labelsAreThoseThatPrometheusGives(String key, String value, String expected) throws IOException {
-    String attributes = "'attributes':[{'key':'pod_name','value':{'stringValue':'b'}},{'key':'%s','value':{%s}}]".formatted(key, value);
+  void labelsAreThoseThatPrometheusGives(String key, String value, String expected)
+      throws IOException {
+    String attributes =
+        "'attributes':[{'key':'pod_name','value':{'stringValue':'b'}},{'key':'%s','value':{%s}}]"
+            .formatted(key, value);
     MetricsData request = parse("a", with(attributes, counter(CUMULATIVE, 100, 1)));
-    assertThat(DataPoint.allOf(request.getResourceMetrics(0).getScopeMetrics(0).getMetrics(0)).get(0).labels()).hasToString(expected);
+    assertThat(
+            DataPoint.allOf(request.getResourceMetrics(0).getScopeMetrics(0).getMetrics(0))
+                .get(0)
+                .labels())
+        .hasToString(expected);
   }
 
   @Test
   void aMetricOfTwoScopesHasTheSeriesOfBoth() throws IOException {
     probe.want("hits_total");
     for (int timeS = 100; timeS <= 110; timeS += 5) {
-      pushAfter(5, "a", counter(CUMULATIVE, timeS, 1) + "]},{'scope':{'name':'db'},'metrics':[" + counter(CUMULATIVE, timeS, 2));
+      pushAfter(
+          5,
+          "a",
+          counter(CUMULATIVE, timeS, 1)
+              + "]},{'scope':{'name':'db'},'metrics':["
+              + counter(CUMULATIVE, timeS, 2));
     }
     assertThat(probe.read("hits_total")).contains("shop]=1.0", "shop, otel_scope_name, db]=2.0");
   }
@@ -282,9 +294,17 @@ class OtlpTest extends OtlpFixture {
   }
 
   @Test
-  void byDefaultASenderThatPushesOnceAMinuteIsAwaitedAfterAStartAndThenAlwaysKnown() throws IOException {
+  void byDefaultASenderThatPushesOnceAMinuteIsAwaitedAfterAStartAndThenAlwaysKnown()
+      throws IOException {
     receiver.removeFeeds();
-    receiver = receiverOf(new OtlpConfig(Labels.NONE, new MetricNames(List.of("depth")), OtlpConfig.DEFAULT_STALENESS, false, false));
+    receiver =
+        receiverOf(
+            new OtlpConfig(
+                Labels.NONE,
+                new MetricNames(List.of("depth")),
+                OtlpConfig.DEFAULT_STALENESS,
+                false,
+                false));
     receiver.addFeeds(probe.store);
     probe.want("depth", "node_load1");
     for (int second = 0; second < 400; second++) {

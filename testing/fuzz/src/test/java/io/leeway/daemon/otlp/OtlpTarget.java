@@ -1,10 +1,10 @@
 package io.leeway.daemon.otlp;
 
-import io.leeway.agent.series.Labels;
-import io.leeway.daemon.input.MetricNames;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.Staleness;
 import io.leeway.fuzz.Target;
 import io.leeway.protocol.expression.SeriesSelector;
@@ -44,7 +44,8 @@ public final class OtlpTarget implements Target {
     store.setExpressions(List.of(SeriesSelector.of("x"), SeriesSelector.of("x_bucket")));
     OtlpReceiver receiver =
         new OtlpReceiver(
-            new OtlpConfig(Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, true, true), Duration.ofSeconds(2));
+            new OtlpConfig(Labels.NONE, MetricNames.ANY, Staleness.DEFAULT, true, true),
+            Duration.ofSeconds(2));
     receiver.addFeeds(store);
     receiver.take(data, new Arrival(0, 0, new Connection()));
     receiver.publish(1_000_000);
