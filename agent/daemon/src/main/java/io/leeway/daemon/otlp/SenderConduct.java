@@ -1,0 +1,118 @@
+package io.leeway.daemon.otlp;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks that a resource's requests are those of one process that sends whole collections in order.
+ * After any sign that they are not, all are refused for {@code max_silence}, in which time a second
+ * process or another part would show again.
+ */
+final class SenderConduct {
+  private static final int REPEATS_NOTICED = 32;
+
+  private final OtlpConfig config;
+  private final long maxSilenceUs;
+  private final Deque<Long> fingerprints = new ArrayDeque<>();
+  private Arrival last;
+  private long lastTimeUs = Long.MIN_VALUE;
+  private long longestGapUs;
+  private int[] lastSeries = {};
+  private long doubtedUntilUs = Long.MIN_VALUE;
+  private long reconnectedAtUs = Long.MIN_VALUE;
+
+  /** When each earlier connection that is still open was last used. */
+  private final Map<Connection, Long> othersHeardAtUs = new HashMap<>();
+
+  private @Nullable Refusal refusal;
+  private long refusedUntilUs = Long.MIN_VALUE;
+
+  SenderConduct(OtlpConfig config, Arrival first) {
+    this.config = config;
+    this.maxSilenceUs = config.staleness().maxSilenceUs();
+    this.last = first;
+  }
+
+  /** Notes a collection, and returns whether it has come before. */
+  boolean isRepeat(MetricCollection collection) {
+    long fingerprint = collection.fingerprint();
+    if (fingerprints.contains(fingerprint)) {
+      return true;
+    }
+    fingerprints.add(fingerprint);
+    if (fingerprints.size() > REPEATS_NOTICED) {
+      fingerprints.remove();
+    }
+    return false;
+  }
+
+  /** Returns why a collection is refused, or null if it is not. */
+  @Nullable Refusal judge(MetricCollection collection) {
+    Refusal ofContents = judgeContents(collection);
+    Refusal ofConnection = config.uniqueResources() ? null : judgeConnection(collection.arrival());
+    longestGapUs = Math.max(longestGapUs, collection.arrival().atUs() - last.atUs());
+    last = collection.arrival();
+    if (ofContents != null || ofConnection != null) {
+      refusal = ofConnection == null ? ofContents : ofConnection;
+      refusedUntilUs = last.atUs() + maxSilenceUs;
+    }
+    return last.atUs() <= refusedUntilUs ? refusal : null;
+  }
+
+  /** Whether the process may have ended, since it is silent or has closed its connection. */
+  boolean mayHaveEnded(long nowUs) {
+    return nowUs - last.atUs() > maxSilenceUs
+        || (!config.uniqueResources() && !last.connection().isOpen());
+  }
+
+  /** Whether a request that comes now may be from a process that was stopped since the last. */
+  boolean mayBeReturning(long nowUs) {
+    boolean hasAPace = fingerprints.size() > 3;
+    return mayHaveEnded(nowUs) || (hasAPace && nowUs - last.atUs() > longestGapUs * 3 / 2);
+  }
+
+  boolean mayBeTwoProcesses() {
+    return !othersHeardAtUs.isEmpty() || last.atUs() < doubtedUntilUs;
+  }
+
+  /**
+   * An earlier connection that is still open may be a silent process's, and is awaited as any is.
+   * The process of one that has closed would have opened another within {@code max_silence}.
+   */
+  private @Nullable Refusal judgeConnection(Arrival arrival) {
+    long forgottenUs = arrival.atUs() - config.staleness().forgetAfterUs();
+    othersHeardAtUs.remove(arrival.connection());
+    othersHeardAtUs.entrySet().removeIf(it -> !it.getKey().isOpen() || it.getValue() < forgottenUs);
+    if (arrival.connection().isOfIntermediary()) {
+      return Refusal.INTERMEDIARY;
+    } else if (arrival.connection() == last.connection()) {
+      return null;
+    }
+    boolean isSecondChange = reconnectedAtUs >= arrival.atUs() - maxSilenceUs;
+    reconnectedAtUs = arrival.atUs();
+    othersHeardAtUs.put(last.connection(), last.atUs());
+    doubtedUntilUs = last.atUs() + maxSilenceUs;
+    return isSecondChange ? Refusal.SHARED_RESOURCE : null;
+  }
+
+  /** Two requests are parts if they have the same time, or no series in common. */
+  private @Nullable Refusal judgeContents(MetricCollection collection) {
+    int[] before = lastSeries;
+    int[] series = collection.seriesHashes();
+    int order = Long.compare(collection.timeUs(), lastTimeUs);
+    lastTimeUs = collection.timeUs();
+    lastSeries = series;
+    boolean areApart =
+        before.length > 0
+            && series.length > 0
+            && Arrays.stream(series).allMatch(hash -> Arrays.binarySearch(before, hash) < 0);
+    if ((order == 0 && collection.isDated()) || areApart) {
+      return Refusal.IN_PARTS;
+    }
+    return order < 0 ? Refusal.OUT_OF_ORDER : null;
+  }
+}
