@@ -320,7 +320,7 @@ public final class TrackedZone {
   }
 
   /** Returns null if series stand in for the gauge on all the subject's sources. */
- private @Nullable GroupFilter groupOf(@Nullable Subject subject, Target target) {
+  private @Nullable GroupFilter groupOf(@Nullable Subject subject, Target target) {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members =

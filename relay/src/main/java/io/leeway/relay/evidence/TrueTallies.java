@@ -1,6 +1,5 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.protocol.keyed.ReportedNaN;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,6 +19,7 @@ import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.keyed.ReportedNaN;
 import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -267,7 +267,10 @@ public final class TrueTallies {
     demands[column] += reading.values().size();
     if (reason == null && choice.standsForGauge()) {
       reading = withoutNaN(reading, running.combination);
-      reason = reading.reason() != null ? reading.reason() : countSeries(running, reading.values(), choice.countColumn());
+      reason =
+          reading.reason() != null
+              ? reading.reason()
+              : countSeries(running, reading.values(), choice.countColumn());
     }
     if (reason == null) {
       cells -= running.combiner.cells();
@@ -279,14 +282,19 @@ public final class TrueTallies {
     return reason;
   }
 
-  /** Among gauges, a series that is NaN makes a sum unknown, and a max or a ranking passes over it. */
+  /**
+   * Among gauges, a series that is NaN makes a sum unknown, and a max or a ranking passes over it.
+   */
   private static ExpressionReading withoutNaN(ExpressionReading reading, Combination combination) {
     ReportedNaN nan = combination.direction() > 0 ? ReportedNaN.BELOW_ALL : ReportedNaN.ABOVE_ALL;
-    List<KeyedValue> numbers = reading.values().stream().filter(value -> !nan.isIn(value.range())).toList();
+    List<KeyedValue> numbers =
+        reading.values().stream().filter(value -> !nan.isIn(value.range())).toList();
     if (numbers.size() == reading.values().size()) {
       return reading;
     }
-    return combination.adds() ? ExpressionReading.unknown(Unknown.INPUT_FAILED) : new ExpressionReading(null, numbers);
+    return combination.adds()
+        ? ExpressionReading.unknown(Unknown.INPUT_FAILED)
+        : new ExpressionReading(null, numbers);
   }
 
   /** Series can stand in for a gauge only if it is certain how many they are. */

@@ -319,7 +319,7 @@ public final class Layout {
       entry.centres = List.of();
     }
     entry.unknown = List.of();
- entry.extraSeries = 0;
+    entry.extraSeries = 0;
     entry.filter = null;
   }
 

@@ -177,7 +177,7 @@ public final class Matcher {
 
   @Override
   public String toString() {
-return Texts.name(label) + operator.symbol + quoted(value) + ifAbsent.suffix;
+    return Texts.name(label) + operator.symbol + quoted(value) + ifAbsent.suffix;
   }
 
   /** The same test for an agent, which may know the label by another name. */

@@ -1,9 +1,9 @@
 package io.leeway.model.query;
 
-import io.leeway.protocol.expression.Texts;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Threshold;
+import io.leeway.protocol.expression.Texts;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Optional;

@@ -37,7 +37,8 @@ public final class Specialiser {
     }
     List<Matcher> settled = tests.stream().filter(test -> !open.contains(test)).toList();
     try {
-      ServerExpression own = term.isOfGauge() ? inPlaceOfGauge(term, open) : without(settled, term.expression());
+      ServerExpression own =
+          term.isOfGauge() ? inPlaceOfGauge(term, open) : without(settled, term.expression());
       ServerExpressionCodec.encode(own);
       return (Aggregation) own;
     } catch (IllegalArgumentException beyondAgents) {
@@ -47,18 +48,17 @@ public final class Specialiser {
 
   /** Each series counts as one server's gauge would. */
   private static Aggregation inPlaceOfGauge(Term term, List<Matcher> tests) {
-      List<LabelMatcher> sent = tests.stream().map(test -> test.forAgents(test.label())).toList();
-      ServerExpression each =
-          term.reduction().contributionOf(new SeriesSelector(term.metric(), sent, Duration.ZERO));
-      return switch (term.reduction().combination()) {
-            case SUM -> Aggregation.of(Aggregation.Function.SUM, each);
-            case MAX -> Aggregation.of(Aggregation.Function.MAX, each);
-            case MIN -> Aggregation.of(Aggregation.Function.MIN, each);
-            case LOWEST -> new Aggregation(Aggregation.Function.MIN, LabelChoice.ALL, each);
- case HIGHEST, DISTRIBUTION ->
-                new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, each);
-          };
-      
+    List<LabelMatcher> sent = tests.stream().map(test -> test.forAgents(test.label())).toList();
+    ServerExpression each =
+        term.reduction().contributionOf(new SeriesSelector(term.metric(), sent, Duration.ZERO));
+    return switch (term.reduction().combination()) {
+      case SUM -> Aggregation.of(Aggregation.Function.SUM, each);
+      case MAX -> Aggregation.of(Aggregation.Function.MAX, each);
+      case MIN -> Aggregation.of(Aggregation.Function.MIN, each);
+      case LOWEST -> new Aggregation(Aggregation.Function.MIN, LabelChoice.ALL, each);
+      case HIGHEST, DISTRIBUTION ->
+          new Aggregation(Aggregation.Function.MAX, LabelChoice.ALL, each);
+    };
   }
 
   private static boolean hasTest(ServerExpression expression, Matcher test) {

@@ -95,7 +95,6 @@ public final class Grouping {
         .toList();
   }
 
-
   static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {

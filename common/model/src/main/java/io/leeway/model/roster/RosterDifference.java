@@ -1,6 +1,5 @@
 package io.leeway.model.roster;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.leeway.model.query.Matcher;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that are in only one of two rosters. One that has changed counts as two. A hundredth
@@ -23,7 +23,7 @@ final class RosterDifference {
 
   private final List<SlotChange> changes = new ArrayList<>();
   private final Map<String, Map<String, List<SlotChange>>> byLabel = new HashMap<>();
- private @Nullable CommonNames common;
+  private @Nullable CommonNames common;
 
   RosterDifference(Roster before, Roster after, RosterScanner scanner) {
     this.before = before;
@@ -53,8 +53,10 @@ final class RosterDifference {
     List<SlotChange> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-if (value != null && !value.isEmpty() && !(matcher.passesAbsent() && isLacked(matcher.label()))) {
-List<SlotChange> having =
+      if (value != null
+          && !value.isEmpty()
+          && !(matcher.passesAbsent() && isLacked(matcher.label()))) {
+        List<SlotChange> having =
             byLabel.computeIfAbsent(matcher.label(), this::index).getOrDefault(value, List.of());
         fewest = having.size() < fewest.size() ? having : fewest;
       }

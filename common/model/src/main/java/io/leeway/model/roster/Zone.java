@@ -348,7 +348,9 @@ public final class Zone {
     return Collections.unmodifiableSortedMap(maintenance);
   }
 
-  /** The positions of those that may have a metric and are not in maintenance. Not to be changed. */
+  /**
+   * The positions of those that may have a metric and are not in maintenance. Not to be changed.
+   */
   synchronized BitSet countingFor(String metric) {
     if (countingByMetric.size() > Roster.METRICS_KEPT) {
       countingByMetric.clear();

@@ -136,7 +136,7 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   }
 
   private static Sample sampleOf(KeyedValue value, Term term, @Nullable Range divisor) {
-Range range = divisor == null ? value.range() : meanOf(value.range(), divisor);
+    Range range = divisor == null ? value.range() : meanOf(value.range(), divisor);
     Sample sample = value.surely() > 0 ? Sample.certain(range) : Sample.possible(range);
     return carriesNaN(term) && ReportedNaN.of(term.expression()).isIn(range)
         ? sample.asNaN()

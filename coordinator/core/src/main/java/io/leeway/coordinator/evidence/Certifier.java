@@ -19,7 +19,6 @@ import io.leeway.model.query.Need;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Grouping;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Zone;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.StandIns.Cause;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;
 import java.util.ArrayList;
@@ -163,15 +163,15 @@ public final class ZoneEvidence {
    * Returns a term's summary over some sources. Its absences have their positions in the session.
    */
   TermSummary summarise(ResolvedTerm term, Positions sources) {
-Subject subject = term.subjectOf(zone(), sources);
-int number = numberOf(subject);
+    Subject subject = term.subjectOf(zone(), sources);
+    int number = numberOf(subject);
     Tally tally = tallyOf(subject, number);
     if (tally == null) {
       // Unless it is over the limit, the relay awaits a member, or a plan or a poll is on its way.
       return isOverLimit || relaySession.hasNoRoomFor(subject)
           ? allMissing(sources, Reason.OVER_LIMIT, false)
           : awaited(sources);
-} else if (!term.accepts(tally, zone())) {
+    } else if (!term.accepts(tally, zone())) {
       return allMissing(sources, Reason.of(Unknown.INVALID_KEY), false);
     }
     List<Absence> absences = absencesOf(tally, requireNonNull(presentAtClaim[number]));

@@ -54,7 +54,7 @@ final class Prober {
     this.merged = target.interval();
     for (Slice slice : term.resolveMembers(own.roster()).slicesIn(own.heardZones())) {
       ZoneEvidence zone = requireNonNull(own.evidence(slice.zone().number()));
-Tally tally = zone.tallyOf(term.subjectOf(zone.zone(), zone.zone().unchangedOf(slice)));
+      Tally tally = zone.tallyOf(term.subjectOf(zone.zone(), zone.zone().unchangedOf(slice)));
       if (tally != null) {
         parts.add(new Part(zone.relaySession(), tally, tally.summary().get(target.key())));
       }

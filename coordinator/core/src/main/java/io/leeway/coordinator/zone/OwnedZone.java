@@ -402,7 +402,6 @@ public final class OwnedZone {
         member.metrics().former().stream()
             .filter(name -> metrics.stream().anyMatch(metric -> metric.name().equals(name)))
             .toList(),
-        
         member.salt(),
         member.fingerprintOfLabels());
   }
