@@ -54,6 +54,7 @@ public final class Layout {
     Rule rule = Rule.exact(Listing.ALL);
     List<KeyedValue> centres = List.of();
     List<Tally.UnknownSources> unknown = List.of();
+    int extraSeries;
 
     /** It follows from the fields above, and is worked out when it is next needed. */
     @Nullable Tally filter;
@@ -153,7 +154,8 @@ public final class Layout {
           entry.rule.isExact()
               && !entry.lacksBuckets()
               && entry.centres.stream().noneMatch(Slack::isRounded);
-      entry.filter = new Tally(entry.subject, filters, entry.unknown, Double.NaN, isSharp);
+      entry.filter =
+          new Tally(entry.subject, filters, entry.unknown, entry.extraSeries, Double.NaN, isSharp);
     }
     return entry.filter;
   }
@@ -261,7 +263,8 @@ public final class Layout {
                   && (entry.rule.isExact() || values.listed().stream().noneMatch(Slack::isRounded));
           case PROBED -> true;
         };
-    return new Tally(entry.subject, values, update.unknown(), update.peak(), isSharp);
+    return new Tally(
+        entry.subject, values, update.unknown(), update.extraSeries(), update.peak(), isSharp);
   }
 
   private void recentre(Entry entry, Update update) {
@@ -274,6 +277,7 @@ public final class Layout {
     entry.centres = cells + Tally.sizeOf(centres) <= MAX_CELLS ? List.copyOf(centres) : List.of();
     cells += Tally.sizeOf(entry.centres);
     entry.unknown = update.unknown();
+    entry.extraSeries = update.extraSeries();
     entry.filter = null;
   }
 
@@ -286,7 +290,9 @@ public final class Layout {
       questions.clear();
     }
     return new Subject(
-        questions.computeIfAbsent(subject.question(), first -> first), subject.sources());
+        questions.computeIfAbsent(subject.question(), first -> first),
+        subject.sources(),
+        subject.variants());
   }
 
   private void add(int number, Entry entry) {
@@ -313,6 +319,7 @@ public final class Layout {
       entry.centres = List.of();
     }
     entry.unknown = List.of();
+    entry.extraSeries = 0;
     entry.filter = null;
   }
 

@@ -71,7 +71,7 @@ final class SelectorIndex {
       (value.isEmpty() ? branch.edges : branch.inequalities)
           .forEach(
               (matcher, node) -> {
-                if (matcher.accepts(value)) {
+                if (change.member().passes(matcher)) {
                   pass.accept(node);
                 }
               });

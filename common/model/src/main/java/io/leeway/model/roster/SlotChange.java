@@ -28,7 +28,7 @@ record SlotChange(int zone, int position, Member member, boolean inMaintenance, 
   }
 
   boolean countsFor(String metric) {
-    return !inMaintenance && member.metrics().hasGaugeOrSeries(metric);
+    return !inMaintenance && member.metrics().mayHave(metric);
   }
 
   private static void add(Zone zone, int position, boolean joins, List<SlotChange> changes) {

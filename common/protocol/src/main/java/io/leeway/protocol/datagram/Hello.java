@@ -13,6 +13,7 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
+ * @param hasInputs whether it has an input of series. One that does not say is taken to have one
  * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
  */
 public record Hello(
@@ -23,7 +24,8 @@ public record Hello(
     SortedMap<String, String> labels,
     List<String> gauges,
     Limits limits,
-    int version)
+    int version,
+    boolean hasInputs)
     implements Datagram {
   /** Creates the hello of an agent of this build. */
   public Hello(
@@ -33,11 +35,21 @@ public record Hello(
       boolean leaving,
       SortedMap<String, String> labels,
       List<String> gauges,
-      Limits limits) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, Versions.CURRENT);
+      Limits limits,
+      boolean hasInputs) {
+    this(
+        source,
+        incarnation,
+        sentAtUs,
+        leaving,
+        labels,
+        gauges,
+        limits,
+        Versions.CURRENT,
+        hasInputs);
   }
 
-  /** Of a source that declares no limits. */
+  /** Of a source that declares no limits, and has no inputs. */
   public Hello(
       String source,
       long incarnation,
@@ -45,7 +57,7 @@ public record Hello(
       boolean leaving,
       SortedMap<String, String> labels,
       List<String> gauges) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE);
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE, false);
   }
 
   public Hello {
@@ -61,7 +73,7 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
-    out.unsigned(version);
+    out.unsigned(version).flag(hasInputs);
   }
 
   static Hello read(WireReader in) {
@@ -73,6 +85,7 @@ public record Hello(
         in.labels(),
         in.texts(),
         Limits.read(in),
-        in.hasRemaining() ? in.index() : 0);
+        in.hasRemaining() ? in.index() : 0,
+        !in.hasRemaining() || in.flag());
   }
 }

@@ -193,10 +193,6 @@ public final class RelaySession {
     require(
         digestedZone.hasAll(presence.present()) && digestedZone.hasAll(presence.twins()),
         "an unknown source");
-    require(
-        presence.newSeries().stream()
-            .allMatch(some -> some.areAmong(metrics.size(), digestedZone.slots())),
-        "series of an unknown source or metric");
     int lastMetric = -1;
     for (RangeCheck check : digest.ranges()) {
       Outliers outliers = check.outliers();
