@@ -15,7 +15,7 @@ final class Backups {
             .mapToObj("{\"id\": \"idle-%d\", \"labels\": {\"site\": \"idle\"}}"::formatted)
             .collect(joining(","));
     return """
-        {"format": 1, "revision": 1, "settings": {"lease_ms": 2000, "retire_after_ms": 0},
+        {"format": 2, "revision": 1, "settings": {"lease_ms": 2000, "retire_after_ms": 0},
          "metrics": [], "queries": [], "zones": [{"name": "idle", "sources": [%s]}]}
         """
         .formatted(members);

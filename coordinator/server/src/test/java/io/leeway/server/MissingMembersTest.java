@@ -73,7 +73,7 @@ class MissingMembersTest {
             .mapToObj("{'id':'dead%d','labels':{},'limits':{'load':10}}"::formatted)
             .collect(Collectors.joining(","));
     return """
-        {'format':1,'revision':1,'settings':{'lease_ms':2000,'retire_after_ms':0},'queries':[],
+        {'format':2,'revision':1,'settings':{'lease_ms':2000,'retire_after_ms':0},'queries':[],
          'metrics':[{'name':'load','unit':'','min':0,'max':1000,'resolution':0.5}],
          'zones':[{'name':'ams','sources':[%s]}]}"""
         .formatted(sources)

@@ -32,7 +32,7 @@ public record OldQuery(String id, String text, long revision, long sinceUs, Stri
 
   /** Parses an old stored text. */
 public static Query parse(String text) {
-    return Query.parseStored(text);
+    return Query.parseStored(SERIES_CLAUSE.matcher(text).replaceFirst(" series ()"));
   }
 
   /** Returns the gauges that relays summarised for the query, which had to be declared. */

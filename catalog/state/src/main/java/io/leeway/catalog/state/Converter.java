@@ -141,7 +141,8 @@ public final class Converter {
   }
 
   private static Member memberOf(OldSource source) {
-    MemberMetrics metrics = new MemberMetrics(source.hasAnyMetric(), source.gauges(), source.formerGauges());
+    // Old data cannot show that an agent had no input of series.
+MemberMetrics metrics = new MemberMetrics(source.hasAnyMetric(), source.gauges(), source.formerGauges(), !source.hasAnyMetric());
     return new Member(OldSource.serverOf(source.id()), source.labels(), Limits.of(source.limits()), metrics, source.salt());
   }
 

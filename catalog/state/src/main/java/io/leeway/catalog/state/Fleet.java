@@ -190,7 +190,7 @@ public final class Fleet {
   /** Returns the entry of an expected source, if it has more than the inventory gave it. */
   private @Nullable Member retiredButExpected(String source) {
     Member expected = rosters.isEnrolled(source) ? null : inventory.get(source);
-    return expected == null || expected.equals(rosters.member(source))
+    return expected == null || (expected.metrics().open() && expected.equals(rosters.member(source)))
         ? null
         : rosters.member(source);
   }
@@ -381,7 +381,9 @@ public final class Fleet {
       return expected;
     }
     SortedMap<String, String> own = new TreeMap<>(retired.labels());
-    own.keySet().removeAll(requireNonNull(inventory.get(expected.id())).labels().keySet());
+    Member listed = requireNonNull(inventory.get(expected.id()));
+// A backup may give an agent's whole entry as the inventory's, and then any label may be its own.
+if (listed.metrics().open()) { own.keySet().removeAll(listed.labels().keySet()); }
     return new Member(retired.id(), own, retired.limits(), retired.metrics(), retired.salt())
         .withLabels(expected.labels());
   }
@@ -503,7 +505,7 @@ public final class Fleet {
 
   /** They end a snapshot, so that one from before they were kept can still be read. */
   void writeExpectedLabels(WireWriter out) {
-    inventory.values().forEach(member -> out.labels(member.labels()));
+    inventory.values().forEach(member -> member.write(out));
   }
 
   void read(WireReader in) {
@@ -518,7 +520,7 @@ public final class Fleet {
 
   void readExpectedLabels(WireReader in) {
     if (in.hasRemaining()) {
-      inventory.replaceAll((id, unlabelled) -> new Member(id, in.labels()));
+      inventory.replaceAll((id, unlabelled) -> Member.read(in));
     }
   }
 }

@@ -1280,11 +1280,18 @@ components:
           type: array
           items:
             type: object
-            required: [source, metric, mark]
+            required: [sources, marks]
             properties:
-              source: {type: string}
-              metric: {type: string}
-              mark: {type: string, enum: [above, below, was_above, was_below]}
+              sources: {type: array, items: {type: string}}
+              marks:
+                type: object
+                description: The marks that all of these sources have, by metric.
+                additionalProperties:
+                  type: array
+                  items:
+                    type: string
+                    enum: [above, below, was_above, was_below, unchecked_above, unchecked_below,
+                           unheard_above, unheard_below]
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
         episodes:
           type: array

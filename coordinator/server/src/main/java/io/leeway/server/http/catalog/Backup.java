@@ -1,5 +1,9 @@
 package io.leeway.server.http.catalog;
 
+import java.io.InputStream;
+import java.io.IOException;
+import io.leeway.server.http.request.Json;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -42,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It is not a record, since every field of a record must be in the JSON and some here need not.
  */
 final class Backup {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   private static final int QUERIES_PER_COMMAND = 10;
 
@@ -56,7 +60,8 @@ final class Backup {
     }
   }
 
-  /** Its limits, metrics and salt may be left out. */
+  /** Its limits, metrics and salt may be left out. Format 1 also listed its series. */
+@JsonIgnoreProperties("series")
   static final class SavedSource {
     @JsonProperty final String id;
     @JsonProperty final SortedMap<String, String> labels;
@@ -94,15 +99,6 @@ final class Backup {
       this.salt = member.salt();
     }
 
-    /** Version 5 saved a retired source's whole entry as the inventory's own. */
-    boolean isOfAnAgent() {
-      return metrics != null;
-    }
-
-    /** Nothing shows which of such an entry's labels were the inventory's, until the next load. */
-    Member asExpected() {
-      return isOfAnAgent() ? new Member(id, new TreeMap<>()) : member();
-    }
 
     Member member() {
       return new Member(
@@ -168,8 +164,8 @@ final class Backup {
 
   @JsonProperty private final SettingsJson settings;
   @JsonProperty private final List<Metric> metrics;
-  @JsonProperty private final List<SavedZone> zones;
-  @JsonProperty private final List<SavedQuery> queries;
+  @JsonProperty List<SavedZone> zones;
+  @JsonProperty List<SavedQuery> queries;
 
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -185,13 +181,13 @@ final class Backup {
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
-  private List<MaintenanceWindow> maintenance = List.of();
+  List<MaintenanceWindow> maintenance = List.of();
 
   /** Without these, a missing source that was heard outside a range would be assumed inside it. */
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
-  private List<OutlierMarks.Saved> outliers = List.of();
+  List<OutlierMarks.Saved> outliers = List.of();
 
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -206,7 +202,7 @@ final class Backup {
       @JsonProperty("metrics") List<Metric> metrics,
       @JsonProperty("zones") List<SavedZone> zones,
       @JsonProperty("queries") List<SavedQuery> queries) {
-    if (format != FORMAT) {
+    if (format != FORMAT && format != OldBackup.FORMAT) {
       throw new IllegalArgumentException(
           "it has format " + format + "; use the Leeway that made it");
     }
@@ -220,6 +216,13 @@ final class Backup {
     this.metrics = metrics;
     this.zones = zones;
     this.queries = queries;
+  }
+
+  /** Reads a backup of any format. */
+  static Backup read(InputStream text) throws IOException {
+    Backup backup = Json.read(text, Backup.class);
+    if (backup.format == OldBackup.FORMAT) { OldBackup.convert(backup); }
+    return backup;
   }
 
   /** Copies only references at once. The rest can be done on another thread. */
@@ -289,7 +292,6 @@ final class Backup {
   List<Command> commands() {
     List<Command> commands = new ArrayList<>();
     commands.add(new Command.Configure(settings.toSettings()));
-    metrics.forEach(metric -> commands.add(new Command.DeclareMetric(metric)));
     for (SavedZone zone : zones) {
       commands.addAll(
           Batches.of(
@@ -297,17 +299,19 @@ final class Backup {
               Batches.SOURCES_PER_COMMAND,
               some -> new FleetChange.RestoreSources(zone.name(), some)));
     }
-    List<Member> expected = inventory.stream().map(SavedSource::asExpected).toList();
+    List<Member> expected = inventory.stream().map(SavedSource::member).toList();
     commands.addAll(Batches.of(expected, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
     List<Member> members =
-        Stream.concat(inventory.stream().filter(SavedSource::isOfAnAgent), retired.stream())
+        retired.stream()
             .map(SavedSource::member)
             .toList();
     if (!members.isEmpty()) {
       commands.addAll(
           Batches.of(members, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreRetired::new));
     }
-    if (!outliers.isEmpty()) {
+    // A metric that is declared after the sources leaves the range of each of them unchecked.
+commands.addAll(OldBackup.mayLackOutliers(this) ? commands.size() : 1, metrics.stream().map(Command.DeclareMetric::new).toList());
+if (!outliers.isEmpty()) {
       commands.addAll(
           Batches.of(outliers, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreOutliers::new));
     }

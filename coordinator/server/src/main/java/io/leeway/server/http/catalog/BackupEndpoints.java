@@ -33,7 +33,7 @@ public final class BackupEndpoints {
 
   private record Restoration(Backup backup, List<Command> commands) {
     static Restoration of(InputStream text) throws IOException {
-      Backup backup = Json.read(text, Backup.class);
+      Backup backup = Backup.read(text);
       return new Restoration(backup, backup.commands());
     }
   }

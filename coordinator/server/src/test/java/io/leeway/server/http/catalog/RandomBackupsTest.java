@@ -148,7 +148,7 @@ class RandomBackupsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1341: it is expected with no labels, so no zone's pins rule it out")
+  
   void theInventoryStillSaysWhereSuchASourceIsExpected() throws IOException {
     Member expected = withRetiredSourceOfVersion5().replica.catalog().fleet().inventory().get("a");
 
