@@ -73,7 +73,7 @@ class StoredDataTest {
     assertThat(queriesOf(now)).hasSizeGreaterThan(8).isEqualTo(queriesOf(saved));
     assertThat(sourcesOf(now)).hasSize(1_205).isEqualTo(sourcesOf(saved));
     assertThat(inventoryOf(now)).isEqualTo(inventoryOf(saved));
-    assertThat(byName(now.path("retired"), "id").containsKey("retired")).isEqualTo(saved.has("inventory"));
+    assertThat(metricsOfRetired(now)).isEqualTo(metricsOfRetired(saved));
     assertThat(windowsOf(now)).isEqualTo(windowsOf(saved));
     assertThat(marksOf(now)).containsAll(marksOf(saved));
     assertThat(byName(now.path("episodes"), "query").keySet()).containsAll(byName(saved.path("episodes"), "query").keySet());
@@ -128,7 +128,13 @@ class StoredDataTest {
     return inventory;
   }
 
-  /** A window lasts a month at most. ConversionTest covers windows whatever the date. */
+  private static JsonNode metricsOfRetired(JsonNode backup) {
+ Map<String, JsonNode> entries = byName(backup.path("inventory"), "id");
+ entries.putAll(byName(backup.path("retired"), "id"));
+ return entries.getOrDefault("retired", Http.JSON.missingNode()).path("metrics");
+}
+
+/** A window lasts a month at most. ConversionTest covers windows whatever the date. */
   private static Map<String, JsonNode> windowsOf(JsonNode backup) {
     long soonUs = Clock.SYSTEM.wallUs() + TimeUnit.HOURS.toMicros(1);
     Map<String, JsonNode> windows = byName(backup.path("maintenance"), "name");

@@ -1,5 +1,6 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -47,19 +48,13 @@ assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> deco
 
 private static List<Integer> endsOfEarlierVersions(Datagram datagram, int length) {
   if (datagram instanceof Report report) {
-    return startsOf(report.dating(), report.held(), length);
+    return List.of(length - sizeOf(report.dating()));
   } else if (datagram instanceof Fragment fragment) {
-    return startsOf(fragment.dating(), fragment.held(), length);
+    return List.of(length - sizeOf(fragment.dating())); } else if (datagram instanceof Hello hello) { WireWriter first = new WireWriter().text(hello.source()).fixed64(0).signed(hello.sentAtUs()).flag(false); hello.limits().write(first.labels(hello.labels()).texts(hello.gauges())); int end = MessageCodec.HEADER_BYTES + first.size(); return List.of(end, end + 1, end + 2);
   }
-  boolean hasOneMoreByte = datagram instanceof Hello || (datagram instanceof Order order && order.twinned());
-  return hasOneMoreByte ? List.of(length - 1) : List.of();
-}
+  return datagram instanceof Order order && order.twinned() ? List.of(length - 1) : List.of(); }
 
-private static List<Integer> startsOf(@Nullable Dating dating, @Nullable HeldSeries held, int length) {
-  WireWriter dated = new WireWriter();
-  Dating.write(dating, dated);
-  int startOfHeld = length - HeldSeries.bytesInReport(held);
-  return List.of(startOfHeld - dated.size(), startOfHeld);
+private static int sizeOf(@Nullable Dating dating) { WireWriter out = new WireWriter(); Dating.write(dating, out); return out.size();
   }
 
   @Property
@@ -115,10 +110,10 @@ private static List<Integer> startsOf(@Nullable Dating dating, @Nullable HeldSer
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(spiked, Reading.UNKNOWN));
     String header = "05 07 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 0d 4000000000000000 40400000 3f800000 00";
-    String noExpressionsDatingOrSeries = "00 00 00";
+    String noExpressionsOrDating = "00 00";
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(report)))
-        .isEqualTo((header + readings + noExpressionsDatingOrSeries).replace(" ", ""));
+        .isEqualTo((header + readings + noExpressionsOrDating).replace(" ", ""));
   }
 
   @Example
