@@ -112,7 +112,7 @@ def start_input(options: argparse.Namespace) -> str:
     (port,) = free_ports(1)
     if options.input == "otlp":
         threading.Thread(target=push_for_ever, args=(port, options.push_every), daemon=True).start()
-        return f'[otlp]\nlisten = "127.0.0.1:{port}"\nunique_resources = true'
+        return f'[otlp]\nlisten = "127.0.0.1:{port}"\nunique_resources = true\nmax_silence = "10s"'
     server = ThreadingHTTPServer(("127.0.0.1", port), Exporter)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return f'[[prometheus]]\nurl = "http://127.0.0.1:{port}/metrics"\njob = "node"'

@@ -157,17 +157,8 @@ public final class ConfigFile {
   }
 
   private static Input host(Section section, Sampling sampling) {
-    section.allowOnly("interfaces", "count_close_wait");
-    return new HostInput(
-        PROC,
-        SYS,
-        section.list("interfaces", identity()),
-        // With count_close_wait, connections costs next to nothing however many sockets there are,
-        // where listing them costs time for each. It is off because the kernel's count may include
-        // sockets that their peers have closed. Turn it on for a server with many thousands of
-        // sockets. See journal/host-and-log-without-guesses.md.
-        section.flag("count_close_wait"),
-        sampling);
+    section.allowOnly("interfaces");
+    return new HostInput(PROC, SYS, section.list("interfaces", identity()), sampling);
   }
 
   private Input nginx(Section section, Sampling sampling) {

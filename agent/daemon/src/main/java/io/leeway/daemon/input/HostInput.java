@@ -40,8 +40,7 @@ public final class HostInput implements Input {
   private final Path proc;
   private final Path sys;
   private final List<String> namedInterfaces;
-  private final boolean countsCloseWait;
-  private final Duration listingTime;
+  private final HalfClosedSockets halfClosed;
   private final Rate busy;
   private final Rate idle;
   private final Rate sent;
@@ -52,16 +51,13 @@ public final class HostInput implements Input {
    *
    * @param interfaces whose traffic counts. If none, those with a default route: adding up all of
    *     them would count a packet again for each bond, bridge or VLAN that it crosses.
-   * @param countsCloseWait whether connections are the kernel's own count, which is cheap, but may
-   *     include those that their peers have closed
    */
   public HostInput(
-      Path proc, Path sys, List<String> interfaces, boolean countsCloseWait, Sampling sampling) {
-    this.countsCloseWait = countsCloseWait;
-    this.listingTime = sampling.interval().dividedBy(2);
+      Path proc, Path sys, List<String> interfaces, Sampling sampling) {
+    this.halfClosed = new HalfClosedSockets(proc, sampling.interval().dividedBy(4));
     this.proc = proc;
     this.sys = sys;
-    this.settings = List.of(proc, sys, interfaces, countsCloseWait, sampling);
+    this.settings = List.of(proc, sys, interfaces, sampling);
     this.namedInterfaces = List.copyOf(interfaces);
     this.busy = sampling.newRate();
     this.idle = sampling.newRate();
@@ -111,7 +107,7 @@ public final class HostInput implements Input {
     try {
       readTraffic(sample);
     } finally {
-      sample.put(CONNECTIONS, connections());
+      readConnections(sample);
     }
   }
 
@@ -122,12 +118,10 @@ public final class HostInput implements Input {
     sample.put(CPU, 100 * (busyRate / (busyRate + idleRate)));
   }
 
-  private double connections() throws IOException {
-    if (!countsCloseWait) {
-      return (double) TcpTable.countEstablished(proc, listingTime);
-    }
+  private void readConnections(InputSample sample) throws IOException {
     List<List<String>> namesAndValues = rows("net/snmp", "Tcp:");
-    return sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab"));
+    double open = sum(namesAndValues.get(1), namesAndValues.get(0).indexOf("CurrEstab"));
+    sample.put(CONNECTIONS, open - halfClosed.among(open, sample));
   }
 
   private void readTraffic(InputSample sample) throws IOException {

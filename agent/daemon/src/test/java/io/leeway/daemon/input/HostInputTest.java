@@ -1,5 +1,7 @@
 package io.leeway.daemon.input;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.leeway.agent.series.SeriesProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -37,12 +39,7 @@ class HostInputTest {
 
   @Test
   void aConnectionThatItsPeerHasClosedIsNotEstablished() throws IOException {
-    Files.writeString(
-        Files.createDirectories(proc.resolve("net")).resolve("tcp"),
-        "  sl  local_address rem_address   st\n"
-            + "   0: 0100007F:0050 0100007F:9C40 01\n".repeat(2)
-            + "   0: 0100007F:0050 0100007F:9C41 08\n".repeat(40));
-
+    listSockets(2, 40);
     assertThat(secondSample(List.of("eth0")).get("connections")).isEqualTo(2);
   }
 
@@ -65,7 +62,7 @@ class HostInputTest {
     Reader reader =
         new Reader(
             new HostInput(
-                Path.of("/proc"), Path.of("/sys"), List.of("lo"), false, Sampling.DEFAULT));
+                Path.of("/proc"), Path.of("/sys"), List.of("lo"), Sampling.DEFAULT));
     reader.next();
     InputSample sample = reader.next();
 
@@ -137,14 +134,6 @@ class HostInputTest {
     assertThat(secondSample(List.of()).get("egress_mbps")).isNaN();
   }
 
-  @Test
-  void theKernelsOwnCountOfConnectionsServesIfThatIsAskedFor() throws IOException {
-    Files.writeString(Files.createDirectories(proc.resolve("net")).resolve("tcp"), "");
-    writeProc(100);
-    Reader reader = new Reader(new HostInput(proc, sys, List.of("eth0"), true, Sampling.DEFAULT));
-    assertThat(reader.next().get("connections")).isEqualTo(42);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"br0", "br0.7"})
   void whatABridgeForwardsCountsOnItsUplink(String routed) throws IOException {
@@ -173,6 +162,40 @@ class HostInputTest {
     assertThat(secondSample(List.of()).get("egress_mbps")).isCloseTo(80, within(1e-9));
   }
 
+  @Test
+  void nothingIsTakenFromAKernelThatLeavesHalfClosedSocketsOut() throws IOException {
+    listSockets(42, 40);
+    assertThat(secondSample(List.of("eth0")).get("connections")).isEqualTo(42);
+  }
+
+  @Test
+  @ExpectedToFail("Bug 1045: sockets are listed only now and then, since that takes 30 ms or more")
+  void aConnectionThatItsPeerHasJustClosedIsNotEstablished() throws IOException {
+    SeriesProbe slow =
+        new SeriesProbe() {
+          @Override
+          public long monotonicUs() {
+            return nowUs += 30_000;
+          }
+        };
+    Reader reader = new Reader(new HostInput(proc, sys, List.of("eth0"), Sampling.DEFAULT), slow);
+    writeProc(100);
+    listSockets(42, 0);
+    reader.next();
+    listSockets(2, 40);
+    assertThat(reader.next().get("connections")).isIn(2.0, Double.NaN);
+  }
+
+  /** Each half-closed socket is listed twice, as the kernel may do while sockets change. */
+  private void listSockets(int established, int halfClosed) throws IOException {
+    StringBuilder table = new StringBuilder("  sl  local_address rem_address   st\n");
+    for (int port = 0; port < established + halfClosed; port++) {
+      String row = "   0: 0100007F:0050 0100007F:%04X ".formatted(port);
+      table.append(port < established ? row + "01\n" : (row + "08\n").repeat(2));
+    }
+    Files.writeString(Files.createDirectories(proc.resolve("net")).resolve("tcp"), table);
+  }
+
   private void stack(String... fromTheTop) throws IOException {
     for (int i = 1; i < fromTheTop.length; i++) {
       Path lower = sys.resolve("class/net/" + fromTheTop[i]);
@@ -183,7 +206,7 @@ class HostInputTest {
   }
 
   private Map<String, Double> limitsOf(String... interfaces) {
-    return new HostInput(proc, sys, List.of(interfaces), false, Sampling.DEFAULT).limits();
+    return new HostInput(proc, sys, List.of(interfaces), Sampling.DEFAULT).limits();
   }
 
   private void writeSpeed(String name, int mbps) throws IOException {
@@ -192,7 +215,7 @@ class HostInputTest {
   }
 
   private InputSample secondSample(List<String> interfaces) throws IOException {
-    Reader reader = new Reader(new HostInput(proc, sys, interfaces, false, Sampling.DEFAULT));
+    Reader reader = new Reader(new HostInput(proc, sys, interfaces, Sampling.DEFAULT));
     writeProc(100);
     reader.next();
     writeProc(101);
@@ -200,11 +223,7 @@ class HostInputTest {
   }
 
   private void writeProc(long second) throws IOException {
-    Path sockets = Files.createDirectories(proc.resolve("net")).resolve("tcp");
-    if (!Files.exists(sockets)) {
-      Files.writeString(sockets, "   0: 0100007F:0050 0100007F:9C40 01 0:0\n".repeat(40));
-      Files.writeString(proc.resolve("net/tcp6"), "10000: 0001:0050 0001:9C40 01 0:0\n".repeat(2));
-    }
+    Files.createDirectories(proc.resolve("net"));
     Files.writeString(
         proc.resolve("stat"),
         "cpu  %d 0 %d %d %d 0 0 0 %1$d 0\ncpu0 1 1 1 1 1 1 1 1 1 1\n"
