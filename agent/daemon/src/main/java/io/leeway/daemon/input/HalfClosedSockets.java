@@ -57,8 +57,7 @@ final class HalfClosedSockets {
   }
 
   /** Adds each half-closed socket's addresses, and returns the established sockets. */
-  private static long scan(Path table, Set<String> halfClosed, long deadlineNs)
-      throws IOException {
+  private static long scan(Path table, Set<String> halfClosed, long deadlineNs) throws IOException {
     long established = 0;
     try (BufferedReader rows = Files.newBufferedReader(table, ISO_8859_1)) {
       for (String row = rows.readLine();

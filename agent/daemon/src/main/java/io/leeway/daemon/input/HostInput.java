@@ -7,7 +7,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -52,8 +51,7 @@ public final class HostInput implements Input {
    * @param interfaces whose traffic counts. If none, those with a default route: adding up all of
    *     them would count a packet again for each bond, bridge or VLAN that it crosses.
    */
-  public HostInput(
-      Path proc, Path sys, List<String> interfaces, Sampling sampling) {
+  public HostInput(Path proc, Path sys, List<String> interfaces, Sampling sampling) {
     this.halfClosed = new HalfClosedSockets(proc, sampling.interval().dividedBy(4));
     this.proc = proc;
     this.sys = sys;

@@ -1,10 +1,9 @@
 package io.leeway.daemon.input;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.leeway.agent.series.SeriesProbe;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.leeway.agent.series.SeriesProbe;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HostInputTest {
   @TempDir Path proc;
@@ -61,8 +61,7 @@ class HostInputTest {
   void readsTheRealThing() {
     Reader reader =
         new Reader(
-            new HostInput(
-                Path.of("/proc"), Path.of("/sys"), List.of("lo"), Sampling.DEFAULT));
+            new HostInput(Path.of("/proc"), Path.of("/sys"), List.of("lo"), Sampling.DEFAULT));
     reader.next();
     InputSample sample = reader.next();
 
