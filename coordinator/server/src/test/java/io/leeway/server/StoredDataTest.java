@@ -1,24 +1,26 @@
 package io.leeway.server;
 
-import io.leeway.relay.host.RelayHost;
-import io.leeway.protocol.time.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import io.leeway.protocol.time.Clock;
+import io.leeway.relay.host.RelayHost;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /**
  * Opens what earlier releases really wrote. Each archive has a catalog member's folder, with a
  * snapshot and a tail of entries, and the backup that the release made of it.
@@ -44,7 +46,9 @@ class StoredDataTest {
     try (Cluster cluster = new Cluster(folder.resolve("catalog"))) {
       CoordinatorHost host = cluster.coordinator("c1");
       assertHolds(backupOf(host), saved);
-      assertThat(byName(get(host, "/v1/status").path("coordinators"), "id")).hasEntrySatisfying("c2", drained -> assertThat(drained.path("draining").asBoolean()).isTrue());
+      assertThat(byName(get(host, "/v1/status").path("coordinators"), "id"))
+          .hasEntrySatisfying(
+              "c2", drained -> assertThat(drained.path("draining").asBoolean()).isTrue());
       assertAnswers(cluster, host, saved);
     }
   }
@@ -67,8 +71,15 @@ class StoredDataTest {
   }
 
   private static void assertHolds(JsonNode now, JsonNode saved) {
-    saved.path("settings").properties().forEach(setting -> assertThat(now.path("settings").get(setting.getKey())).isEqualTo(setting.getValue()));
-    assertThat(now.path("revision").asLong()).isGreaterThanOrEqualTo(saved.path("revision").asLong());
+    saved
+        .path("settings")
+        .properties()
+        .forEach(
+            setting ->
+                assertThat(now.path("settings").get(setting.getKey()))
+                    .isEqualTo(setting.getValue()));
+    assertThat(now.path("revision").asLong())
+        .isGreaterThanOrEqualTo(saved.path("revision").asLong());
     assertThat(now.path("metrics")).containsExactlyInAnyOrderElementsOf(saved.path("metrics"));
     assertThat(queriesOf(now)).hasSizeGreaterThan(8).isEqualTo(queriesOf(saved));
     assertThat(sourcesOf(now)).hasSize(1_205).isEqualTo(sourcesOf(saved));
@@ -76,11 +87,13 @@ class StoredDataTest {
     assertThat(metricsOfRetired(now)).isEqualTo(metricsOfRetired(saved));
     assertThat(windowsOf(now)).isEqualTo(windowsOf(saved));
     assertThat(marksOf(now)).containsAll(marksOf(saved));
-    assertThat(byName(now.path("episodes"), "query").keySet()).containsAll(byName(saved.path("episodes"), "query").keySet());
+    assertThat(byName(now.path("episodes"), "query").keySet())
+        .containsAll(byName(saved.path("episodes"), "query").keySet());
   }
 
   /** The server "hot" was last heard far above its range, and stays silent. */
-  private static void assertAnswers(Cluster cluster, CoordinatorHost host, JsonNode saved) throws Exception {
+  private static void assertAnswers(Cluster cluster, CoordinatorHost host, JsonNode saved)
+      throws Exception {
     RelayHost relay = cluster.relay("ams", host);
     cluster.agent("a1", relay.address(), 10);
     cluster.agent("a2", relay.address(), 20);
@@ -91,21 +104,36 @@ class StoredDataTest {
       assertThat(awaitBounded(host, age + "-none").path("alert").asText()).isEqualTo("firing");
       assertThat(answerOf(host, age + "-alert").path("hi").isNumber()).isFalse();
       if (saved.has("episodes")) {
-        assertThat(answerOf(host, age + "-tolerant").path("groups")).isNotEmpty().allMatch(group -> group.path("alert").asText().equals("unknown"));
+        assertThat(answerOf(host, age + "-tolerant").path("groups"))
+            .isNotEmpty()
+            .allMatch(group -> group.path("alert").asText().equals("unknown"));
       }
     }
   }
 
   private static JsonNode awaitBounded(CoordinatorHost host, String query) throws Exception {
-    return Cluster.await(() -> answerOf(host, query), answer -> answer.path("status").asText().equals("bounded"));
+    return Cluster.await(
+        () -> answerOf(host, query), answer -> answer.path("status").asText().equals("bounded"));
   }
 
   /** A text may differ in how it says that none counts as 0, and in its notes for the compiler. */
   private static Map<String, List<Object>> queriesOf(JsonNode backup) {
     Map<String, List<Object>> queries = new TreeMap<>();
     for (JsonNode query : backup.path("queries")) {
-      String text = query.path("query").asText().replace("count_or_zero", "count").replaceFirst(" series \\(.*", "");
-      queries.put(query.path("id").asText(), List.of(text, query.path("revision"), query.path("owner"), query.path("labels"), query.path("annotations")));
+      String text =
+          query
+              .path("query")
+              .asText()
+              .replace("count_or_zero", "count")
+              .replaceFirst(" series \\(.*", "");
+      queries.put(
+          query.path("id").asText(),
+          List.of(
+              text,
+              query.path("revision"),
+              query.path("owner"),
+              query.path("labels"),
+              query.path("annotations")));
     }
     return queries;
   }
@@ -114,7 +142,17 @@ class StoredDataTest {
   private static Map<String, List<JsonNode>> sourcesOf(JsonNode backup) {
     Map<String, List<JsonNode>> sources = new TreeMap<>();
     for (JsonNode zone : backup.path("zones")) {
-      byName(zone.path("sources"), "id").forEach((id, source) -> sources.put(id, List.of(zone.path("name"), source.path("labels"), source.path("metrics"), source.path("limits"), source.path("salt"))));
+      byName(zone.path("sources"), "id")
+          .forEach(
+              (id, source) ->
+                  sources.put(
+                      id,
+                      List.of(
+                          zone.path("name"),
+                          source.path("labels"),
+                          source.path("metrics"),
+                          source.path("limits"),
+                          source.path("salt"))));
     }
     if (backup.path("format").asInt() == 1) {
       sources.remove("a1@fra~duplicate");
@@ -129,12 +167,12 @@ class StoredDataTest {
   }
 
   private static JsonNode metricsOfRetired(JsonNode backup) {
- Map<String, JsonNode> entries = byName(backup.path("inventory"), "id");
- entries.putAll(byName(backup.path("retired"), "id"));
- return entries.getOrDefault("retired", Http.JSON.missingNode()).path("metrics");
-}
+    Map<String, JsonNode> entries = byName(backup.path("inventory"), "id");
+    entries.putAll(byName(backup.path("retired"), "id"));
+    return entries.getOrDefault("retired", Http.JSON.missingNode()).path("metrics");
+  }
 
-/** A window lasts a month at most. ConversionTest covers windows whatever the date. */
+  /** A window lasts a month at most. ConversionTest covers windows whatever the date. */
   private static Map<String, JsonNode> windowsOf(JsonNode backup) {
     long soonUs = Clock.SYSTEM.wallUs() + TimeUnit.HOURS.toMicros(1);
     Map<String, JsonNode> windows = byName(backup.path("maintenance"), "name");
@@ -146,7 +184,14 @@ class StoredDataTest {
     Set<String> all = new TreeSet<>();
     for (JsonNode saved : backup.path("outliers")) {
       for (JsonNode source : saved.path("sources")) {
-        saved.path("marks").properties().forEach(ofMetric -> ofMetric.getValue().forEach(mark -> all.add(source + ofMetric.getKey() + mark)));
+        saved
+            .path("marks")
+            .properties()
+            .forEach(
+                ofMetric ->
+                    ofMetric
+                        .getValue()
+                        .forEach(mark -> all.add(source + ofMetric.getKey() + mark)));
       }
     }
     return all;
@@ -168,12 +213,14 @@ class StoredDataTest {
 
   private static JsonNode get(CoordinatorHost host, String path) throws Exception {
     Http http = new Http(host.httpAddress());
-    return Http.JSON.readTree(Cluster.await(() -> http.get(path), reply -> reply.status() == 200).text());
+    return Http.JSON.readTree(
+        Cluster.await(() -> http.get(path), reply -> reply.status() == 200).text());
   }
 
   /** Unpacks a release's archive into the folder, and returns its backup. */
   private JsonNode unpack(String release) throws IOException {
-    try (ZipInputStream archive = new ZipInputStream(getClass().getResourceAsStream("/stored/" + release + ".zip"))) {
+    try (ZipInputStream archive =
+        new ZipInputStream(getClass().getResourceAsStream("/stored/" + release + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         if (!entry.isDirectory()) {
           Path file = folder.resolve(entry.getName());

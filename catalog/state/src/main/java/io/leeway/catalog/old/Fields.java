@@ -1,10 +1,11 @@
 package io.leeway.catalog.old;
 
 import io.leeway.protocol.wire.WireReader;
-import java.util.function.Function;
-import java.util.function.Consumer;
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Reads the shapes that recur in old formats, and passes over fields that are not converted. */
 final class Fields {
   static final Consumer<WireReader> OCTET = WireReader::octet;

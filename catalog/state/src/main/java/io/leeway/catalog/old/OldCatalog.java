@@ -1,9 +1,11 @@
 package io.leeway.catalog.old;
 
-import static io.leeway.catalog.old.Fields.NUMBER;
 import static io.leeway.catalog.old.Fields.BYTES;
+import static io.leeway.catalog.old.Fields.NUMBER;
+
 import io.leeway.protocol.wire.WireReader;
 import java.nio.ByteBuffer;
+
 /** What a catalog of an earlier version holds, after its snapshot and the entries read so far. */
 public final class OldCatalog {
   private static final int FIRST_VERSION = 1;
@@ -14,7 +16,8 @@ public final class OldCatalog {
     private static final Settings DEFAULT = new Settings(2_000_000, 0, 3.3);
 
     static Settings read(WireReader in, int version) {
-      return new Settings(in.unsigned(), in.unsigned(), version >= 5 ? in.float64() : DEFAULT.estimateBudget);
+      return new Settings(
+          in.unsigned(), in.unsigned(), version >= 5 ? in.float64() : DEFAULT.estimateBudget);
     }
   }
 
@@ -41,30 +44,52 @@ public final class OldCatalog {
     WireReader.decode(ByteBuffer.wrap(entry), this::readEntry);
   }
 
-  public OldMetrics metrics() { return metrics; }
+  public OldMetrics metrics() {
+    return metrics;
+  }
 
-  public OldFleet fleet() { return fleet; }
+  public OldFleet fleet() {
+    return fleet;
+  }
 
-  public OldWindows windows() { return windows; }
+  public OldWindows windows() {
+    return windows;
+  }
 
-  public OldEpisodes episodes() { return episodes; }
+  public OldEpisodes episodes() {
+    return episodes;
+  }
 
-  public OldQueries queries() { return queries; }
+  public OldQueries queries() {
+    return queries;
+  }
 
-  public OldCluster cluster() { return cluster; }
+  public OldCluster cluster() {
+    return cluster;
+  }
 
-  public Settings settings() { return settings; }
+  public Settings settings() {
+    return settings;
+  }
 
-  public long revision() { return revision; }
+  public long revision() {
+    return revision;
+  }
 
   /** Returns the number of the last write of a client. */
-  public long writeSequence() { return writes.sequence(); }
+  public long writeSequence() {
+    return writes.sequence();
+  }
 
   /** Returns whether the catalog recorded which sources were outside their ranges. */
-  public boolean hasMarks() { return version >= 6; }
+  public boolean hasMarks() {
+    return version >= 6;
+  }
 
   /** Returns the longest lease under which an answer may still be current. */
-  public long longestLeaseUs() { return Math.max(formerLeaseUs, settings.leaseUs); }
+  public long longestLeaseUs() {
+    return Math.max(formerLeaseUs, settings.leaseUs);
+  }
 
   private OldCatalog readSnapshot(WireReader in) {
     int written = in.octet();
@@ -121,7 +146,8 @@ public final class OldCatalog {
       OldWrites.Key key = OldWrites.Key.read(id, in, written);
       OldCommand command = new OldCommandReader(this, in, written, key).read();
       writes.ageKeys(stampUs);
-if (!writes.isRepeated(key) && (command.isHarmless() || !writes.isStale(key, command.subjects()))) {
+      if (!writes.isRepeated(key)
+          && (command.isHarmless() || !writes.isStale(key, command.subjects()))) {
         Occasion now = new Occasion(version, ++revision, stampUs, settings.leaseUs - GRACE_US);
         writes.record(key, command.subjects(), command.attempt().test(now), now);
         version = Math.max(version, cluster.versionOfAll());

@@ -1,15 +1,17 @@
 package io.leeway.catalog.old;
 
-import static io.leeway.catalog.old.Fields.NUMBER;
 import static io.leeway.catalog.old.Fields.BYTES;
+import static io.leeway.catalog.old.Fields.NUMBER;
+
 import io.leeway.protocol.wire.WireReader;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
 /** The coordinators and relays that an old catalog knew. The owners of zones are chosen anew. */
 public final class OldCluster {
   private static final int RELAYS_OF_A_ZONE = 2;
@@ -30,7 +32,7 @@ public final class OldCluster {
   private final Map<String, Long> activeAt = new HashMap<>();
 
   private final Map<String, Integer> versionById = new HashMap<>();
-private final Set<String> draining = new HashSet<>();
+  private final Set<String> draining = new HashSet<>();
   private final Map<String, List<String>> relaysByZone = new TreeMap<>();
   private final Map<Integer, Long> tenureByZone = new HashMap<>();
 
@@ -98,7 +100,8 @@ private final Set<String> draining = new HashSet<>();
    */
   boolean admit(List<Tenure> tenures) {
     tenures.forEach(tenure -> tenureByZone.merge(tenure.zone, tenure.number, Math::max));
-    return tenures.stream().allMatch(tenure -> tenure.number == tenureByZone.getOrDefault(tenure.zone, 0L));
+    return tenures.stream()
+        .allMatch(tenure -> tenure.number == tenureByZone.getOrDefault(tenure.zone, 0L));
   }
 
   void announce(Coordinator coordinator, int version, Occasion now) {
@@ -120,7 +123,8 @@ private final Set<String> draining = new HashSet<>();
   }
 
   boolean drain(String id, boolean isDraining) {
-    boolean hasDeputy = activeAt.keySet().stream().anyMatch(other -> !other.equals(id) && !isDraining(other));
+    boolean hasDeputy =
+        activeAt.keySet().stream().anyMatch(other -> !other.equals(id) && !isDraining(other));
     if (!coordinators.containsKey(id) || (isDraining && !hasDeputy)) {
       return false;
     } else if (isDraining) {
@@ -150,7 +154,8 @@ private final Set<String> draining = new HashSet<>();
 
   boolean forgetRelay(String zone, String relay) {
     List<String> known = relaysByZone.getOrDefault(zone, List.of());
-    relaysByZone.remove(zone); recordRelays(zone, known.stream().filter(id -> !id.equals(relay)).toList());
+    relaysByZone.remove(zone);
+    recordRelays(zone, known.stream().filter(id -> !id.equals(relay)).toList());
     return known.contains(relay);
   }
 }

@@ -1,8 +1,9 @@
 package io.leeway.catalog.old;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.List;
+
 /**
  * A command of an old log, bound to the catalog that it changes.
  *
@@ -19,9 +20,12 @@ record OldCommand(List<String> subjects, boolean isHarmless, Predicate<Occasion>
   }
 
   static OldCommand certain(List<String> subjects, Consumer<Occasion> effect) {
-    return new OldCommand(subjects, false, now -> {
-      effect.accept(now);
-      return true;
-    });
+    return new OldCommand(
+        subjects,
+        false,
+        now -> {
+          effect.accept(now);
+          return true;
+        });
   }
 }

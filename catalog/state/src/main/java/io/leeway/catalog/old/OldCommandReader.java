@@ -1,16 +1,18 @@
 package io.leeway.catalog.old;
 
-import static io.leeway.catalog.old.OldCommand.refusable;
-import static io.leeway.catalog.old.OldCommand.certain;
-import static io.leeway.catalog.old.Fields.NUMBER;
 import static io.leeway.catalog.old.Fields.BYTES;
+import static io.leeway.catalog.old.Fields.NUMBER;
+import static io.leeway.catalog.old.OldCommand.certain;
+import static io.leeway.catalog.old.OldCommand.refusable;
+
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.WireReader;
-import java.util.function.Consumer;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** Reads one command of an old log, which was written in this version and under this key. */
 record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrites.Key key) {
   private static final List<String> NO_SUBJECT = List.of();
@@ -38,7 +40,8 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 32 -> expireMaintenance(in.signed());
       case 33 -> restoreMaintenance(OldWindows.Window.read(in));
       case 34 -> retireSilent(in.texts(), readDate());
-      case 35 -> certain(List.of("retirements"), now -> catalog.fleet().unconfirmedRetirements().clear());
+      case 35 ->
+          certain(List.of("retirements"), now -> catalog.fleet().unconfirmedRetirements().clear());
       case 36 -> expect(readSources());
       case 37 -> changeInventory(in.texts(), catalog.fleet()::stopExpecting);
       case 50 -> deleteMetric(in.text());
@@ -46,19 +49,22 @@ record OldCommandReader(OldCatalog catalog, WireReader in, int version, OldWrite
       case 61 -> forgetRelay(in.text(), in.text());
       case 86 -> rescheduleRoster(in.signed(), in.texts());
       case 87 -> rescheduleQueries(in.unsigned());
-case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now -> {});
+      case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now -> {});
       case 91 -> changeInventory(readSources(), catalog.fleet()::restoreRetired);
       case 93 -> restoreOutliers();
       case 100 -> markOutliers();
-      case 102 -> asOwner(in.list(each -> new OldCluster.Tenure(each.index(), each.unsigned())), read());
+      case 102 ->
+          asOwner(in.list(each -> new OldCluster.Tenure(each.index(), each.unsigned())), read());
       case 110 -> recordEpisodes(OldEpisodes.Update.read(in));
       case 111 -> restoreEpisodes(OldQuery.read(in, version).id(), OldEpisodes.Update.read(in));
-      case 120 -> enrol(in.text(), readSources().stream().map(catalog.fleet()::restored).toList(), UNDATED);
+      case 120 ->
+          enrol(in.text(), readSources().stream().map(catalog.fleet()::restored).toList(), UNDATED);
 
       // These say who owns a zone, and how large a coordinator's heap is.
       case 13 -> ignore(() -> Fields.skip(in, BYTES, BYTES, NUMBER));
       case 16 -> ignore(() -> Fields.skip(in, BYTES, NUMBER));
-      case 20 -> ignore(() -> Fields.skip(in, BYTES, list -> Fields.skipList(list, NUMBER, NUMBER)));
+      case 20 ->
+          ignore(() -> Fields.skip(in, BYTES, list -> Fields.skipList(list, NUMBER, NUMBER)));
       case 21 -> ignore(() -> Fields.skip(in, BYTES, list -> Fields.skipList(list, NUMBER)));
       case 22 -> ignore(() -> Fields.skip(in, NUMBER, BYTES));
 
@@ -91,81 +97,129 @@ case 90 -> certain(in.flag() ? List.of(OldWrites.EVERYTHING) : INVENTORY, now ->
 
   /** A coordinator's deletion of its ranking spared a user's query of that id. */
   private OldCommand deleteQuery(String id) {
-    boolean isMistaken = key.check() == OldWrites.Check.NONE && id.startsWith("servers-of:") && catalog.queries().isUsers(id);
-    return new OldCommand(List.of("query " + id), !catalog.queries().has(id), now -> {
-      if (isMistaken && now.version() >= 6) {
-        return false;
-      }
-      catalog.queries().delete(id);
-      return true;
-    });
+    boolean isMistaken =
+        key.check() == OldWrites.Check.NONE
+            && id.startsWith("servers-of:")
+            && catalog.queries().isUsers(id);
+    return new OldCommand(
+        List.of("query " + id),
+        !catalog.queries().has(id),
+        now -> {
+          if (isMistaken && now.version() >= 6) {
+            return false;
+          }
+          catalog.queries().delete(id);
+          return true;
+        });
   }
 
   private OldCommand restoreQueries(long revision, List<OldQuery> saved) {
-    return certain(saved.stream().map(query -> "query " + query.id()).toList(), now -> {
-      catalog.raiseRevision(revision);
-      saved.forEach(query -> catalog.queries().restore(query, now));
-    });
+    return certain(
+        saved.stream().map(query -> "query " + query.id()).toList(),
+        now -> {
+          catalog.raiseRevision(revision);
+          saved.forEach(query -> catalog.queries().restore(query, now));
+        });
   }
 
   private OldCommand recordEpisodes(OldEpisodes.Update update) {
-    return certain(NO_SUBJECT, now -> catalog.episodes().apply(update, catalog.queries()::mayDateFrom));
+    return certain(
+        NO_SUBJECT, now -> catalog.episodes().apply(update, catalog.queries()::mayDateFrom));
   }
 
   private OldCommand restoreEpisodes(String id, OldEpisodes.Update update) {
-    return certain(List.of("query " + id), now -> catalog.episodes().apply(update, (query, sinceUs) -> query.equals(id) && !catalog.queries().has(id)));
+    return certain(
+        List.of("query " + id),
+        now ->
+            catalog
+                .episodes()
+                .apply(update, (query, sinceUs) -> query.equals(id) && !catalog.queries().has(id)));
   }
 
   private OldCommand declareMetric(Metric metric) {
-    return refusable("metric " + metric.name(), now -> catalog.metrics().declare(metric, now.version() >= 6 ? catalog.fleet().heard() : List.of()));
+    return refusable(
+        "metric " + metric.name(),
+        now ->
+            catalog
+                .metrics()
+                .declare(metric, now.version() >= 6 ? catalog.fleet().heard() : List.of()));
   }
 
   private OldCommand deleteMetric(String name) {
-    return refusable("metric " + name, now -> {
-      if (catalog.queries().anyUses(name, now)) {
-        return false;
-      }
-      catalog.metrics().delete(name);
-      return true;
-    });
+    return refusable(
+        "metric " + name,
+        now -> {
+          if (catalog.queries().anyUses(name, now)) {
+            return false;
+          }
+          catalog.metrics().delete(name);
+          return true;
+        });
   }
 
   private OldCommand markOutliers() {
     record Change(String source, BitSet cleared, BitSet set) {}
     List<Change> changes = in.list(each -> new Change(each.text(), each.bits(), each.bits()));
-    return certain(NO_SUBJECT, now -> changes.stream().filter(change -> catalog.fleet().has(change.source)).forEach(change -> catalog.metrics().changeMarks(change.source, change.cleared, change.set)));
+    return certain(
+        NO_SUBJECT,
+        now ->
+            changes.stream()
+                .filter(change -> catalog.fleet().has(change.source))
+                .forEach(
+                    change ->
+                        catalog.metrics().changeMarks(change.source, change.cleared, change.set)));
   }
 
   private OldCommand restoreOutliers() {
     record Saved(List<String> sources, BitSet marks) {}
-    List<Saved> all = in.list(each -> new Saved(each.texts(), catalog.metrics().readNamedMarks(each)));
-    return certain(NO_SUBJECT, now -> {
-      for (Saved saved : all) {
-        saved.sources.stream().filter(catalog.fleet()::has).forEach(id -> catalog.metrics().changeMarks(id, new BitSet(), saved.marks));
-      }
-    });
+    List<Saved> all =
+        in.list(each -> new Saved(each.texts(), catalog.metrics().readNamedMarks(each)));
+    return certain(
+        NO_SUBJECT,
+        now -> {
+          for (Saved saved : all) {
+            saved.sources.stream()
+                .filter(catalog.fleet()::has)
+                .forEach(id -> catalog.metrics().changeMarks(id, new BitSet(), saved.marks));
+          }
+        });
   }
 
   private OldCommand enrol(String zone, List<OldSource> sources, long dateUs) {
-    return new OldCommand(sources.stream().map(source -> "source " + source.id()).toList(), false, now -> {
-if (zone.startsWith(OldFleet.NOT_ENROLLED)) { return false; }
-      List<String> joined = catalog.fleet().enrol(zone, sources, dateUs, now);
-      if (now.version() >= 6) {
-        catalog.windows().onJoined(joined, zone); } return true;
-    });
+    return new OldCommand(
+        sources.stream().map(source -> "source " + source.id()).toList(),
+        false,
+        now -> {
+          if (zone.startsWith(OldFleet.NOT_ENROLLED)) {
+            return false;
+          }
+          List<String> joined = catalog.fleet().enrol(zone, sources, dateUs, now);
+          if (now.version() >= 6) {
+            catalog.windows().onJoined(joined, zone);
+          }
+          return true;
+        });
   }
 
   private OldCommand retire(List<String> ids, long dateUs) {
-    return new OldCommand(ids.stream().map(id -> "source " + id).toList(), false, now -> catalog.fleet().retire(ids, dateUs, now));
+    return new OldCommand(
+        ids.stream().map(id -> "source " + id).toList(),
+        false,
+        now -> catalog.fleet().retire(ids, dateUs, now));
   }
 
   private OldCommand retireSilent(List<String> ids, long dateUs) {
-    return certain(NO_SUBJECT, now -> catalog.fleet().retireSilent(catalog.windows().withoutThoseHeld(ids), dateUs, now));
+    return certain(
+        NO_SUBJECT,
+        now -> catalog.fleet().retireSilent(catalog.windows().withoutThoseHeld(ids), dateUs, now));
   }
 
-  private OldCommand expect(List<OldSource> sources) { return certain(INVENTORY, now -> sources.forEach(source -> catalog.fleet().expect(source, now))); }
+  private OldCommand expect(List<OldSource> sources) {
+    return certain(
+        INVENTORY, now -> sources.forEach(source -> catalog.fleet().expect(source, now)));
+  }
 
-private static <T> OldCommand changeInventory(List<T> items, Consumer<T> change) {
+  private static <T> OldCommand changeInventory(List<T> items, Consumer<T> change) {
     return certain(INVENTORY, now -> items.forEach(change));
   }
 
@@ -189,9 +243,11 @@ private static <T> OldCommand changeInventory(List<T> items, Consumer<T> change)
     return certain(NO_SUBJECT, now -> catalog.windows().reschedule(wrongStartUs, windows, now));
   }
 
-  private OldCommand rescheduleQueries(long revision) { return certain(NO_SUBJECT, now -> catalog.queries().redate(revision, now)); }
+  private OldCommand rescheduleQueries(long revision) {
+    return certain(NO_SUBJECT, now -> catalog.queries().redate(revision, now));
+  }
 
-private OldCommand configure(OldCatalog.Settings settings) {
+  private OldCommand configure(OldCatalog.Settings settings) {
     return certain(List.of("settings"), now -> catalog.configure(settings));
   }
 
@@ -200,7 +256,8 @@ private OldCommand configure(OldCatalog.Settings settings) {
   }
 
   private OldCommand asOwner(List<OldCluster.Tenure> tenures, OldCommand command) {
-    return new OldCommand(NO_SUBJECT, false, now -> catalog.cluster().admit(tenures) && command.attempt().test(now));
+    return new OldCommand(
+        NO_SUBJECT, false, now -> catalog.cluster().admit(tenures) && command.attempt().test(now));
   }
 
   private OldCommand announce(OldCluster.Coordinator coordinator, int newest) {
@@ -228,6 +285,7 @@ private OldCommand configure(OldCatalog.Settings settings) {
   }
 
   private OldCommand forgetRelay(String zone, String relay) {
-    return refusable("relay " + zone + " " + relay, now -> catalog.cluster().forgetRelay(zone, relay));
+    return refusable(
+        "relay " + zone + " " + relay, now -> catalog.cluster().forgetRelay(zone, relay));
   }
 }

@@ -1,31 +1,34 @@
 package io.leeway.catalog.old;
 
-import java.util.Comparator;
 import io.leeway.protocol.wire.WireReader;
-import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.function.BiPredicate;
-import java.util.OptionalLong;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.SortedMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The episodes of an old catalog's alerts, which it kept from version 6 on. */
 public final class OldEpisodes {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   /** One group of an alert has fired, and may have ended since. */
-  public record Episode(SortedMap<String, String> group, long version, long firedUs, long lastFiredUs, long endedUs) {
+  public record Episode(
+      SortedMap<String, String> group, long version, long firedUs, long lastFiredUs, long endedUs) {
     private static Episode read(WireReader in) {
       SortedMap<String, String> group = in.labels();
       long version = in.unsigned();
       in.fixed64();
       long firedUs = in.signed();
-      Episode episode = new Episode(group, version, firedUs, Math.max(firedUs, in.fixed64()), in.fixed64());
+      Episode episode =
+          new Episode(group, version, firedUs, Math.max(firedUs, in.fixed64()), in.fixed64());
       // The members that were excused follow. It is cautious to excuse none.
       in.flag();
       Fields.readMap(in, WireReader::texts);
@@ -38,11 +41,15 @@ public final class OldEpisodes {
 
     /** An episode that had ended may have been forgotten, and then versions began again. */
     private boolean follows(@Nullable Episode old) {
-      return old == null ? version == 1 : version == old.version + 1 || (version == 1 && firedUs > old.endedUs);
+      return old == null
+          ? version == 1
+          : version == old.version + 1 || (version == 1 && firedUs > old.endedUs);
     }
   }
 
-  /** A coordinator's note that groups in some slots had fired, whose episodes were still to come. */
+  /**
+   * A coordinator's note that groups in some slots had fired, whose episodes were still to come.
+   */
   private record Mark(long writer, long serial, long firedUs, BitSet slots) {
     static Mark read(WireReader in) {
       return new Mark(in.fixed64(), in.unsigned(), in.signed(), readSlots(in));
@@ -51,19 +58,27 @@ public final class OldEpisodes {
     Mark with(Mark other) {
       BitSet both = (BitSet) slots.clone();
       both.or(other.slots);
-      return new Mark(writer, Math.max(serial, other.serial), Math.max(firedUs, other.firedUs), both);
+      return new Mark(
+          writer, Math.max(serial, other.serial), Math.max(firedUs, other.firedUs), both);
     }
   }
 
   private record Change(String query, long sinceUs, boolean isOverflow, Episode episode) {
     static Change read(WireReader in) {
-      return new Change(in.text(), in.signed(), in.optional(OldEpisodes::readSlots) != null, Episode.read(in));
+      return new Change(
+          in.text(), in.signed(), in.optional(OldEpisodes::readSlots) != null, Episode.read(in));
     }
   }
 
-  private record Firing(String query, long sinceUs, long instantUs, Set<Long> groups, @Nullable Mark mark) {
+  private record Firing(
+      String query, long sinceUs, long instantUs, Set<Long> groups, @Nullable Mark mark) {
     static Firing read(WireReader in) {
-      return new Firing(in.text(), in.signed(), in.signed(), Set.copyOf(in.list(WireReader::unsigned)), in.optional(Mark::read));
+      return new Firing(
+          in.text(),
+          in.signed(),
+          in.signed(),
+          Set.copyOf(in.list(WireReader::unsigned)),
+          in.optional(Mark::read));
     }
   }
 
@@ -72,7 +87,10 @@ public final class OldEpisodes {
   /** The contents of one command about episodes. */
   record Update(List<Change> changes, List<Firing> firings, List<Lifting> liftings) {
     static Update read(WireReader in) {
-      return new Update(in.list(Change::read), in.list(Firing::read), in.list(each -> new Lifting(each.text(), Mark.read(each))));
+      return new Update(
+          in.list(Change::read),
+          in.list(Firing::read),
+          in.list(each -> new Lifting(each.text(), Mark.read(each))));
     }
   }
 
@@ -87,14 +105,21 @@ public final class OldEpisodes {
   OldEpisodes() {}
 
   public List<Episode> openOf(String query) {
-    return of(query).byGroup.values().stream().filter(Episode::isOpen).sorted(Comparator.comparing(episode -> episode.group.toString())).toList();
+    return of(query).byGroup.values().stream()
+        .filter(Episode::isOpen)
+        .sorted(Comparator.comparing(episode -> episode.group.toString()))
+        .toList();
   }
 
   /** Returns when groups fired that have no episodes of their own, if any may still be open. */
   public OptionalLong unnamedFiredUs(String query) {
     return LongStream.concat(
-            Stream.ofNullable(of(query).overflow).filter(Episode::isOpen).mapToLong(Episode::firedUs),
-            of(query).marksByWriter.values().stream().filter(mark -> !mark.slots.isEmpty()).mapToLong(Mark::firedUs))
+            Stream.ofNullable(of(query).overflow)
+                .filter(Episode::isOpen)
+                .mapToLong(Episode::firedUs),
+            of(query).marksByWriter.values().stream()
+                .filter(mark -> !mark.slots.isEmpty())
+                .mapToLong(Mark::firedUs))
         .min();
   }
 
@@ -111,8 +136,12 @@ public final class OldEpisodes {
 
   /** Applies the parts of an update whose queries, by their ids and dates, are still current. */
   void apply(Update update, BiPredicate<String, Long> isCurrent) {
-    update.changes.stream().filter(one -> isCurrent.test(one.query, one.sinceUs)).forEach(this::change);
-    update.firings.stream().filter(one -> isCurrent.test(one.query, one.sinceUs)).forEach(this::fire);
+    update.changes.stream()
+        .filter(one -> isCurrent.test(one.query, one.sinceUs))
+        .forEach(this::change);
+    update.firings.stream()
+        .filter(one -> isCurrent.test(one.query, one.sinceUs))
+        .forEach(this::fire);
     for (Lifting lifting : update.liftings) {
       Mark mark = of(lifting.query).marksByWriter.get(lifting.mark.writer);
       if (mark != null && mark.serial == lifting.mark.serial) {
@@ -135,11 +164,18 @@ public final class OldEpisodes {
     }
   }
 
-  /** A firing gives each of its open episodes a new version, which voids an end that is on its way. */
+  /**
+   * A firing gives each of its open episodes a new version, which voids an end that is on its way.
+   */
   private void fire(Firing firing) {
     OfQuery known = of(firing.query);
-    known.byGroup.replaceAll((group, old) -> old.isOpen() && old.lastFiredUs < firing.instantUs && firing.groups.contains(hashOf(group))
-        ? new Episode(group, old.version + 1, old.firedUs, firing.instantUs, old.endedUs) : old);
+    known.byGroup.replaceAll(
+        (group, old) ->
+            old.isOpen()
+                    && old.lastFiredUs < firing.instantUs
+                    && firing.groups.contains(hashOf(group))
+                ? new Episode(group, old.version + 1, old.firedUs, firing.instantUs, old.endedUs)
+                : old);
     if (firing.mark != null) {
       known.marksByWriter.merge(firing.mark.writer, firing.mark, Mark::with);
     }

@@ -1,20 +1,22 @@
 package io.leeway.catalog.old;
 
 import static java.util.Objects.requireNonNull;
+
 import io.leeway.model.query.Matcher;
 import io.leeway.protocol.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.List;
+
 /** The latest roster of an old catalog, with its inventory and its automatic retirements. */
 public final class OldFleet {
   static final String NOT_ENROLLED = "(not enrolled)";
@@ -34,7 +36,7 @@ public final class OldFleet {
 
   private long changes;
 
-OldFleet(OldMetrics metrics) {
+  OldFleet(OldMetrics metrics) {
     this.metrics = metrics;
   }
 
@@ -79,7 +81,11 @@ OldFleet(OldMetrics metrics) {
 
   void readRecords(WireReader in, int version) {
     zoneByUnconfirmedRetirement.putAll(in.labels());
-    in.texts().forEach(id -> inventory.put(id, OldSource.listed(id, has(id) ? entryOf(id).labels() : new TreeMap<>())));
+    in.texts()
+        .forEach(
+            id ->
+                inventory.put(
+                    id, OldSource.listed(id, has(id) ? entryOf(id).labels() : new TreeMap<>())));
     if (version >= 6) {
       metrics.readMarks(in);
       // The times of applications, of retirements and of enrolments follow.
@@ -97,9 +103,11 @@ OldFleet(OldMetrics metrics) {
   }
 
   /** Returns a number that rises whenever the roster changes. */
-long changes() { return changes; }
+  long changes() {
+    return changes;
+  }
 
-int size() {
+  int size() {
     return zoneBySource.size();
   }
 
@@ -120,8 +128,12 @@ int size() {
   }
 
   Stream<OldSource> select(List<Matcher> matchers, int version) {
-    return zones.values().stream().flatMap(zone -> zone.values().stream())
-        .filter(source -> matchers.stream().allMatch(matcher -> matcher.accepts(source.label(matcher.label(), version))));
+    return zones.values().stream()
+        .flatMap(zone -> zone.values().stream())
+        .filter(
+            source ->
+                matchers.stream()
+                    .allMatch(matcher -> matcher.accepts(source.label(matcher.label(), version))));
   }
 
   /** Returns the ids of the sources that an agent has spoken for. */
@@ -136,7 +148,7 @@ int size() {
     for (OldSource applicant : applicants) {
       String id = applicant.id();
       boolean fits = isEnrolled(id) ? zoneOf(id).equals(zone) : sizeOf(zone) < MAX_IN_ZONE;
-      if (isRepeated(applicant, dateUs, now) || !fits ) {
+      if (isRepeated(applicant, dateUs, now) || !fits) {
         continue;
       }
       if (!isEnrolled(id)) {
@@ -153,18 +165,28 @@ int size() {
     return dateUs <= now.stampUs() && Objects.equals(enrolledUs.put(applicant, dateUs), dateUs);
   }
 
-  /** A server and the stand-in for its refused labels replace each other, and pass on their gauges. */
+  /**
+   * A server and the stand-in for its refused labels replace each other, and pass on their gauges.
+   */
   private void place(OldSource applicant, String zone, Occasion now) {
     String server = OldSource.serverOf(applicant.id());
     String standIn = OldSource.relabelledId(server, zone);
     String earlier = has(standIn) ? standIn : server;
-    OldSource entry = isEnrolled(earlier) ? applicant.succeeding(entryOf(earlier), metrics::isDeclared) : applicant;
-if (entry.equals(open(zone).get(entry.id()))) { return; }
-put(zone, entry);
-    if (now.version() < 6) { return; }
-if (applicant.id().equals(server)) {
+    OldSource entry =
+        isEnrolled(earlier)
+            ? applicant.succeeding(entryOf(earlier), metrics::isDeclared)
+            : applicant;
+    if (entry.equals(open(zone).get(entry.id()))) {
+      return;
+    }
+    put(zone, entry);
+    if (now.version() < 6) {
+      return;
+    }
+    if (applicant.id().equals(server)) {
       String prefix = OldSource.standInPrefix(server, zone) + "~";
-List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).forEach(this::remove);
+      List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet())
+          .forEach(this::remove);
     } else if (zoneOf(server).equals(zone)) {
       withdraw(server);
     }
@@ -178,7 +200,14 @@ List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).fo
     }
     return live.hasAnyMetric() || live.allGauges().containsAll(saved.allGauges())
         ? live
-        : new OldSource(live.id(), live.labels(), live.limits(), saved.hasAnyMetric(), saved.gauges(), saved.formerGauges(), live.salt());
+        : new OldSource(
+            live.id(),
+            live.labels(),
+            live.limits(),
+            saved.hasAnyMetric(),
+            saved.gauges(),
+            saved.formerGauges(),
+            live.salt());
   }
 
   boolean retire(List<String> sources, long dateUs, Occasion now) {
@@ -191,15 +220,24 @@ List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).fo
   }
 
   void retireSilent(List<String> sources, long dateUs, Occasion now) {
-    Map<String, List<String>> byZone = stillEnrolled(sources, dateUs, now).filter(id -> !inventory.containsKey(id)).collect(Collectors.groupingBy(this::zoneOf));
+    Map<String, List<String>> byZone =
+        stillEnrolled(sources, dateUs, now)
+            .filter(id -> !inventory.containsKey(id))
+            .collect(Collectors.groupingBy(this::zoneOf));
     Collection<String> earlier = zoneByUnconfirmedRetirement.values();
     List<String> permitted = new ArrayList<>();
-    byZone.forEach((zone, ids) -> {
-      if (mayRetire(ids.size(), Collections.frequency(earlier, zone), sizeOf(zone), RETIRED_PERCENT_OF_ZONE)) {
-        permitted.addAll(ids);
-      }
-    });
-    if (!mayRetire(permitted.size(), earlier.size(), size(), RETIRED_PERCENT_OF_FLEET)) { return;
+    byZone.forEach(
+        (zone, ids) -> {
+          if (mayRetire(
+              ids.size(),
+              Collections.frequency(earlier, zone),
+              sizeOf(zone),
+              RETIRED_PERCENT_OF_ZONE)) {
+            permitted.addAll(ids);
+          }
+        });
+    if (!mayRetire(permitted.size(), earlier.size(), size(), RETIRED_PERCENT_OF_FLEET)) {
+      return;
     }
     permitted.forEach(id -> zoneByUnconfirmedRetirement.put(id, zoneOf(id)));
     retire(permitted, dateUs, now);
@@ -214,10 +252,14 @@ List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).fo
   }
 
   private Stream<String> stillEnrolled(List<String> sources, long sinceUs, Occasion now) {
-    return sources.stream().distinct().filter(this::isEnrolled).filter(id -> {
-      long lastUs = retiredUs.getOrDefault(id, Long.MAX_VALUE);
-      return lastUs < sinceUs || lastUs > now.stampUs();
-    });
+    return sources.stream()
+        .distinct()
+        .filter(this::isEnrolled)
+        .filter(
+            id -> {
+              long lastUs = retiredUs.getOrDefault(id, Long.MAX_VALUE);
+              return lastUs < sinceUs || lastUs > now.stampUs();
+            });
   }
 
   void expect(OldSource expected, Occasion now) {
@@ -246,7 +288,9 @@ List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).fo
   }
 
   private boolean isRetired(String id) {
-    return has(id) && !isEnrolled(id) && !inventory.getOrDefault(id, entryOf(id)).equals(entryOf(id));
+    return has(id)
+        && !isEnrolled(id)
+        && !inventory.getOrDefault(id, entryOf(id)).equals(entryOf(id));
   }
 
   private void withdraw(String id) {
@@ -274,7 +318,7 @@ List.copyOf(open(zone).subMap(prefix, prefix + Character.MAX_VALUE).keySet()).fo
 
   private void remove(String id) {
     changes++;
-String zone = zoneBySource.remove(id);
+    String zone = zoneBySource.remove(id);
     if (zone != null) {
       open(zone).remove(id);
     }

@@ -2,18 +2,29 @@ package io.leeway.catalog.old;
 
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.wire.WireReader;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** The declared metrics of an old catalog, and its marks of sources outside their ranges. */
 public final class OldMetrics {
   /** A source has one bit for each of these in each place of {@link #byIndex}. */
-  private static final List<String> MARKS = List.of("ABOVE", "BELOW", "WAS_ABOVE", "WAS_BELOW", "UNCHECKED_ABOVE", "UNCHECKED_BELOW", "UNHEARD_ABOVE", "UNHEARD_BELOW");
+  private static final List<String> MARKS =
+      List.of(
+          "ABOVE",
+          "BELOW",
+          "WAS_ABOVE",
+          "WAS_BELOW",
+          "UNCHECKED_ABOVE",
+          "UNCHECKED_BELOW",
+          "UNHEARD_ABOVE",
+          "UNHEARD_BELOW");
+
   private static final Metric DELETED = new Metric("__deleted", "", 0, 1, 1);
   private static final int MAX_METRICS = 256;
 
@@ -28,9 +39,13 @@ public final class OldMetrics {
 
   /** Returns the names of a source's marks, by metric. */
   public Map<String, List<String>> marksOf(String source) {
-    return marksBySource.getOrDefault(source, new BitSet()).stream().boxed()
+    return marksBySource.getOrDefault(source, new BitSet()).stream()
+        .boxed()
         .filter(bit -> bit / MARKS.size() < byIndex.size())
-        .collect(Collectors.groupingBy(bit -> byIndex.get(bit / MARKS.size()).name(), Collectors.mapping(bit -> MARKS.get(bit % MARKS.size()), Collectors.toList())));
+        .collect(
+            Collectors.groupingBy(
+                bit -> byIndex.get(bit / MARKS.size()).name(),
+                Collectors.mapping(bit -> MARKS.get(bit % MARKS.size()), Collectors.toList())));
   }
 
   static Metric readMetric(WireReader in) {
@@ -48,11 +63,13 @@ public final class OldMetrics {
   /** Reads the marks of a backup, which go by the names of their metrics. */
   BitSet readNamedMarks(WireReader in) {
     BitSet marks = new BitSet();
-    Fields.readMap(in, each -> each.list(WireReader::octet)).forEach((name, ordinals) -> {
-      if (isDeclared(name)) {
-        ordinals.forEach(ordinal -> marks.set(indexOf(name) * MARKS.size() + ordinal));
-      }
-    });
+    Fields.readMap(in, each -> each.list(WireReader::octet))
+        .forEach(
+            (name, ordinals) -> {
+              if (isDeclared(name)) {
+                ordinals.forEach(ordinal -> marks.set(indexOf(name) * MARKS.size() + ordinal));
+              }
+            });
     return marks;
   }
 
@@ -83,7 +100,9 @@ public final class OldMetrics {
       byIndex.add(DELETED);
     }
     int place = byIndex.indexOf(DELETED);
-    marksBySource.values().forEach(marks -> marks.clear(place * MARKS.size(), (place + 1) * MARKS.size()));
+    marksBySource
+        .values()
+        .forEach(marks -> marks.clear(place * MARKS.size(), (place + 1) * MARKS.size()));
     return place;
   }
 
@@ -119,6 +138,9 @@ public final class OldMetrics {
   }
 
   private int indexOf(String name) {
-    return IntStream.range(0, byIndex.size()).filter(index -> byIndex.get(index).name().equals(name)).findFirst().orElse(-1);
+    return IntStream.range(0, byIndex.size())
+        .filter(index -> byIndex.get(index).name().equals(name))
+        .findFirst()
+        .orElse(-1);
   }
 }

@@ -1,15 +1,17 @@
 package io.leeway.catalog.old;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.model.query.Query;
+
 import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Query;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
 /** The standing queries of an old catalog, and the limits by which it refused a put. */
 public final class OldQueries {
   private static final int MAX_IN_ALL = 200_000;
@@ -30,8 +32,8 @@ public final class OldQueries {
   private final Map<List<Matcher>, Long> knownMembers = new HashMap<>();
   private long fleetChangesKnown;
 
-/** These were dated by a roster's start, which may have been later than their dates here. */
-private final Set<String> inexactlyDated = new HashSet<>();
+  /** These were dated by a roster's start, which may have been later than their dates here. */
+  private final Set<String> inexactlyDated = new HashSet<>();
 
   OldQueries(OldFleet fleet, OldMetrics metrics, OldEpisodes episodes) {
     this.fleet = fleet;
@@ -50,7 +52,9 @@ private final Set<String> inexactlyDated = new HashSet<>();
   /** Returns whether a change of episodes for the query of this date is for the present one. */
   boolean mayDateFrom(String id, long sinceUs) {
     OldQuery query = byId.get(id);
-    return query != null && (query.sinceUs() == sinceUs || (inexactlyDated.contains(id) && query.sinceUs() <= sinceUs));
+    return query != null
+        && (query.sinceUs() == sinceUs
+            || (inexactlyDated.contains(id) && query.sinceUs() <= sinceUs));
   }
 
   /** Brings back the queries up to a revision that a wrong clock has dated ahead. */
@@ -63,7 +67,15 @@ private final Set<String> inexactlyDated = new HashSet<>();
   }
 
   private void addFromNow(OldQuery query, Occasion now) {
-    add(new OldQuery(query.id(), query.text(), query.revision(), now.stampUs(), query.owner(), query.labels(), query.annotations()));
+    add(
+        new OldQuery(
+            query.id(),
+            query.text(),
+            query.revision(),
+            now.stampUs(),
+            query.owner(),
+            query.labels(),
+            query.annotations()));
     inexactlyDated.add(query.id());
   }
 
@@ -76,12 +88,19 @@ private final Set<String> inexactlyDated = new HashSet<>();
     OldQuery old = byId.get(put.id());
     if (now.version() >= 6 && put.isRanking() && isUsers(put.id())) {
       return false;
-    } else if (old != null && old.text().equals(put.text()) && old.labels().equals(put.labels()) && old.annotations().equals(put.annotations())) {
+    } else if (old != null
+        && old.text().equals(put.text())
+        && old.labels().equals(put.labels())
+        && old.annotations().equals(put.annotations())) {
       return true;
     }
     Query query = OldQuery.parse(put.text());
     Query former = old == null ? null : OldQuery.parse(old.text());
-    boolean costsNoMore = now.version() >= 6 && former != null && query.expression().equals(former.expression()) && query.everyUs() >= former.everyUs();
+    boolean costsNoMore =
+        now.version() >= 6
+            && former != null
+            && query.expression().equals(former.expression())
+            && query.everyUs() >= former.everyUs();
     if (!costsNoMore && !isWithinLimits(put, query, now)) {
       return false;
     }
@@ -92,7 +111,9 @@ private final Set<String> inexactlyDated = new HashSet<>();
       episodes.forget(put.id());
     }
     String owner = old == null || hasRoomFor(put) ? put.owner() : old.owner();
-    add(new OldQuery(put.id(), put.text(), now.revision(), sinceUs, owner, put.labels(), put.annotations()));
+    add(
+        new OldQuery(
+            put.id(), put.text(), now.revision(), sinceUs, owner, put.labels(), put.annotations()));
     return true;
   }
 
@@ -128,34 +149,57 @@ private final Set<String> inexactlyDated = new HashSet<>();
   /** Before version 6, only queries of gauges kept a metric from being deleted. */
   boolean anyUses(String metric, Occasion now) {
     return byId.values().stream()
-        .filter(query -> query.text().contains(metric) )
-        .map(query -> now.version() >= 6 ? OldQuery.parse(query.text()).expression().metrics() : query.gauges()).anyMatch(names -> names.contains(metric));
+        .filter(query -> query.text().contains(metric))
+        .map(
+            query ->
+                now.version() >= 6
+                    ? OldQuery.parse(query.text()).expression().metrics()
+                    : query.gauges())
+        .anyMatch(names -> names.contains(metric));
   }
 
-  /** From version 5 on, a put with too many groups or too costly a pattern never reached the log. */
+  /**
+   * From version 5 on, a put with too many groups or too costly a pattern never reached the log.
+   */
   private boolean isWithinLimits(OldQuery put, Query query, Occasion now) {
     return hasRoomFor(put)
         && put.gauges().stream().allMatch(metrics::isDeclared)
-        && (now.version() >= 5 || (hasFewGroups(put, query.expression().by(), now) && put.selectors().stream().allMatch(selector -> isCheap(selector, now))))
-        && (query.everyUs() >= now.beatUs() || fitsPollingBudget(put.id(), new Polling(put.selectors(), query.everyUs()), now));
+        && (now.version() >= 5
+            || (hasFewGroups(put, query.expression().by(), now)
+                && put.selectors().stream().allMatch(selector -> isCheap(selector, now))))
+        && (query.everyUs() >= now.beatUs()
+            || fitsPollingBudget(put.id(), new Polling(put.selectors(), query.everyUs()), now));
   }
 
   private boolean hasRoomFor(OldQuery put) {
     OldQuery old = byId.get(put.id());
     boolean isOwn = old != null && old.owner().equals(put.owner());
-    return (old != null || byId.size() < MAX_IN_ALL) && (isOwn || put.owner().isEmpty() || countByOwner.getOrDefault(put.owner(), 0) < MAX_PER_OWNER);
+    return (old != null || byId.size() < MAX_IN_ALL)
+        && (isOwn
+            || put.owner().isEmpty()
+            || countByOwner.getOrDefault(put.owner(), 0) < MAX_PER_OWNER);
   }
 
   private boolean hasFewGroups(OldQuery put, List<String> by, Occasion now) {
-    return by.isEmpty() || put.selectors().stream().flatMap(selector -> fleet.select(selector, now.version()))
-        .map(source -> by.stream().map(name -> source.label(name, now.version())).toList()).distinct().count() <= MAX_GROUPS;
+    return by.isEmpty()
+        || put.selectors().stream()
+                .flatMap(selector -> fleet.select(selector, now.version()))
+                .map(source -> by.stream().map(name -> source.label(name, now.version())).toList())
+                .distinct()
+                .count()
+            <= MAX_GROUPS;
   }
 
   private boolean isCheap(List<Matcher> selector, Occasion now) {
     long cost = 0;
     for (Matcher matcher : selector.stream().filter(one -> one.instructions() > 0).toList()) {
       for (Collection<OldSource> zone : fleet.enrolled().values()) {
-        cost += matcher.instructions() * zone.stream().map(source -> source.label(matcher.label(), now.version())).distinct().count();
+        cost +=
+            matcher.instructions()
+                * zone.stream()
+                    .map(source -> source.label(matcher.label(), now.version()))
+                    .distinct()
+                    .count();
       }
     }
     return cost <= MAX_MATCHING_COST;
@@ -167,7 +211,8 @@ private final Set<String> inexactlyDated = new HashSet<>();
     all.remove(id);
     long spent = extraReports(all.values(), now);
     all.put(id, wanted);
-    return extraReports(List.of(wanted), now) <= budget / 2 && extraReports(all.values(), now) <= Math.max(budget, spent);
+    return extraReports(List.of(wanted), now) <= budget / 2
+        && extraReports(all.values(), now) <= Math.max(budget, spent);
   }
 
   private long extraReports(Collection<Polling> queries, Occasion now) {
@@ -181,7 +226,9 @@ private final Set<String> inexactlyDated = new HashSet<>();
         instants.merge(selector, parts - 1, Math::max);
       }
     }
-    return instants.entrySet().stream().mapToLong(extra -> extra.getValue() * countMembers(extra.getKey(), now)).sum();
+    return instants.entrySet().stream()
+        .mapToLong(extra -> extra.getValue() * countMembers(extra.getKey(), now))
+        .sum();
   }
 
   private long countMembers(List<Matcher> selector, Occasion now) {
@@ -189,6 +236,7 @@ private final Set<String> inexactlyDated = new HashSet<>();
       fleetChangesKnown = fleet.changes();
       knownMembers.clear();
     }
-    return knownMembers.computeIfAbsent(selector, first -> fleet.select(selector, now.version()).count());
+    return knownMembers.computeIfAbsent(
+        selector, first -> fleet.select(selector, now.version()).count());
   }
 }

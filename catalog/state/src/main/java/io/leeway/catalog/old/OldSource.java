@@ -1,12 +1,13 @@
 package io.leeway.catalog.old;
 
 import io.leeway.protocol.wire.WireReader;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /**
  * A member of an old roster, or an entry of its inventory.
  *
@@ -14,7 +15,14 @@ import java.util.List;
  * @param gauges those of its latest agent
  * @param formerGauges those that only its earlier agents had
  */
-public record OldSource(String id, SortedMap<String, String> labels, Map<String, Double> limits, boolean hasAnyMetric, List<String> gauges, List<String> formerGauges, long salt) {
+public record OldSource(
+    String id,
+    SortedMap<String, String> labels,
+    Map<String, Double> limits,
+    boolean hasAnyMetric,
+    List<String> gauges,
+    List<String> formerGauges,
+    long salt) {
   private static final int MAX_LABELS = 24;
   private static final String RELABELLED = "~relabelled";
   private static final List<String> OTHER_STAND_INS = List.of("~duplicate", "~refused", "~full");
@@ -54,16 +62,22 @@ public record OldSource(String id, SortedMap<String, String> labels, Map<String,
     return OTHER_STAND_INS.stream().anyMatch(id::endsWith) && id.contains("@");
   }
 
-  /** Returns the id of the source that a stand-in for refused labels replaced, or else the id itself. */
+  /**
+   * Returns the id of the source that a stand-in for refused labels replaced, or else the id
+   * itself.
+   */
   public static String serverOf(String id) {
     int end = id.lastIndexOf('@');
     return end > 0 && id.endsWith(RELABELLED) ? id.substring(0, end) : id;
   }
 
-  static String relabelledId(String server, String zone) { return standInPrefix(server, zone) + RELABELLED; }
+  static String relabelledId(String server, String zone) {
+    return standInPrefix(server, zone) + RELABELLED;
+  }
 
-/** Returns how the id of each stand-in of a server begins, up to its first tilde. */
-static String standInPrefix(String server, String zone) { return server + "@" + zone.replace("%", "%25").replace("@", "%40").replace("~", "%7E");
+  /** Returns how the id of each stand-in of a server begins, up to its first tilde. */
+  static String standInPrefix(String server, String zone) {
+    return server + "@" + zone.replace("%", "%25").replace("@", "%40").replace("~", "%7E");
   }
 
   /** Before version 5, {@code instance} was a label like any other. */
@@ -75,19 +89,26 @@ static String standInPrefix(String server, String zone) { return server + "@" + 
   /** Returns the source with the inventory's labels, and as many of the others as fit. */
   OldSource withLabels(Map<String, String> listed, SortedMap<String, String> others) {
     SortedMap<String, String> both = new TreeMap<>(listed);
-    others.forEach((name, value) -> {
-      if (both.size() < MAX_LABELS) {
-        both.putIfAbsent(name, value);
-      }
-    });
+    others.forEach(
+        (name, value) -> {
+          if (both.size() < MAX_LABELS) {
+            both.putIfAbsent(name, value);
+          }
+        });
     return new OldSource(id, both, limits, hasAnyMetric, gauges, formerGauges, salt);
   }
 
-  List<String> allGauges() { return Stream.concat(gauges.stream(), formerGauges.stream()).toList(); }
+  List<String> allGauges() {
+    return Stream.concat(gauges.stream(), formerGauges.stream()).toList();
+  }
 
-/** Returns the source with the declared gauges that it has lost since an earlier entry. */
+  /** Returns the source with the declared gauges that it has lost since an earlier entry. */
   OldSource succeeding(OldSource earlier, Predicate<String> isDeclared) {
-    List<String> lost = earlier.allGauges().stream().filter(name -> isDeclared.test(name) && !gauges.contains(name)).sorted().toList();
+    List<String> lost =
+        earlier.allGauges().stream()
+            .filter(name -> isDeclared.test(name) && !gauges.contains(name))
+            .sorted()
+            .toList();
     return new OldSource(id, labels, limits, hasAnyMetric, gauges, lost, salt);
   }
 }

@@ -2,17 +2,18 @@ package io.leeway.catalog.old;
 
 import io.leeway.model.query.Selector;
 import io.leeway.protocol.wire.WireReader;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The maintenance windows of an old catalog. */
 public final class OldWindows {
   private static final int MAX_WINDOWS = 10_000;
@@ -41,9 +42,11 @@ public final class OldWindows {
   }
 
   /** The command that started a window. */
-  record Start(String name, List<String> sources, @Nullable String selector, long durationUs, String owner) {
+  record Start(
+      String name, List<String> sources, @Nullable String selector, long durationUs, String owner) {
     static Start read(WireReader in) {
-      return new Start(in.text(), in.texts(), in.optional(WireReader::text), in.signed(), in.text());
+      return new Start(
+          in.text(), in.texts(), in.optional(WireReader::text), in.signed(), in.text());
     }
   }
 
@@ -80,16 +83,22 @@ public final class OldWindows {
   }
 
   boolean start(Start start, Occasion now) {
-    Stream<String> selected = Stream.ofNullable(start.selector).flatMap(text -> fleet.select(Selector.parseStored(text).matchers(), now.version())).map(OldSource::id);
+    Stream<String> selected =
+        Stream.ofNullable(start.selector)
+            .flatMap(text -> fleet.select(Selector.parseStored(text).matchers(), now.version()))
+            .map(OldSource::id);
     List<String> sources = Stream.concat(start.sources.stream(), selected).distinct().toList();
-    Window window = new Window(start.name, sources, now.beatAfter(now.startUs() + start.durationUs - 1), start.owner);
-    boolean isAccepted = mayChange(byName.get(start.name), start.owner)
-        && start.sources.stream().allMatch(fleet::has)
-        && !sources.isEmpty()
-        && start.durationUs > 0
-        && start.durationUs <= (window.isDeploy() ? LONGEST_DEPLOY_US : LONGEST_US)
-        && (byName.size() < MAX_WINDOWS || byName.containsKey(start.name))
-        && (!window.isDeploy() || fitsSharesOfDeploys(window));
+    Window window =
+        new Window(
+            start.name, sources, now.beatAfter(now.startUs() + start.durationUs - 1), start.owner);
+    boolean isAccepted =
+        mayChange(byName.get(start.name), start.owner)
+            && start.sources.stream().allMatch(fleet::has)
+            && !sources.isEmpty()
+            && start.durationUs > 0
+            && start.durationUs <= (window.isDeploy() ? LONGEST_DEPLOY_US : LONGEST_US)
+            && (byName.size() < MAX_WINDOWS || byName.containsKey(start.name))
+            && (!window.isDeploy() || fitsSharesOfDeploys(window));
     if (isAccepted) {
       put(window, now);
     }
@@ -97,28 +106,44 @@ public final class OldWindows {
   }
 
   private boolean fitsSharesOfDeploys(Window window) {
-    List<String> out = Stream.concat(window.sources.stream(), sourcesOf(other -> other.isDeploy() && !other.name.equals(window.name))).toList();
+    List<String> out =
+        Stream.concat(
+                window.sources.stream(),
+                sourcesOf(other -> other.isDeploy() && !other.name.equals(window.name)))
+            .toList();
     return out.size() <= OldFleet.share(DEPLOYS_PERCENT_OF_FLEET, fleet.size())
-        && window.sources.stream().filter(fleet::has).map(fleet::zoneOf).distinct().allMatch(zone -> fitsShareOf(zone, out));
+        && window.sources.stream()
+            .filter(fleet::has)
+            .map(fleet::zoneOf)
+            .distinct()
+            .allMatch(zone -> fitsShareOf(zone, out));
   }
 
   private boolean fitsShareOf(String zone, List<String> out) {
-    long present = out.stream().filter(id -> fleet.has(id) && fleet.zoneOf(id).equals(zone)).count();
+    long present =
+        out.stream().filter(id -> fleet.has(id) && fleet.zoneOf(id).equals(zone)).count();
     long retired = chargedTo(zone, out).filter(id -> !fleet.isEnrolled(id)).count();
-    return present + retired <= OldFleet.share(DEPLOYS_PERCENT_OF_ZONE, fleet.sizeOf(zone) + retired);
+    return present + retired
+        <= OldFleet.share(DEPLOYS_PERCENT_OF_ZONE, fleet.sizeOf(zone) + retired);
   }
 
   /** Sources that have just joined a zone leave the deploys' windows if its share has no room. */
   void onJoined(List<String> joined, String zone) {
     Set<String> out = sourcesOf(Window::isDeploy).collect(Collectors.toSet());
     long retired = chargedTo(zone, out).filter(id -> !fleet.isEnrolled(id)).count();
-    long room = OldFleet.share(DEPLOYS_PERCENT_OF_ZONE, fleet.sizeOf(zone) + retired) - chargedTo(zone, out).count();
+    long room =
+        OldFleet.share(DEPLOYS_PERCENT_OF_ZONE, fleet.sizeOf(zone) + retired)
+            - chargedTo(zone, out).count();
     for (String id : joined) {
       boolean isUncharged = out.contains(id) && !zone.equals(chargedZones.get(id));
       if (isUncharged && room-- > 0) {
         chargedZones.put(id, zone);
       } else if (isUncharged) {
-        byName.replaceAll((name, window) -> window.isDeploy() ? window.withSources(window.sources.stream().filter(other -> !other.equals(id))) : window);
+        byName.replaceAll(
+            (name, window) ->
+                window.isDeploy()
+                    ? window.withSources(window.sources.stream().filter(other -> !other.equals(id)))
+                    : window);
       }
     }
   }
@@ -136,7 +161,9 @@ public final class OldWindows {
   }
 
   void expire(long byUs) {
-    byName.values().stream().filter(window -> window.untilUs <= byUs).forEach(window -> expired.put(window.name, window));
+    byName.values().stream()
+        .filter(window -> window.untilUs <= byUs)
+        .forEach(window -> expired.put(window.name, window));
     byName.values().removeIf(window -> window.untilUs <= byUs);
     dropCharges();
   }
@@ -148,17 +175,22 @@ public final class OldWindows {
     }
   }
 
-  /** Undoes the work of a clock that was ahead, and had counted the named windows from its start. */
+  /**
+   * Undoes the work of a clock that was ahead, and had counted the named windows from its start.
+   */
   void reschedule(long wrongStartUs, List<String> named, Occasion now) {
     for (Window window : List.copyOf(byName.values())) {
-      long startUs = startsUs.getOrDefault(window.name, named.contains(window.name) ? wrongStartUs : 0);
+      long startUs =
+          startsUs.getOrDefault(window.name, named.contains(window.name) ? wrongStartUs : 0);
       if (startUs > now.startUs()) {
         long untilUs = now.beatAfter(window.untilUs - (startUs - now.startUs()) - 1);
         put(new Window(window.name, window.sources, untilUs, window.owner), now);
       }
     }
     for (Window window : List.copyOf(expired.values())) {
-      if (startsUs.getOrDefault(window.name, 0L) <= now.startUs() && now.startUs() < window.untilUs && (!window.isDeploy() || fitsSharesOfDeploys(window))) {
+      if (startsUs.getOrDefault(window.name, 0L) <= now.startUs()
+          && now.startUs() < window.untilUs
+          && (!window.isDeploy() || fitsSharesOfDeploys(window))) {
         put(window, now);
       }
     }
@@ -166,7 +198,9 @@ public final class OldWindows {
 
   private void put(Window window, Occasion now) {
     if (window.isDeploy() && now.version() >= 6) {
-      window.sources.stream().filter(fleet::isEnrolled).forEach(id -> chargedZones.put(id, fleet.zoneOf(id)));
+      window.sources.stream()
+          .filter(fleet::isEnrolled)
+          .forEach(id -> chargedZones.put(id, fleet.zoneOf(id)));
     }
     byName.put(window.name, window);
     expired.remove(window.name);

@@ -1,20 +1,22 @@
 package io.leeway.catalog.old;
 
-import static io.leeway.catalog.old.Fields.OCTET;
-import static io.leeway.catalog.old.Fields.NUMBER;
 import static io.leeway.catalog.old.Fields.BYTES;
+import static io.leeway.catalog.old.Fields.NUMBER;
+import static io.leeway.catalog.old.Fields.OCTET;
+
 import io.leeway.protocol.seal.Sha256;
 import io.leeway.protocol.wire.WireReader;
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.LinkedHashMap;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
 /** Decides which of its clients' writes an old catalog passed over, as repeated or as too late. */
 final class OldWrites {
   /** The subject of the command that began a restore. */
@@ -22,19 +24,24 @@ final class OldWrites {
 
   private static final int OUTCOMES_KEPT = 100_000;
   private static final int NUMBERS_KEPT = 40_000;
-private static final int KEYS_KEPT_AT_ANY_AGE = 50_000;
-private static final long KEY_GENERATION_US = TimeUnit.DAYS.toMicros(1);
+  private static final int KEYS_KEPT_AT_ANY_AGE = 50_000;
+  private static final long KEY_GENERATION_US = TimeUnit.DAYS.toMicros(1);
 
   /** How a write was checked against later ones. The order is part of the format. */
-  enum Check { NONE, STRICT, OWN, PART }
+  enum Check {
+    NONE,
+    STRICT,
+    OWN,
+    PART
+  }
 
   /**
    * What a request said of itself.
    *
    * @param id the same for each try, or empty for a coordinator's own command
    * @param after the number of a write that came before it was sent
- * @param isUndated whether its client gave no such number, so that its key was kept for a day
- */
+   * @param isUndated whether its client gave no such number, so that its key was kept for a day
+   */
   record Key(String id, Check check, long after, String writer, boolean isUndated) {
     static Key read(String id, WireReader in, int version) {
       if (version < 6) {
@@ -51,9 +58,9 @@ private static final long KEY_GENERATION_US = TimeUnit.DAYS.toMicros(1);
   private final Set<String> decidedKeys = new LinkedHashSet<>();
   private final Map<Long, Long> lastWrites = new LinkedHashMap<>();
   private Set<Long> undatedKeys = new HashSet<>();
-private Set<Long> olderUndatedKeys = new HashSet<>();
-private long generationBeganUs;
-private long sequence;
+  private Set<Long> olderUndatedKeys = new HashSet<>();
+  private long generationBeganUs;
+  private long sequence;
   private long lastOfAny;
   private long lastOfAll;
 
@@ -77,12 +84,15 @@ private long sequence;
     }
     generationBeganUs = in.signed();
     for (Set<Long> generation : List.of(undatedKeys, olderUndatedKeys)) {
-      Fields.readMap(in, hashes -> hashes.list(WireReader::fixed64)).values().forEach(generation::addAll);
+      Fields.readMap(in, hashes -> hashes.list(WireReader::fixed64))
+          .values()
+          .forEach(generation::addAll);
     }
   }
 
   void ageKeys(long stampUs) {
-    if (Math.abs(stampUs - generationBeganUs) >= KEY_GENERATION_US && undatedKeys.size() + olderUndatedKeys.size() > KEYS_KEPT_AT_ANY_AGE) {
+    if (Math.abs(stampUs - generationBeganUs) >= KEY_GENERATION_US
+        && undatedKeys.size() + olderUndatedKeys.size() > KEYS_KEPT_AT_ANY_AGE) {
       olderUndatedKeys = undatedKeys;
       undatedKeys = new HashSet<>();
       generationBeganUs = stampUs;
@@ -90,7 +100,9 @@ private long sequence;
   }
 
   boolean isRepeated(Key key) {
-    return decidedKeys.contains(key.id) || (key.isUndated && (undatedKeys.contains(hashOf(key.id)) || olderUndatedKeys.contains(hashOf(key.id))));
+    return decidedKeys.contains(key.id)
+        || (key.isUndated
+            && (undatedKeys.contains(hashOf(key.id)) || olderUndatedKeys.contains(hashOf(key.id))));
   }
 
   boolean isStale(Key key, List<String> subjects) {
@@ -102,7 +114,8 @@ private long sequence;
       return lastOfAny > key.after;
     }
     List<String> checked = key.check == Check.OWN ? key.own(subjects) : subjects;
-    return checked.stream().anyMatch(subject -> lastWrites.getOrDefault(hashOf(subject), lastOfAll) > key.after);
+    return checked.stream()
+        .anyMatch(subject -> lastWrites.getOrDefault(hashOf(subject), lastOfAll) > key.after);
   }
 
   void record(Key key, List<String> subjects, boolean isDone, Occasion now) {
@@ -115,7 +128,9 @@ private long sequence;
     }
     if (now.version() >= 6) {
       sequence++;
-if (key.isUndated) { undatedKeys.add(hashOf(key.id)); }
+      if (key.isUndated) {
+        undatedKeys.add(hashOf(key.id));
+      }
       if (isDone && key.check != Check.PART) {
         number(key, subjects);
       }

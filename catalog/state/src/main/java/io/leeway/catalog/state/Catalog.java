@@ -93,7 +93,9 @@ public final class Catalog {
     this.placement = placement;
   }
 
-  /** Returns an empty catalog that numbers its revisions and writes after those of an earlier one. */
+  /**
+   * Returns an empty catalog that numbers its revisions and writes after those of an earlier one.
+   */
   static Catalog continuing(long revision, long writeSequence, RosterScanner scanner) {
     Catalog catalog = new Catalog(scanner);
     catalog.revision = revision;

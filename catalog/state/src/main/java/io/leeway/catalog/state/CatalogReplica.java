@@ -73,7 +73,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private final RosterScanner scanner;
   private final RoundTrip writeTime = new RoundTrip();
   private final Conversion conversion;
-private Catalog catalog;
+  private Catalog catalog;
   private volatile long writeSequence;
   private long ticket;
   private int urgentInFlight;
@@ -97,7 +97,7 @@ private Catalog catalog;
     this.observer = observer;
     this.scanner = new RosterScanner(observer::onProgress);
     this.conversion = new Conversion(scanner);
-this.catalog = new Catalog(scanner);
+    this.catalog = new Catalog(scanner);
   }
 
   /**
@@ -222,11 +222,11 @@ this.catalog = new Catalog(scanner);
   public long poll(long stampUs) {
     long nowUs = clock.monotonicUs();
     if (conversion.isPending() && confirmedToken > 0 && inFlight.isEmpty() && waiting.isEmpty()) {
- conversion.rehearse(stampUs);
- // Any entry makes the cut, and this one changes nothing.
- propose(new Command.Refuse());
-}
-long nextUs = waits.poll(catalog, nowUs);
+      conversion.rehearse(stampUs);
+      // Any entry makes the cut, and this one changes nothing.
+      propose(new Command.Refuse());
+    }
+    long nextUs = waits.poll(catalog, nowUs);
     return Math.min(nextUs, Math.min(pollWrites(nowUs, stampUs), pollReads(nowUs)));
   }
 
@@ -287,7 +287,8 @@ long nextUs = waits.poll(catalog, nowUs);
     if (reads.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if ((confirmedToken == lastToken && !conversion.isPending()) || nowUs >= nextConfirmationAtUs()) {
+    if ((confirmedToken == lastToken && !conversion.isPending())
+        || nowUs >= nextConfirmationAtUs()) {
       askedAtUs = nowUs;
       if (confirmedToken >= timedToken) {
         timedToken = lastToken + 1;
@@ -310,8 +311,10 @@ long nextUs = waits.poll(catalog, nowUs);
 
   @Override
   public void onSnapshot(long index, byte[] snapshot) {
-    if (conversion.takeSnapshot(snapshot)) { return; }
-catalog = Catalog.fromSnapshot(snapshot, scanner);
+    if (conversion.takeSnapshot(snapshot)) {
+      return;
+    }
+    catalog = Catalog.fromSnapshot(snapshot, scanner);
     writeSequence = catalog.writeSequence();
     compaction.onSnapshot();
     observer.onReplaced();
@@ -321,10 +324,15 @@ catalog = Catalog.fromSnapshot(snapshot, scanner);
   @Override
   public void onEntry(long index, byte[] bytes) {
     long beganAtUs = clock.monotonicUs();
-    if (conversion.takeEntry(bytes)) { return; }
-LogEntry entry = LogEntry.decode(bytes);
-boolean isCut = conversion.isPending();
-if (isCut) { catalog = conversion.finish(entry.stampUs()); observer.onReplaced(); }
+    if (conversion.takeEntry(bytes)) {
+      return;
+    }
+    LogEntry entry = LogEntry.decode(bytes);
+    boolean isCut = conversion.isPending();
+    if (isCut) {
+      catalog = conversion.finish(entry.stampUs());
+      observer.onReplaced();
+    }
     List<Outcome> outcomes = new ArrayList<>();
     for (Request request : entry.requests()) {
       Outcome outcome = catalog.apply(request, entry.stampUs());

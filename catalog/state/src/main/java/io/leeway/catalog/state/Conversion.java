@@ -1,12 +1,14 @@
 package io.leeway.catalog.state;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
-import io.leeway.model.roster.RosterScanner;
+
 import io.leeway.catalog.old.OldCatalog;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.wire.Versions;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Takes one coordinator through a log that an earlier version began.
  *
@@ -64,7 +66,11 @@ final class Conversion {
   Catalog finish(long stampUs) {
     Catalog catalog = Converter.convert(requireNonNull(old), stampUs, scanner);
     old = null;
-    LOG.info("Converted the catalog to protocol version {}, with {} queries and {} sources", Versions.CURRENT, catalog.queries().size(), catalog.rosters().sources());
+    LOG.info(
+        "Converted the catalog to protocol version {}, with {} queries and {} sources",
+        Versions.CURRENT,
+        catalog.queries().size(),
+        catalog.rosters().sources());
     return catalog;
   }
 }

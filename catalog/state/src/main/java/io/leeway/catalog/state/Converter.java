@@ -1,27 +1,29 @@
 package io.leeway.catalog.state;
 
 import static java.util.Objects.requireNonNull;
-import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.model.roster.Member;
-import io.leeway.model.query.Query;
-import io.leeway.model.query.Metadata;
+
+import io.leeway.catalog.old.OldCatalog;
+import io.leeway.catalog.old.OldCluster;
 import io.leeway.catalog.old.OldEpisodes;
-import io.leeway.catalog.old.OldWindows;
+import io.leeway.catalog.old.OldFleet;
 import io.leeway.catalog.old.OldQuery;
 import io.leeway.catalog.old.OldSource;
-import io.leeway.catalog.old.OldFleet;
-import io.leeway.catalog.old.OldCluster;
-import io.leeway.catalog.old.OldCatalog;
+import io.leeway.catalog.old.OldWindows;
+import io.leeway.model.query.Metadata;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.Timetable;
-import java.util.Collection;
-import java.util.BitSet;
 import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Map;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
 /**
  * Turns what earlier versions stored into today's state. It restores an {@link OldCatalog} much as
  * a backup is restored, so that today's commands keep their own invariants. Every coordinator
@@ -38,7 +40,9 @@ public final class Converter {
     this.stampUs = stampUs;
   }
 
-  /** Returns the catalog that follows an old one from a time on, and leaves the old one as it is. */
+  /**
+   * Returns the catalog that follows an old one from a time on, and leaves the old one as it is.
+   */
   static Catalog convert(OldCatalog old, long stampUs, RosterScanner scanner) {
     Converter converter = new Converter(old, stampUs, scanner);
     converter.restoreCluster();
@@ -51,10 +55,24 @@ public final class Converter {
     OldCatalog.Settings settings = old.settings();
     // No answer is given until those under the longest of the old leases have expired.
     apply(new Command.Configure(new Settings(new Timetable(old.longestLeaseUs()), 0)));
-    apply(new Command.Configure(new Settings(new Timetable(settings.leaseUs()), settings.retireAfterUs(), settings.estimateBudget())));
+    apply(
+        new Command.Configure(
+            new Settings(
+                new Timetable(settings.leaseUs()),
+                settings.retireAfterUs(),
+                settings.estimateBudget())));
     catalog.readInstants().onAnyRead(stampUs);
     for (OldCluster.Coordinator known : old.cluster().coordinators()) {
-      catalog.placement().restore(new CoordinatorEntry(known.id(), known.address(), known.httpAddress(), false, old.cluster().isDraining(known.id()), 0));
+      catalog
+          .placement()
+          .restore(
+              new CoordinatorEntry(
+                  known.id(),
+                  known.address(),
+                  known.httpAddress(),
+                  false,
+                  old.cluster().isDraining(known.id()),
+                  0));
     }
     apply(new Command.RecordRelays(old.cluster().relaysByZone()));
   }
@@ -69,9 +87,19 @@ public final class Converter {
       restoreMetrics();
     }
     for (OldWindows.Window window : old.windows().all()) {
-      apply(new FleetChange.RestoreMaintenance(new MaintenanceWindow(window.name(), idsOf(window.sources()), window.untilUs(), window.owner())));
+      apply(
+          new FleetChange.RestoreMaintenance(
+              new MaintenanceWindow(
+                  window.name(), idsOf(window.sources()), window.untilUs(), window.owner())));
     }
-    old.fleet().unconfirmedRetirements().forEach((id, zone) -> catalog.fleet().retirements().add(id, requireNonNull(catalog.rosters().zoneNamed(zone))));
+    old.fleet()
+        .unconfirmedRetirements()
+        .forEach(
+            (id, zone) ->
+                catalog
+                    .fleet()
+                    .retirements()
+                    .add(id, requireNonNull(catalog.rosters().zoneNamed(zone))));
     // The empty roster that this catalog began with was never true.
     catalog.rosters().keepOnlyLatest();
   }
@@ -82,10 +110,13 @@ public final class Converter {
 
   private void restoreSources() {
     OldFleet fleet = old.fleet();
-    fleet.enrolled().forEach((zone, sources) -> {
-      apply(new FleetChange.RestoreSources(zone, membersOf(sources)));
-      restoreMarks(sources);
-    });
+    fleet
+        .enrolled()
+        .forEach(
+            (zone, sources) -> {
+              apply(new FleetChange.RestoreSources(zone, membersOf(sources)));
+              restoreMarks(sources);
+            });
     apply(new FleetChange.Expect(membersOf(fleet.inventory())));
     apply(new FleetChange.RestoreRetired(membersOf(fleet.retired())));
     restoreMarks(fleet.retired());
@@ -95,7 +126,11 @@ public final class Converter {
     List<OutlierMarks.Saved> saved = new ArrayList<>();
     for (OldSource source : sources) {
       SortedMap<String, List<OutlierMarks.Mark>> marks = new TreeMap<>();
-      old.metrics().marksOf(source.id()).forEach((metric, names) -> marks.put(metric, names.stream().map(OutlierMarks.Mark::valueOf).toList()));
+      old.metrics()
+          .marksOf(source.id())
+          .forEach(
+              (metric, names) ->
+                  marks.put(metric, names.stream().map(OutlierMarks.Mark::valueOf).toList()));
       saved.add(new OutlierMarks.Saved(idsOf(List.of(source.id())), marks));
     }
     apply(new FleetChange.RestoreOutliers(saved));
@@ -106,7 +141,14 @@ public final class Converter {
     for (OldQuery query : old.queries().all()) {
       // Coordinators register their rankings again if they need them.
       if (!query.isRanking()) {
-        queries.add(new StandingQuery(query.id(), queryOf(query.text()), query.revision(), 0, query.owner(), new Metadata(query.labels(), query.annotations())));
+        queries.add(
+            new StandingQuery(
+                query.id(),
+                queryOf(query.text()),
+                query.revision(),
+                0,
+                query.owner(),
+                new Metadata(query.labels(), query.annotations())));
       }
     }
     queries.forEach(this::restoreEpisodes);
@@ -116,10 +158,19 @@ public final class Converter {
   private void restoreEpisodes(StandingQuery query) {
     List<RecordEpisodes.Change> changes = new ArrayList<>();
     for (OldEpisodes.Episode open : old.episodes().openOf(query.id())) {
-      changes.add(RecordEpisodes.Change.of(query, Episode.after(null, open.group(), open.firedUs(), Map.of())));
+      changes.add(
+          RecordEpisodes.Change.of(
+              query, Episode.after(null, open.group(), open.firedUs(), Map.of())));
     }
-    old.episodes().unnamedFiredUs(query.id()).ifPresent(firedUs ->
-      changes.add(RecordEpisodes.Change.ofOverflow(query, Episode.after(null, new TreeMap<>(), firedUs, Map.of()), OverflowScope.of(List.of(), BitSet.valueOf(new long[] {1})))));
+    old.episodes()
+        .unnamedFiredUs(query.id())
+        .ifPresent(
+            firedUs ->
+                changes.add(
+                    RecordEpisodes.Change.ofOverflow(
+                        query,
+                        Episode.after(null, new TreeMap<>(), firedUs, Map.of()),
+                        OverflowScope.of(List.of(), BitSet.valueOf(new long[] {1})))));
     if (!changes.isEmpty()) {
       apply(new RestoreEpisodes(query, new RecordEpisodes(changes)));
     }
@@ -130,20 +181,35 @@ public final class Converter {
     return OldQuery.parse(text).keepingZeros();
   }
 
-  /** Returns today's entries for old ones. A server that was refused applies again if it is running. */
+  /**
+   * Returns today's entries for old ones. A server that was refused applies again if it is running.
+   */
   public static List<Member> membersOf(Collection<OldSource> sources) {
-    return sources.stream().filter(source -> !OldSource.isOfRefusedServer(source.id())).map(Converter::memberOf).toList();
+    return sources.stream()
+        .filter(source -> !OldSource.isOfRefusedServer(source.id()))
+        .map(Converter::memberOf)
+        .toList();
   }
 
   /** Returns today's ids for those of an old roster. */
   public static List<String> idsOf(List<String> ids) {
-    return ids.stream().filter(id -> !OldSource.isOfRefusedServer(id)).map(OldSource::serverOf).toList();
+    return ids.stream()
+        .filter(id -> !OldSource.isOfRefusedServer(id))
+        .map(OldSource::serverOf)
+        .toList();
   }
 
   private static Member memberOf(OldSource source) {
     // Old data cannot show that an agent had no input of series.
-MemberMetrics metrics = new MemberMetrics(source.hasAnyMetric(), source.gauges(), source.formerGauges(), !source.hasAnyMetric());
-    return new Member(OldSource.serverOf(source.id()), source.labels(), Limits.of(source.limits()), metrics, source.salt());
+    MemberMetrics metrics =
+        new MemberMetrics(
+            source.hasAnyMetric(), source.gauges(), source.formerGauges(), !source.hasAnyMetric());
+    return new Member(
+        OldSource.serverOf(source.id()),
+        source.labels(),
+        Limits.of(source.limits()),
+        metrics,
+        source.salt());
   }
 
   private void apply(Command command) {

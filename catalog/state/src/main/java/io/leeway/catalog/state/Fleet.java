@@ -190,7 +190,8 @@ public final class Fleet {
   /** Returns the entry of an expected source, if it has more than the inventory gave it. */
   private @Nullable Member retiredButExpected(String source) {
     Member expected = rosters.isEnrolled(source) ? null : inventory.get(source);
-    return expected == null || (expected.metrics().open() && expected.equals(rosters.member(source)))
+    return expected == null
+            || (expected.metrics().open() && expected.equals(rosters.member(source)))
         ? null
         : rosters.member(source);
   }
@@ -382,8 +383,11 @@ public final class Fleet {
     }
     SortedMap<String, String> own = new TreeMap<>(retired.labels());
     Member listed = requireNonNull(inventory.get(expected.id()));
-// A backup may give an agent's whole entry as the inventory's, and then any label may be its own.
-if (listed.metrics().open()) { own.keySet().removeAll(listed.labels().keySet()); }
+    // A backup may give an agent's whole entry as the inventory's, and then any label may be its
+    // own.
+    if (listed.metrics().open()) {
+      own.keySet().removeAll(listed.labels().keySet());
+    }
     return new Member(retired.id(), own, retired.limits(), retired.metrics(), retired.salt())
         .withLabels(expected.labels());
   }

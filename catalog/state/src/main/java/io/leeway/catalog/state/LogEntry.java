@@ -42,15 +42,17 @@ record LogEntry(long ticket, long stampUs, List<Request> requests) {
 
   /** Returns the protocol version that wrote an entry. Every version has it in this place. */
   static int versionOf(byte[] bytes) {
-    return WireReader.decode(ByteBuffer.wrap(bytes), in -> {
-      in.fixed64();
-      in.signed();
-      WireReader.require(in.length() > 0, "an entry has no request");
-      in.text();
-      int version = in.octet();
-      in.skipRest();
-      return version;
-    });
+    return WireReader.decode(
+        ByteBuffer.wrap(bytes),
+        in -> {
+          in.fixed64();
+          in.signed();
+          WireReader.require(in.length() > 0, "an entry has no request");
+          in.text();
+          int version = in.octet();
+          in.skipRest();
+          return version;
+        });
   }
 
   static LogEntry decode(byte[] bytes) {

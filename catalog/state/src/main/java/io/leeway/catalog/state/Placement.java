@@ -298,9 +298,11 @@ public final class Placement {
   }
 
   /** Takes over a coordinator that an earlier version of the catalog knew. */
-void restore(CoordinatorEntry entry) { coordinators.put(entry.id(), entry); }
+  void restore(CoordinatorEntry entry) {
+    coordinators.put(entry.id(), entry);
+  }
 
-private Outcome put(CoordinatorEntry entry, long revision) {
+  private Outcome put(CoordinatorEntry entry, long revision) {
     coordinators.put(entry.id(), entry);
     return Outcome.done(revision);
   }

@@ -188,9 +188,11 @@ public final class RosterHistory {
   }
 
   /** Settles the latest roster, and leaves the instants before its start without one. */
-void keepOnlyLatest() { schedule = new RosterSchedule(latestStartUs(), latest()); }
+  void keepOnlyLatest() {
+    schedule = new RosterSchedule(latestStartUs(), latest());
+  }
 
-void settle(long revision, long seenUs, Timetable timetable) {
+  void settle(long revision, long seenUs, Timetable timetable) {
     schedule.settle(revision, seenUs, timetable);
   }
 

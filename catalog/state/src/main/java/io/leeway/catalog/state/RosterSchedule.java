@@ -150,7 +150,6 @@ final class RosterSchedule {
     }
   }
 
-  
   void write(WireWriter out, RosterScanner scanner) {
     Map.Entry<Long, Roster> first = settled.firstEntry();
     Roster previous = first.getValue();

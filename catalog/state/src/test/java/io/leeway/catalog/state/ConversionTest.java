@@ -1,26 +1,28 @@
 package io.leeway.catalog.state;
 
-import io.leeway.protocol.time.Clock;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.Progress;
-import io.leeway.model.query.Query;
-import org.junit.jupiter.api.Test;
-import io.leeway.catalog.old.OldWindows;
-import io.leeway.catalog.old.OldQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.leeway.catalog.old.OldCatalog;
+import io.leeway.catalog.old.OldQuery;
+import io.leeway.catalog.old.OldWindows;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.Versions;
-import io.leeway.protocol.wire.WireWriter;
 import io.leeway.protocol.wire.WireReader;
-import java.util.zip.GZIPInputStream;
-import java.io.InputStream;
+import io.leeway.protocol.wire.WireWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.function.Function;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
+
 /** The files are what earlier commits wrote, and must never be made again. */
 class ConversionTest {
   private static final long NOW_US = 1_800_000_000_000_000L;
@@ -36,7 +38,9 @@ class ConversionTest {
     try (InputStream in = new GZIPInputStream(open("/random-logs-5f83fb2f.gz"))) {
       all = in.readAllBytes();
     }
-    List<List<Stretch>> logs = WireReader.decode(ByteBuffer.wrap(all), in -> in.list(one -> one.list(ConversionTest::readStretch)));
+    List<List<Stretch>> logs =
+        WireReader.decode(
+            ByteBuffer.wrap(all), in -> in.list(one -> one.list(ConversionTest::readStretch)));
     assertThat(logs).isNotEmpty();
     for (List<Stretch> stretches : logs) {
       OldCatalog fromStart = new OldCatalog();
@@ -46,7 +50,8 @@ class ConversionTest {
         stretch.entries().forEach(fromSnapshot::apply);
         OldCatalog expected = OldCatalog.fromSnapshot(stretch.snapshot());
 
-        String where = "log %d, stretch %d".formatted(logs.indexOf(stretches), stretches.indexOf(stretch));
+        String where =
+            "log %d, stretch %d".formatted(logs.indexOf(stretches), stretches.indexOf(stretch));
         assertSame(fromSnapshot, expected, where);
         assertSame(fromStart, expected, where);
         fromSnapshot = expected;
@@ -59,16 +64,19 @@ class ConversionTest {
   }
 
   private static void assertSame(OldCatalog replayed, OldCatalog expected, String where) {
-    List<Function<OldCatalog, Object>> parts = List.of(
-        old -> old.metrics().declared(),
-        old -> old.queries().all().stream().map(OldQuery::text).toList(),
-        old -> old.fleet().enrolled().values().stream().map(Converter::membersOf).toList(),
-        old -> old.fleet().retired(),
-        old -> old.windows().all().stream().map(OldWindows.Window::name).toList(),
-        OldCatalog::writeSequence,
-        OldCatalog::revision,
-        old -> Converter.convert(old, NOW_US, new RosterScanner(Progress.IGNORED)).toSnapshot());
-    parts.forEach(part -> assertThat(part.apply(replayed)).as(where).isEqualTo(part.apply(expected)));
+    List<Function<OldCatalog, Object>> parts =
+        List.of(
+            old -> old.metrics().declared(),
+            old -> old.queries().all().stream().map(OldQuery::text).toList(),
+            old -> old.fleet().enrolled().values().stream().map(Converter::membersOf).toList(),
+            old -> old.fleet().retired(),
+            old -> old.windows().all().stream().map(OldWindows.Window::name).toList(),
+            OldCatalog::writeSequence,
+            OldCatalog::revision,
+            old ->
+                Converter.convert(old, NOW_US, new RosterScanner(Progress.IGNORED)).toSnapshot());
+    parts.forEach(
+        part -> assertThat(part.apply(replayed)).as(where).isEqualTo(part.apply(expected)));
   }
 
   /** The entry holds one command of each kind. */
@@ -86,7 +94,8 @@ class ConversionTest {
     Catalog catalog = convert(node).replica.catalog();
 
     assertHoldsTheFixture(catalog);
-    assertHoldsTheFixture(Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED)));
+    assertHoldsTheFixture(
+        Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED)));
   }
 
   @Test
@@ -129,7 +138,9 @@ class ConversionTest {
     fromSnapshot.replica.onSnapshot(2, converter.snapshots.get(0));
 
     assertHoldsTheFixture(start().catchUp());
-    assertThat(start().catchUp().toSnapshot()).isEqualTo(converter.catchUp().toSnapshot()).isEqualTo(fromSnapshot.catchUp().toSnapshot());
+    assertThat(start().catchUp().toSnapshot())
+        .isEqualTo(converter.catchUp().toSnapshot())
+        .isEqualTo(fromSnapshot.catchUp().toSnapshot());
   }
 
   @Test
@@ -145,10 +156,19 @@ class ConversionTest {
 
   @Test
   void aCatalogOfALaterVersionIsRefused() {
-    byte[] entry = new WireWriter().fixed64(0).signed(0).unsigned(1).text("").octet(Versions.CURRENT + 1).toBytes();
+    byte[] entry =
+        new WireWriter()
+            .fixed64(0)
+            .signed(0)
+            .unsigned(1)
+            .text("")
+            .octet(Versions.CURRENT + 1)
+            .toBytes();
 
-    assertThatThrownBy(() -> new Node().replica.onEntry(1, entry)).hasMessageContaining("upgrade this process");
-    assertThatThrownBy(() -> new Node().replica.onSnapshot(1, new byte[] {Versions.CURRENT + 1})).hasMessageContaining("upgrade this process");
+    assertThatThrownBy(() -> new Node().replica.onEntry(1, entry))
+        .hasMessageContaining("upgrade this process");
+    assertThatThrownBy(() -> new Node().replica.onSnapshot(1, new byte[] {Versions.CURRENT + 1}))
+        .hasMessageContaining("upgrade this process");
   }
 
   private static byte[] oldDeletion(String query) {
@@ -159,13 +179,16 @@ class ConversionTest {
   private static void assertHoldsTheFixture(Catalog catalog) {
     assertThat(catalog.queries()).containsOnlyKeys("total", "lowest");
     StandingQuery total = requireNonNull(catalog.queries().get("total"));
-    assertThat(total.query()).hasToString(Query.parse("sum(load{site=~'a.*'}) within 1% every 1s").toString());
+    assertThat(total.query())
+        .hasToString(Query.parse("sum(load{site=~'a.*'}) within 1% every 1s").toString());
     assertThat(total.revision()).isEqualTo(11);
     assertThat(total.owner()).isEqualTo("ops");
     assertThat(catalog.revision()).isGreaterThan(54);
     assertThat(catalog.settings().timetable().leaseUs()).isEqualTo(4_000_000);
     assertThat(catalog.settings().retireAfterUs()).isEqualTo(60_000_000);
-    assertThat(catalog.placement().coordinators()).map(CoordinatorEntry::id).containsExactly("c1", "c2");
+    assertThat(catalog.placement().coordinators())
+        .map(CoordinatorEntry::id)
+        .containsExactly("c1", "c2");
 
     assertThat(catalog.rosters().latest().metrics().get(0).max()).isEqualTo(100);
     assertThat(catalog.rosters().sources()).isEqualTo(2);

@@ -26,7 +26,6 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,21 +1,20 @@
 package io.leeway.protocol.datagram;
 
-import io.leeway.protocol.wire.MessageCodec;
-import io.leeway.protocol.time.Dating;
-import io.leeway.protocol.wire.WireWriter;
-import org.jspecify.annotations.Nullable;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 
 class DatagramTest {
   private static final String LONGEST_ID = "x".repeat(Names.MAX_LENGTH);
@@ -35,26 +35,38 @@ class DatagramTest {
   }
 
   /** A datagram that ends where one of an older agent does is read as that. */
-@Property void cutShortWithinAFieldItIsRefused(@ForAll(supplier = Datagrams.class) Datagram datagram, @ForAll int at) {
+  @Property
+  void cutShortWithinAFieldItIsRefused(
+      @ForAll(supplier = Datagrams.class) Datagram datagram, @ForAll int at) {
     byte[] whole = Datagram.WIRE.encode(datagram);
     byte[] part = Arrays.copyOf(whole, Math.floorMod(at, whole.length));
 
     if (endsOfEarlierVersions(datagram, whole.length).contains(part.length)) {
-  assertThat(Datagram.WIRE.encode(decode(part))).startsWith(part);
-} else {
-assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decode(part));
-}
-}
-
-private static List<Integer> endsOfEarlierVersions(Datagram datagram, int length) {
-  if (datagram instanceof Report report) {
-    return List.of(length - sizeOf(report.dating()));
-  } else if (datagram instanceof Fragment fragment) {
-    return List.of(length - sizeOf(fragment.dating())); } else if (datagram instanceof Hello hello) { WireWriter first = new WireWriter().text(hello.source()).fixed64(0).signed(hello.sentAtUs()).flag(false); hello.limits().write(first.labels(hello.labels()).texts(hello.gauges())); int end = MessageCodec.HEADER_BYTES + first.size(); return List.of(end, end + 1, end + 2);
+      assertThat(Datagram.WIRE.encode(decode(part))).startsWith(part);
+    } else {
+      assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decode(part));
+    }
   }
-  return datagram instanceof Order order && order.twinned() ? List.of(length - 1) : List.of(); }
 
-private static int sizeOf(@Nullable Dating dating) { WireWriter out = new WireWriter(); Dating.write(dating, out); return out.size();
+  private static List<Integer> endsOfEarlierVersions(Datagram datagram, int length) {
+    if (datagram instanceof Report report) {
+      return List.of(length - sizeOf(report.dating()));
+    } else if (datagram instanceof Fragment fragment) {
+      return List.of(length - sizeOf(fragment.dating()));
+    } else if (datagram instanceof Hello hello) {
+      WireWriter first =
+          new WireWriter().text(hello.source()).fixed64(0).signed(hello.sentAtUs()).flag(false);
+      hello.limits().write(first.labels(hello.labels()).texts(hello.gauges()));
+      int end = MessageCodec.HEADER_BYTES + first.size();
+      return List.of(end, end + 1, end + 2);
+    }
+    return datagram instanceof Order order && order.twinned() ? List.of(length - 1) : List.of();
+  }
+
+  private static int sizeOf(@Nullable Dating dating) {
+    WireWriter out = new WireWriter();
+    Dating.write(dating, out);
+    return out.size();
   }
 
   @Property

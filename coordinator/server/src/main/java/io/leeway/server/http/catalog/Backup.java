@@ -1,10 +1,7 @@
 package io.leeway.server.http.catalog;
 
-import java.io.InputStream;
-import java.io.IOException;
-import io.leeway.server.http.request.Json;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -28,15 +25,16 @@ import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.server.http.catalog.CatalogEndpoints.SettingsJson;
 import io.leeway.server.http.request.Body;
+import io.leeway.server.http.request.Json;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +59,7 @@ final class Backup {
   }
 
   /** Its limits, metrics and salt may be left out. Format 1 also listed its series. */
-@JsonIgnoreProperties("series")
+  @JsonIgnoreProperties("series")
   static final class SavedSource {
     @JsonProperty final String id;
     @JsonProperty final SortedMap<String, String> labels;
@@ -98,7 +96,6 @@ final class Backup {
       this.inputs = member.metrics().inputs();
       this.salt = member.salt();
     }
-
 
     Member member() {
       return new Member(
@@ -221,7 +218,9 @@ final class Backup {
   /** Reads a backup of any format. */
   static Backup read(InputStream text) throws IOException {
     Backup backup = Json.read(text, Backup.class);
-    if (backup.format == OldBackup.FORMAT) { OldBackup.convert(backup); }
+    if (backup.format == OldBackup.FORMAT) {
+      OldBackup.convert(backup);
+    }
     return backup;
   }
 
@@ -301,17 +300,16 @@ final class Backup {
     }
     List<Member> expected = inventory.stream().map(SavedSource::member).toList();
     commands.addAll(Batches.of(expected, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
-    List<Member> members =
-        retired.stream()
-            .map(SavedSource::member)
-            .toList();
+    List<Member> members = retired.stream().map(SavedSource::member).toList();
     if (!members.isEmpty()) {
       commands.addAll(
           Batches.of(members, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreRetired::new));
     }
     // A metric that is declared after the sources leaves the range of each of them unchecked.
-commands.addAll(OldBackup.mayLackOutliers(this) ? commands.size() : 1, metrics.stream().map(Command.DeclareMetric::new).toList());
-if (!outliers.isEmpty()) {
+    commands.addAll(
+        OldBackup.mayLackOutliers(this) ? commands.size() : 1,
+        metrics.stream().map(Command.DeclareMetric::new).toList());
+    if (!outliers.isEmpty()) {
       commands.addAll(
           Batches.of(outliers, Batches.SOURCES_PER_COMMAND, FleetChange.RestoreOutliers::new));
     }

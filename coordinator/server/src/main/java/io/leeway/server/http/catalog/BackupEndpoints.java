@@ -12,7 +12,6 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
-import io.leeway.server.http.request.Json;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;

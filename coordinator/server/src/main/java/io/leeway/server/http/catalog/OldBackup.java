@@ -1,10 +1,13 @@
 package io.leeway.server.http.catalog;
 
-import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.catalog.state.Converter;
+import io.leeway.catalog.state.OutlierMarks;
 import io.leeway.model.roster.Member;
 import java.util.List;
-/** Passes a backup of format 1, which protocol versions 1 to 6 wrote, through the {@link Converter}. */
+
+/**
+ * Passes a backup of format 1, which protocol versions 1 to 6 wrote, through the {@link Converter}.
+ */
 final class OldBackup {
   static final int FORMAT = 1;
 
@@ -12,10 +15,19 @@ final class OldBackup {
 
   /** Gives a backup that has just been read the contents that it would have today. */
   static void convert(Backup backup) {
-    backup.zones = backup.zones.stream().map(zone -> new Backup.SavedZone(zone.name(), sourcesOf(zone.sources()))).toList();
+    backup.zones =
+        backup.zones.stream()
+            .map(zone -> new Backup.SavedZone(zone.name(), sourcesOf(zone.sources())))
+            .toList();
     backup.queries = backup.queries.stream().map(OldBackup::queryOf).toList();
-    backup.maintenance = backup.maintenance.stream().map(window -> window.withSources(Converter.idsOf(window.sources()))).toList();
-    backup.outliers = backup.outliers.stream().map(saved -> new OutlierMarks.Saved(Converter.idsOf(saved.sources()), saved.marks())).toList();
+    backup.maintenance =
+        backup.maintenance.stream()
+            .map(window -> window.withSources(Converter.idsOf(window.sources())))
+            .toList();
+    backup.outliers =
+        backup.outliers.stream()
+            .map(saved -> new OutlierMarks.Saved(Converter.idsOf(saved.sources()), saved.marks()))
+            .toList();
   }
 
   /** Returns whether a backup may be of a release that did not record its outliers. */
@@ -24,14 +36,27 @@ final class OldBackup {
   }
 
   private static List<Backup.SavedSource> sourcesOf(List<Backup.SavedSource> sources) {
-    return sources.stream().flatMap(source -> Converter.idsOf(List.of(source.id)).stream().map(id -> renamed(source.member(), id))).toList();
+    return sources.stream()
+        .flatMap(
+            source ->
+                Converter.idsOf(List.of(source.id)).stream()
+                    .map(id -> renamed(source.member(), id)))
+        .toList();
   }
 
   private static Backup.SavedSource renamed(Member member, String id) {
-    return new Backup.SavedSource(new Member(id, member.labels(), member.limits(), member.metrics(), member.salt()));
+    return new Backup.SavedSource(
+        new Member(id, member.labels(), member.limits(), member.metrics(), member.salt()));
   }
 
   private static Backup.SavedQuery queryOf(Backup.SavedQuery saved) {
-    return new Backup.SavedQuery(saved.id(), Converter.queryOf(saved.query()).storedText(), saved.revision(), saved.owner(), saved.labels(), saved.annotations(), saved.changedBy());
+    return new Backup.SavedQuery(
+        saved.id(),
+        Converter.queryOf(saved.query()).storedText(),
+        saved.revision(),
+        saved.owner(),
+        saved.labels(),
+        saved.annotations(),
+        saved.changedBy());
   }
 }

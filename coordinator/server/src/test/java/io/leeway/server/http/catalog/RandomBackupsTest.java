@@ -35,7 +35,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever users have written, its backup restores to the same state. */
 class RandomBackupsTest {
@@ -148,7 +147,6 @@ class RandomBackupsTest {
   }
 
   @Test
-  
   void theInventoryStillSaysWhereSuchASourceIsExpected() throws IOException {
     Member expected = withRetiredSourceOfVersion5().replica.catalog().fleet().inventory().get("a");
 
