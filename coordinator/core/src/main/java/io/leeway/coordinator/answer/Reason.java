@@ -35,7 +35,8 @@ public enum Reason {
 
   /** A member is alive, but its value is unset, too old, NaN or under labels not its own. */
   VALUE_UNKNOWN,
-
+  /** A member's agent is of an earlier protocol version, so only its gauges count. */
+  AGENT_OUTDATED,
   /** A member's enrolment is pending or refused, or only the inventory lists it. */
   NOT_ENROLLED,
   /** A member did not report. */
@@ -75,6 +76,7 @@ public enum Reason {
       case NOT_EVALUATED, WINDOW_FILLING -> WARMING_UP;
       case WINDOW_TOO_SHORT -> WINDOW_TOO_SHORT;
       case NO_SERIES -> NO_SERIES;
+      case AGENT_OUTDATED -> AGENT_OUTDATED;
       case AMBIGUOUS -> AMBIGUOUS_SERIES;
       case TOO_MANY_SERIES, TOO_MANY_KEYS, KEY_TOO_LARGE, TOO_MANY_EXPRESSIONS, TOO_MUCH_WORK ->
           OVER_LIMIT;

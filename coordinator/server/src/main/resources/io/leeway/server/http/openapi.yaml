@@ -919,7 +919,7 @@ components:
       type: string
       description: Why an answer is not bounded.
       enum: [too_wide, division_by_zero, value_too_large, value_unknown, not_enrolled,
-             warming_up, window_too_short, ambiguous_series, over_limit, no_series,
+             agent_outdated, warming_up, window_too_short, ambiguous_series, over_limit, no_series,
              source_silent, duplicate_source, zone_silent,
              no_members, too_many_groups, over_capacity, too_slow, catalog_unconfirmed,
              no_current_answer, internal_error]

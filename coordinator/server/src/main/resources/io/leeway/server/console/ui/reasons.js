@@ -24,6 +24,11 @@ const REASONS = {
     advice:
       "Check that server's input. If the value is real, declare a wider range for the metric.",
   },
+  agent_outdated: {
+    title: "Agent outdated",
+    meaning: "The agent of some server is of an earlier release, so only its gauges count.",
+    advice: "Upgrade that agent.",
+  },
   warming_up: {
     title: "Warming up",
     meaning: "A server has only just been given the expression, or a window has not filled there.",

@@ -1,0 +1,134 @@
+#!/usr/bin/env python3
+"""Upgrades a running cluster of a built checkout to this one, by the changelog's steps.
+
+It needs prometheus-alertmanager, and ends with an error at the first promise that is broken.
+
+    testing/upgrade/upgrade.py OLD_CHECKOUT
+"""
+
+import argparse
+import shutil
+import tempfile
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import contents
+from cluster import ALERTMANAGER, HTTP, RELAYS, Cluster, request, wait_until
+
+NEW = Path(__file__).resolve().parents[2]
+PAGING = ("--alertmanager", f"http://{ALERTMANAGER}")
+AGENTS = ("a1", "a2", "f1", "resting")
+WATCH_S = 30
+
+
+def check(promise: str, is_kept: bool, seen: object) -> None:
+    if not is_kept:
+        raise AssertionError(f"broken: {promise}; seen: {seen}")
+
+
+def start_alertmanager(cluster: Cluster) -> None:
+    config = cluster.folder / "alertmanager.yml"
+    config.write_text("route: {receiver: nobody}\nreceivers: [{name: nobody}]\n")
+    cluster.start("alertmanager", "prometheus-alertmanager", f"--config.file={config}",
+                  f"--storage.path={cluster.folder / 'alertmanager'}",
+                  f"--web.listen-address={ALERTMANAGER}", "--cluster.listen-address=")
+
+
+def open_pages() -> set[tuple[str, str]]:
+    """Returns the labels and the start of each page of the alerts that are meant to fire."""
+    return {(str(sorted(page["labels"].items())), page["startsAt"])
+            for page in request("GET", f"http://{ALERTMANAGER}/api/v2/alerts")[1]
+            if page["labels"]["alertname"].endswith(("-alert", "-tolerant"))}
+
+
+def stored(backup: Any) -> dict[str, object]:
+    return {
+        "queries": {query["id"]: query["revision"] for query in backup["queries"]},
+        "sources": {source["id"]: (zone["name"], source["labels"])
+                    for zone in backup["zones"] for source in zone["sources"]},
+        "inventory": {source["id"]: source["labels"] for source in backup["inventory"]},
+        **{part: backup[part] for part in ("settings", "metrics", "maintenance")},
+    }
+
+
+def holds(answer: Any, truth: float) -> bool:
+    low, high = answer.get("lo"), answer.get("hi")
+    return (low is None or low <= truth) and (high is None or truth <= high)
+
+
+def watch(cluster: Cluster, pages: set[tuple[str, str]]) -> None:
+    """Checks for a while that every answer is true, and that no page ends or begins anew."""
+    deadline = time.monotonic() + WATCH_S
+    while time.monotonic() < deadline:
+        for age in ("early", "late"):
+            total = cluster.answer(f"{age}-gauge")
+            check("the sum of gauges is true", holds(total, 30), total)
+            for group in cluster.answer(f"{age}-series").get("groups", []):
+                truth = {"a": 30, "b": 2}.get(group["labels"].get("pool"))
+                check("the sums of series are true", truth is None or holds(group, truth), group)
+        check("every page stays open", pages == open_pages(), open_pages())
+        time.sleep(0.2)
+
+
+def check_bounded(cluster: Cluster, *kinds: str) -> None:
+    for name in (f"{age}-{kind}" for age in ("early", "late") for kind in kinds):
+        wait_until(f"{name} is bounded", lambda: cluster.answer(name).get("status") == "bounded")
+
+
+def upgrade(cluster: Cluster, old: Path) -> None:
+    start_alertmanager(cluster)
+    cluster.start_member(old)
+    cluster.start_coordinators_and_relays(old, *PAGING)
+    contents.fill_snapshot(cluster, old)
+    contents.fill_tail(cluster, old)
+    wait_until("all the pages are open", lambda: len(open_pages()) == 6)
+    cluster.kill("hot")
+    pages = open_pages()
+
+    print("Backing up, and restarting the coordinators and the relays", flush=True)
+    before = stored(cluster.get("backup"))
+    began = time.monotonic()
+    cluster.stop(*HTTP, *RELAYS)
+    cluster.start_coordinators_and_relays(NEW, *PAGING)
+    check_bounded(cluster, "gauge", "none")
+    print(f"The old agents' gauges are bounded after {time.monotonic() - began:.0f} s", flush=True)
+    watch(cluster, pages)
+    series = cluster.answer("late-series")
+    check("old agents are missing from series", series.get("reason") == "agent_outdated", series)
+    check("a count of none is still 0", contents.is_firing(cluster, "late-none"), None)
+
+    print("Starting an old coordinator", flush=True)
+    cluster.stop("c2")
+    cluster.start_coordinator(old, "c2")
+    wait_until("the old coordinator stops", lambda: cluster.running["c2"].poll())
+    cluster.start_coordinator(NEW, "c2", *PAGING)
+
+    print("Upgrading the catalog's member and the agents", flush=True)
+    cluster.stop("member")
+    cluster.start_member(NEW)
+    for name in AGENTS:
+        cluster.stop(name)
+        cluster.start_agent(NEW, name, *contents.SERVERS[name])
+    watch(cluster, pages)
+    check_bounded(cluster, "gauge", "none", "series")
+    after = stored(cluster.get("backup"))
+    for part in before:
+        check(f"the {part} are as they were", after[part] == before[part], after[part])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old", type=Path)
+    old = parser.parse_args().old.resolve()
+    folder = Path(tempfile.mkdtemp(prefix="leeway-upgrade-"))
+    print(f"The logs are in {folder}, which stays if the upgrade fails", flush=True)
+    with closing(Cluster(folder)) as cluster:
+        upgrade(cluster, old)
+    shutil.rmtree(folder)
+    print("The upgrade lost no query, source or page")
+
+
+if __name__ == "__main__":
+    main()
