@@ -76,14 +76,12 @@ public final class Daemon implements AutoCloseable {
 
   /**
    * Takes up another config with the same id. An input whose settings are unchanged goes on, with
-   * its windows, unless the server's labels change, which are part of every series. If it throws,
-   * the inputs that it has stopped stay stopped until the next call.
+   * its windows. If it throws, the inputs that it has stopped stay stopped until the next call.
    */
   public void reload(DaemonConfig next) throws IOException {
-    boolean keepsSeries = next.source().labels().equals(config.source().labels());
     List<Input> added = new ArrayList<>(next.inputs());
     for (Collector collector : collectors) {
-      if (!keepsSeries || !removeEqual(added, collector.input())) {
+      if (!removeEqual(added, collector.input())) {
         collector.stop();
         collectors.remove(collector);
         stopped.add(collector.input());
@@ -91,7 +89,7 @@ public final class Daemon implements AutoCloseable {
     }
     try {
       open(added);
-      agent = keepsSeries ? handOver(next.source(), added) : replaceAgent(next);
+      agent = handOver(next.source(), added);
     } catch (IOException | RuntimeException e) {
       added.forEach(Input::close);
       throw e;
@@ -124,12 +122,6 @@ public final class Daemon implements AutoCloseable {
     Agent next = source.equals(config.source()) ? agent : agent.restartWith(source);
     added.forEach(input -> input.addFeeds(next.series()));
     return next;
-  }
-
-  private Agent replaceAgent(DaemonConfig next) throws IOException {
-    Agent replacement = startAgent(next);
-    agent.close();
-    return replacement;
   }
 
   private void collect(List<Input> inputs) {

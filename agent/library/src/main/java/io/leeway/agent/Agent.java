@@ -77,11 +77,11 @@ public final class Agent implements AutoCloseable {
    * is for a program that publishes its own feeds, since instruments are not handed over. If it
    * throws, this agent is still running.
    *
-   * @param next a config with the same id and labels, which are part of every series
+   * @param next a config with the same id
    */
   public Agent restartWith(SourceConfig next) throws IOException {
-    if (!next.id().equals(config.id()) || !next.labels().equals(config.labels())) {
-      throw new IllegalArgumentException("series cannot be handed to another id or other labels");
+    if (!next.id().equals(config.id())) {
+      throw new IllegalArgumentException("series cannot be handed to another id");
     }
     AgentLoop nextLoop = new AgentLoop(bindAddress(next), THREAD_NAME);
     close();

@@ -111,7 +111,7 @@ public final class AgentLoop implements AutoCloseable {
   }
 
   /** Starts a source with the series of one whose loop has been closed. */
-  Source addSuccessor(Source predecessor, SourceConfig config, Predicate<Datagram> passes) {
+  public Source addSuccessor(Source predecessor, SourceConfig config, Predicate<Datagram> passes) {
     return add(new Hosted(config, Clock.SYSTEM, passes, predecessor), store -> {});
   }
 

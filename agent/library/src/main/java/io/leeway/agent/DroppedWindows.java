@@ -1,8 +1,6 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
-import io.leeway.protocol.expression.WindowCall;
 import io.leeway.protocol.keyed.EncodedReadings;
 import io.leeway.protocol.time.ReportTimes;
 import java.util.LinkedHashMap;
@@ -20,10 +18,7 @@ final class DroppedWindows {
   private final Map<ServerExpression, Long> keptUntilUs = new LinkedHashMap<>();
 
   void add(ServerExpression dropped) {
-    boolean looksBack =
-        dropped instanceof WindowCall
-            || (dropped instanceof SeriesSelector selector && !selector.offset().isZero());
-    if (!looksBack) {
+    if (!dropped.looksBack()) {
       dropped.operands().forEach(this::add);
     } else if (keptUntilUs.size() < EncodedReadings.MAX_EXPRESSIONS) {
       keptUntilUs.put(dropped, UNDATED);

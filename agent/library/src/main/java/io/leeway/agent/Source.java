@@ -102,9 +102,9 @@ public final class Source implements StateMachine {
 
   /**
    * Creates a source that takes over the gauges, feeds, expressions and windows of one that has
-   * stopped. The two must have the same id and labels.
+   * stopped. The two must have the same id.
    */
-  Source(
+  public Source(
       SourceConfig config,
       Clock clock,
       RandomGenerator random,
@@ -121,6 +121,7 @@ public final class Source implements StateMachine {
         predecessor == null
             ? new SeriesStore(clock, config.id(), config.labels())
             : predecessor.series;
+    series.relabel(config.labels());
     series.whenAnInputIsAdded(wakeUp);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);

@@ -3,6 +3,7 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.evidence.Layout;
+import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Variant;
 import io.leeway.model.roster.Positions;
@@ -76,6 +77,10 @@ public final class Columns {
       }
     }
     deferredBySource.forEach((source, deferred) -> orderDeferred(source, deferred, earlier));
+    for (Plan.Warmup warmup : layout.warmups()) {
+      int index = indexOf(warmup.expression(), 0, earlier);
+      warmup.sources().stream().forEach(source -> order(source, index));
+    }
   }
 
   /** Returns the expressions that a source's agent is to evaluate, the oldest first. */

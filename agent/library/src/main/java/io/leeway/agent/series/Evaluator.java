@@ -27,7 +27,7 @@ final class Evaluator {
   private record Request(Map<ServerExpression, ResultLog> logs, Set<String> metrics) {}
 
   private final Clock clock;
-  private final Labels server;
+  private Labels server;
   private final WorkBudget budget;
   private final Graph graph;
   private final Lock lock = new ReentrantLock();
@@ -72,6 +72,18 @@ final class Evaluator {
 
   void add(Feed feed) {
     change(() -> graph.add(feed));
+  }
+
+  /** Takes new labels of the server. Each expression is unknown until a feed is next read. */
+  void relabel(Labels next) {
+    change(
+        () -> {
+          server = next;
+          graph.relabel(next);
+          roots.keySet().forEach(log -> log.addUnknown(Unknown.NOT_EVALUATED));
+          roots.clear();
+          adopted = null;
+        });
   }
 
   void remove(Feed feed) {

@@ -23,7 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 /** The nodes of all the expressions that are evaluated, with one node for equal parts. */
 final class Graph {
   private final Clock clock;
-  private final Labels server;
+  private Labels server;
   private final WorkBudget budget;
   private final Map<ServerExpression, Node> nodes = new HashMap<>();
   private final List<Feed> feeds = new CopyOnWriteArrayList<>();
@@ -68,6 +68,14 @@ final class Graph {
     return List.copyOf(parts);
   }
 
+  /** Takes new labels of the server. Only leaves have history, so no other node is kept. */
+  void relabel(Labels next) {
+    server = next;
+    nodes
+        .values()
+        .removeIf(node -> !(node instanceof SelectorNode leaf && leaf.tryToRelabel(next)));
+  }
+
   /** Frees every node that none of these expressions uses, and its history with it. */
   void keepOnly(Collection<Root> roots) {
     Set<Node> used = new HashSet<>();
@@ -86,8 +94,8 @@ final class Graph {
   }
 
   /**
-   * Leaves that select the same series on this server are one node. So a window lasts when the
-   * tests of the server's labels move into its query's expression, or out of it.
+   * Leaves that select the same series on this server are one node. So expressions share a window
+   * although only some test labels that the server passes.
    */
   private ServerExpression keyOf(ServerExpression part) {
     if (part instanceof WindowCall call) {

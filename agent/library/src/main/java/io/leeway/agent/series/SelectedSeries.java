@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ final class SelectedSeries {
 
   private static final long[] NO_TIMES = {};
 
-  private final Selection selection;
+  private Selection selection;
   private final Feed feed;
   private final long reachUs;
   private Stage[] stages;
@@ -92,6 +93,21 @@ final class SelectedSeries {
     return same && !isRelevant() && !feed.config().gainsMetricsUnread()
         ? Change.NONE
         : Change.VALUES;
+  }
+
+  /** Gives its series the labels of a selection on a relabelled server, and keeps their history. */
+  void relabel(Selection next) {
+    Labels[] renamed =
+        Arrays.stream(series)
+            .map(labels -> selection.relabelled(labels, feed.config(), next.server()))
+            .filter(Objects::nonNull)
+            .toArray(Labels[]::new);
+    selection = next;
+    if (renamed.length == series.length) {
+      series = renamed;
+    } else {
+      giveUp(Unknown.NOT_EVALUATED);
+    }
   }
 
   /** Whether the input may have the metric. If it does not, it has no bearing on the selection. */

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,40 @@ record Selection(
     Labels server,
     WorkBudget budget) {
   private static final String BUCKET = "bucket";
+  private static final String EXPORTED = "exported_";
+
+  Selection withServer(Labels other) {
+    return new Selection(expression, selector, isGauge, other, budget);
+  }
+
+  /** Returns whether it would select the same series if the server had other labels. */
+  boolean isUnaffectedBy(Labels other) {
+    return selector.matchers().stream()
+        .flatMap(
+            test -> Stream.iterate(test.label(), name -> !name.isEmpty(), Selection::unexported))
+        .allMatch(name -> server.get(name).equals(other.get(name)));
+  }
+
+  /**
+   * Returns the labels that a selected series would have if the server had other labels. It returns
+   * null if a label of its own may have been renamed for one that the server gains or loses.
+   */
+  @Nullable Labels relabelled(Labels series, FeedConfig feed, Labels other) {
+    Labels before = feed.labels().from(server);
+    Labels after = feed.labels().from(other);
+    Labels own = series.keeping(name -> before.get(name).isEmpty());
+    Labels renamed =
+        own.keeping(
+            name ->
+                Stream.iterate(unexported(name), bare -> !bare.isEmpty(), Selection::unexported)
+                    .anyMatch(bare -> before.get(bare).isEmpty() != after.get(bare).isEmpty()));
+    return renamed.size() > 0 ? null : own.from(after);
+  }
+
+  /** Returns the empty text for a name without the prefix. */
+  private static String unexported(String name) {
+    return name.startsWith(EXPORTED) ? name.substring(EXPORTED.length()) : "";
+  }
 
   String metric() {
     return selector.metric();
@@ -90,7 +125,7 @@ record Selection(
 
   /** Whether an exponential bucket's edges have taken the name of one of the series' own labels. */
   private static boolean hasDisplacedBucket(Labels labels) {
-    return labels.get(BUCKET).contains(",") && !labels.get("exported_" + BUCKET).isEmpty();
+    return labels.get(BUCKET).contains(",") && !labels.get(EXPORTED + BUCKET).isEmpty();
   }
 
   /** Makes a test of all the matchers, which runs each only once on each distinct value. */

@@ -14,7 +14,7 @@ final class SelectorNode extends Node {
   /** A gauge whose present value is one of the node's series, which has this index. */
   record Gauge(String name, int index) {}
 
-  private final Selection selection;
+  private Selection selection;
   private final List<SelectedSeries> byFeed = new ArrayList<>(1);
   private boolean seriesChanged;
   private @Nullable Gauge gauge;
@@ -29,6 +29,17 @@ final class SelectorNode extends Node {
       byFeed.add(new SelectedSeries(selection, feed));
       changed = true;
     }
+  }
+
+  /** Gives the series new labels of their server, unless those would select other series. */
+  boolean tryToRelabel(Labels server) {
+    if (!selection.isUnaffectedBy(server)) {
+      return false;
+    }
+    selection = selection.withServer(server);
+    byFeed.forEach(selected -> selected.relabel(selection));
+    note(SelectedSeries.Change.SERIES);
+    return true;
   }
 
   void take(Feed feed, Scrape scrape, ScrapeContext context) {

@@ -24,7 +24,7 @@ public final class SeriesStore {
   }
 
   private final Clock clock;
-  private final Labels server;
+  private Labels server;
   private final Evaluator evaluator;
   private final WorkBudget readingBudget;
   private Map<ServerExpression, ResultLog> logs = Map.of();
@@ -51,6 +51,15 @@ public final class SeriesStore {
    */
   public Feed addFeedOfGauges(FeedConfig config) {
     return add(new Feed(evaluator, config, true));
+  }
+
+  /** Replaces the server's labels on every series, and keeps their windows. */
+  public void relabel(Map<String, String> serverLabels) {
+    Labels next = Labels.of(serverLabels).with("instance", server.get("instance"));
+    if (!next.equals(server)) {
+      server = next;
+      evaluator.relabel(next);
+    }
   }
 
   public int feedCount() {

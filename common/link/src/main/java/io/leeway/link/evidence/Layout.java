@@ -81,6 +81,7 @@ public final class Layout {
   private final Map<Question, Question> questions = new HashMap<>();
   private int slots;
   private int sources;
+  private List<Plan.Warmup> warmups = List.of();
   private long plans;
   private int cells;
   private long steps;
@@ -136,6 +137,10 @@ public final class Layout {
     return entry(number).token;
   }
 
+  public List<Plan.Warmup> warmups() {
+    return warmups;
+  }
+
   public Rule rule(int number) {
     return entry(number).rule;
   }
@@ -170,6 +175,11 @@ public final class Layout {
   public void apply(Plan plan) {
     require(plan.serial() == plans, "a plan was lost");
     plans++;
+    if (plan.warmups() != null) {
+      warmups = plan.warmups();
+      require(
+          warmups.stream().allMatch(some -> some.sources().allBelow(slots)), "an unknown source");
+    }
     plan.removed().stream().forEach(this::remove);
     plan.regrouped().forEach(changed -> regroup(changed.number(), intern(changed.subject())));
     plan.added()

@@ -1,6 +1,8 @@
 package io.leeway.link.evidence;
 
 import io.leeway.link.Frame;
+import io.leeway.model.roster.Positions;
+import io.leeway.protocol.keyed.EncodedExpression;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param added the oldest first. A source that is asked too many questions is given the oldest
  * @param sinceUs the first instant for which the added subjects are wanted
  * @param moves what to follow between beats, if that has been planned again
+ * @param warmups replace all the earlier ones, unless they are null
  */
 public record Plan(
     long serial,
@@ -24,7 +27,8 @@ public record Plan(
     List<Addition> added,
     long sinceUs,
     List<NewRule> rules,
-    @Nullable MovePlan moves)
+    @Nullable MovePlan moves,
+    @Nullable List<Warmup> warmups)
     implements Frame {
   /** Creates a plan that regroups no subject. */
   public Plan(
@@ -34,7 +38,7 @@ public record Plan(
       long sinceUs,
       List<NewRule> rules,
       @Nullable MovePlan moves) {
-    this(serial, removed, List.of(), added, sinceUs, rules, moves);
+    this(serial, removed, List.of(), added, sinceUs, rules, moves, null);
   }
 
   /** The subject with this number asks its question of other sources, and keeps its rule. */
@@ -79,8 +83,21 @@ public record Plan(
     }
   }
 
+  /** Some sources in maintenance are to evaluate an expression, so that its windows stay full. */
+  public record Warmup(EncodedExpression expression, Positions sources) {
+    private void write(WireWriter out) {
+      out.shared(expression, EncodedExpression::write).shared(sources, CompactPositions::write);
+    }
+
+    private static Warmup read(WireReader in) {
+      return new Warmup(
+          in.shared(EncodedExpression.class, EncodedExpression::read),
+          in.shared(Positions.class, CompactPositions::read));
+    }
+  }
+
   public boolean changesSubjects() {
-    return !removed.isEmpty() || !regrouped.isEmpty() || !added.isEmpty();
+    return warmups != null || !removed.isEmpty() || !regrouped.isEmpty() || !added.isEmpty();
   }
 
   @Override
@@ -88,6 +105,7 @@ public record Plan(
     out.unsigned(serial).bits(removed).list(regrouped, Regrouping::write);
     out.list(added, Addition::write).signed(sinceUs);
     out.list(rules, NewRule::write).optional(moves, MovePlan::write);
+    out.optional(warmups, (all, to) -> to.list(all, Warmup::write));
   }
 
   public static Plan read(WireReader in) {
@@ -98,6 +116,7 @@ public record Plan(
         in.list(Addition::read),
         in.signed(),
         in.list(NewRule::read),
-        in.optional(MovePlan::read));
+        in.optional(MovePlan::read),
+        in.optional(from -> from.list(Warmup::read)));
   }
 }

@@ -4,10 +4,10 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Ranking;
 import io.leeway.protocol.expression.ServerExpressionCodec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ public final class Expression {
   private final boolean isOfGroup;
 
   /** The expression as it is split for the members that lack some labels, by those labels. */
-  private final Map<List<String>, Expression> byLacked = new ConcurrentHashMap<>();
+  private final Map<List<String>, Expression> byLacked = new HashMap<>(0);
 
   /**
    * What the query makes of a term. An average is the term divided by its members, and so shares it
@@ -224,7 +224,7 @@ public final class Expression {
   }
 
   /** Returns it as split for members that lack some labels. Throws {@link QuerySyntaxException}. */
-  Expression lacking(List<String> labels) {
+  synchronized Expression lacking(List<String> labels) {
     if (labels.isEmpty()) {
       return this;
     } else if (byLacked.size() > SPLITS_KEPT) {

@@ -23,6 +23,12 @@ public sealed interface ServerExpression
     return false;
   }
 
+  /** Whether this part itself has a window or an offset, and so needs history. */
+  default boolean looksBack() {
+    return this instanceof WindowCall
+        || (this instanceof SeriesSelector selector && !selector.offset().isZero());
+  }
+
   /** This expression and all those inside it, outermost first. */
   default List<ServerExpression> parts() {
     List<ServerExpression> parts = new ArrayList<>();

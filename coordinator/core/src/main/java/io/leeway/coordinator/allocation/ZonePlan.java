@@ -12,6 +12,7 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class ZonePlan {
   private static final int PARTS_OF_THE_ROOM = 100;
 
   private final RelaySession session;
+  private final Warmups warmups = new Warmups();
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
@@ -308,7 +311,8 @@ public final class ZonePlan {
    * Returns the changes since the last call, or null if there are none. The session has recorded
    * them.
    */
-  @Nullable Plan takeChanges() {
+  @Nullable Plan takeChanges(Supplier<Set<Expression>> queriesLookingBack) {
+    List<Plan.Warmup> newWarmups = warmups.takeChanges(zone, queriesLookingBack);
     List<Plan.NewRule> rules = new ArrayList<>();
     withNewRules.stream()
         .forEach(
@@ -319,10 +323,17 @@ public final class ZonePlan {
               }
             });
     withNewRules.clear();
-    if (hasSentAny && removed.isEmpty() && added.isEmpty() && rules.isEmpty() && moves == null) {
+    if (hasSentAny
+        && removed.isEmpty()
+        && added.isEmpty()
+        && rules.isEmpty()
+        && moves == null
+        && newWarmups == null) {
       return null;
     }
-    Plan plan = new Plan(session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves);
+    Plan plan =
+        new Plan(
+            session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups);
     moves = null;
     removed = new BitSet();
     regrouped = new ArrayList<>();

@@ -9,6 +9,7 @@ import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Subject;
+import io.leeway.model.query.Expression;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
@@ -19,9 +20,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,8 @@ public final class ZonePlans implements SubjectNumbers {
   private long zonesGained;
   private long additions;
   private long addedVersion;
+  private Set<Expression> lookingBack = Set.of();
+  private long lookingBackVersion;
   private long addAtUs = Long.MIN_VALUE;
 
   public ZonePlans(TermRegistry registry, Context context) {
@@ -102,7 +108,7 @@ public final class ZonePlans implements SubjectNumbers {
 
   void send(ZonePlan zone) {
     zone.wantAdditionsBy(context.latestTimeUs());
-    Plan plan = zone.takeChanges();
+    Plan plan = zone.takeChanges(this::queriesLookingBack);
     if (plan != null) {
       context.sendToRelay(zone.session(), plan);
       context.progress().onStep();
@@ -154,6 +160,20 @@ public final class ZonePlans implements SubjectNumbers {
   public @Nullable ZonePlan planOf(RelaySession session) {
     ZonePlan zone = byZone.get(session.zone().number());
     return zone != null && zone.session() == session ? zone : null;
+  }
+
+  private Set<Expression> queriesLookingBack() {
+    if (lookingBackVersion != registry.version()) {
+      lookingBackVersion = registry.version();
+      Set<Expression> found =
+          registry.queries().stream()
+              .filter(query -> !query.isSuspended())
+              .map(query -> query.standing().query().expression())
+              .filter(Warmups::looksBack)
+              .collect(Collectors.toCollection(LinkedHashSet::new));
+      lookingBack = found.equals(lookingBack) ? lookingBack : found;
+    }
+    return lookingBack;
   }
 
   private @Nullable PlannedSubject subjectOf(LiveTerm term, Slice slice) {

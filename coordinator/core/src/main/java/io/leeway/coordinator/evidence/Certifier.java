@@ -451,7 +451,13 @@ public final class Certifier {
           terms.stream().mapToInt(TermResult::members).sum()
               - group.terms().stream().mapToInt(term -> resultOf(term).members()).sum();
       int members = countMembers(group.terms()) + Math.min(ofLenders, lent);
-      return evaluate(query.ofGroup(group.labels()), group, terms, members, agree, meter);
+      // Members that only lend must not dilute the share of a group's own.
+      boolean isTolerated =
+          group.terms().stream()
+              .map(this::resultOf)
+              .allMatch(own -> query.tolerance().allows(own.missing(), own.members()));
+      Query asked = (isTolerated ? query : query.withoutTolerance()).ofGroup(group.labels());
+      return evaluate(asked, group, terms, members, agree, meter);
     }
 
     private Evaluation evaluate(

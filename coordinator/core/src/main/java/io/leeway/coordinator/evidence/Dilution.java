@@ -21,19 +21,16 @@ import java.util.Map;
 final class Dilution {
   private Dilution() {}
 
-  /**
-   * Returns whether a term lacks more than is tolerated, of all its members or of some such part.
-   */
+  /** Returns whether a term is within the tolerance as a whole, but not in some such part. */
   static boolean lacksTooMany(
       Tolerance tolerance,
       ResolvedTerm resolved,
       TermResult result,
       Roster roster,
       RosterScanner scanner) {
-    if (result.missing() <= tolerance.count()) {
+    if (result.missing() <= tolerance.count()
+        || !tolerance.allows(result.missing(), result.members())) {
       return false;
-    } else if (!tolerance.allows(result.missing(), result.members())) {
-      return true;
     }
     Term term = resolved.term();
     Map<List<Matcher>, Integer> missingByTests =

@@ -222,6 +222,7 @@ final class ScenarioCluster {
     SourceHost host = world.addSource(id, config.build());
     host.addInput();
     host.start();
+    truth.pages().noteSeriesOf(LOAD.name());
     Scrape page = new Scrape.Builder(name -> true).add(LOAD.name(), Labels.NONE, value).build();
     world.timeline().every(SECOND_US, () -> host.publish(page));
     truth.values().open(id, nowUs()).add(LOAD.name(), nowUs(), value);

@@ -66,6 +66,7 @@ class SeriesPathTest {
   /** Adds servers that have series and no gauges. No metric of theirs is declared. */
   SeriesPathTest() {
     SERVERS.forEach(this::addServer);
+    scene.pages().noteSeriesOf("sessions");
     scene
         .world
         .network()
@@ -117,14 +118,19 @@ class SeriesPathTest {
   void agentsDropExpressionsThatNoQueryNeeds() {
     scene.put("top", TOP);
     scene.run(3 * BEAT_US);
-    assertThat(sentOf(Report.class)).anyMatch(report -> report.expressions() != null);
+    assertThat(sentOf(Report.class))
+        .anyMatch(report -> !report.readings().isEmpty() && report.expressions() != null);
 
     scene.submit(new Command.DeleteQuery("top"));
     scene.run(BEAT_US);
     sent.clear();
     scene.run(BEAT_US);
 
-    assertThat(sentOf(Report.class)).isNotEmpty().allMatch(report -> report.expressions() == null);
+    assertThat(sentOf(Report.class))
+        .as("only a server without the gauge is still asked for series of its name")
+        .filteredOn(report -> !report.readings().isEmpty())
+        .isNotEmpty()
+        .allMatch(report -> report.expressions() == null);
     assertThat(subjectsCovered().values())
         .as("the fleet's sum and the site's max")
         .isNotEmpty()
@@ -135,7 +141,7 @@ class SeriesPathTest {
   void betweenBeatsOnlyTheGroupsOfQueriesThatAskAreReported() {
     scene.put("slow", "max(sessions{site=\"b\"}) within 1%");
     scene.put("often", "sum(sessions{site=\"a\"}) within 1% every 450ms");
-    scene.put("gauge", "sum(load) within 1% every 450ms");
+    scene.put("gauge", "sum(load{instance=~\".[12]\"}) within 1% every 450ms");
     scene.run(3 * BEAT_US);
     sent.clear();
     List<Told> told = scene.run(2 * BEAT_US);

@@ -373,8 +373,7 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
 
     AN_AVERAGE_OVER_THOSE_THAT_REPORTED_DIVIDES_BY_ALL(
         "Containment",
-        new Patch(
-            "coordinator.answer.Operand", "result.summary().reporting()", "result.members()")),
+        new Patch("coordinator.answer.Operand", "counts().overReported()", "counts().overAll()")),
 
     AN_ALERT_DECIDED_OVER_THOSE_THAT_REPORTED_IS_SAID_TO_BE_CERTAIN(
         "TrueAlerts",
@@ -457,15 +456,14 @@ reports[source] = new SourceReport(
         new Patch("model.roster.Zone", "member.metrics().mayHave(metric) &&", "")),
 
     A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES(
-        "GaugesAsSeries",
-        new Patch("model.roster.MemberMetrics", "|| series.contains(metric)", "")),
+        "GaugesAsSeries", new Patch("model.roster.MemberMetrics", "inputs ||", "")),
 
     A_RESTART_WITHOUT_A_GAUGE_SHRINKS_A_SUM(
         "MetricRetention",
         new Patch(
             "model.roster.MemberMetrics",
-            "(open, declared, dropped, allSeries)",
-            "(open, declared, List.of(), allSeries)")),
+            "(open, declared, dropped, inputs)",
+            "(open, declared, List.of(), inputs)")),
 
     EVERY_MISSING_MEMBER_IS_TAKEN_FOR_AN_OUTLIER(
         "OwnRanges",

@@ -1,0 +1,74 @@
+package io.leeway.agent.series;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.protocol.expression.LabelMatcher;
+import io.leeway.protocol.expression.SeriesSelector;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.expression.Unknown;
+import io.leeway.protocol.expression.WindowCall;
+import io.leeway.protocol.keyed.Key;
+import io.leeway.protocol.keyed.KeyedValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A server's labels change while a window over its series is full. */
+class RelabellingTest extends StoreFixture {
+  private static final ServerExpression LOWEST = over(WindowCall.Function.MIN_OVER_TIME, 10);
+
+  @Test
+  void aWindowKeepsItsSamplesUnderTheNewLabels() {
+    ServerExpression byPool = sum(LOWEST, "pool");
+    store.relabel(Map.of("pool", "old"));
+    want(byPool);
+    fill("x disk a 9", "x disk b 20");
+    scrape("x disk a 3");
+
+    store.relabel(Map.of("pool", "new", "rack", "7"));
+    scrape("x disk a 9");
+
+    assertThat(valueOf(byPool)).isEqualTo(KeyedValue.of(new Key(List.of("new")), 23, 23));
+  }
+
+  @Test
+  void aWindowStartsAgainIfTheNewLabelsSelectOtherSeries() {
+    SeriesSelector notTest =
+        SeriesSelector.of("x", new LabelMatcher("env", LabelMatcher.Kind.NOT_EQUAL, "test"));
+    ServerExpression lowest =
+        sum(WindowCall.of(WindowCall.Function.MIN_OVER_TIME, notTest, Duration.ofSeconds(10)));
+    store.relabel(Map.of());
+    want(lowest);
+    fill("x env test 5", "x env prod 7");
+    assertIsCloseTo(lowest, 7, 0);
+
+    store.relabel(Map.of("env", "prod"));
+    scrape("x env test 5", "x env prod 7");
+    assertThat(store.read(lowest, nowUs + 1, nowUs + 1).reason()).isEqualTo(Unknown.WINDOW_FILLING);
+
+    fill("x env test 5", "x env prod 7");
+    assertIsCloseTo(lowest, 12, 0);
+  }
+
+  @Test
+  void aSeriesGetsItsOwnLabelBackWhenTheServerLosesOneOfThatName() {
+    ServerExpression byEnv = sum(LOWEST, "env");
+    store.relabel(Map.of("env", "prod"));
+    want(byEnv);
+    fill("x env test 5");
+
+    store.relabel(Map.of());
+    scrape("x env test 5");
+    assertThat(store.read(byEnv, nowUs + 1, nowUs + 1).reason()).isEqualTo(Unknown.WINDOW_FILLING);
+
+    fill("x env test 5");
+    assertThat(valueOf(byEnv)).isEqualTo(KeyedValue.of(new Key(List.of("test")), 5, 5));
+  }
+
+  private void fill(String... lines) {
+    for (int second = 0; second < 12; second++) {
+      scrape(lines);
+    }
+  }
+}

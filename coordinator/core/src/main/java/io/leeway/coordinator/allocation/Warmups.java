@@ -1,0 +1,97 @@
+package io.leeway.coordinator.allocation;
+
+import io.leeway.link.evidence.Plan;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Specialiser;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.expression.ServerExpression;
+import io.leeway.protocol.keyed.EncodedExpression;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the expressions with windows that one zone's servers in maintenance will be asked for once
+ * they count again. Their agents evaluate those meanwhile, so that they come back with full
+ * windows.
+ */
+final class Warmups {
+  private @Nullable Zone zone;
+  private Set<Expression> queries = Set.of();
+
+  /** For each member in maintenance, what each query that selects it will ask. */
+  private Map<Member, Map<Expression, List<EncodedExpression>>> byMember = Map.of();
+
+  private List<Plan.Warmup> sent = List.of();
+
+  /** Returns whether a query has a window or an offset. */
+  static boolean looksBack(Expression query) {
+    return query.terms().stream().anyMatch(Warmups::looksBack);
+  }
+
+  /**
+   * Returns the zone's warmups, or null if they are those that were returned last.
+   *
+   * @param lookingBack gives the queries that look back, as the same set while they do not change
+   */
+  @Nullable List<Plan.Warmup> takeChanges(Zone next, Supplier<Set<Expression>> lookingBack) {
+    Set<Expression> nextQueries = next.maintenance().isEmpty() ? Set.of() : lookingBack.get();
+    if (next == zone && nextQueries.equals(queries)) {
+      return null;
+    }
+    List<Expression> added =
+        nextQueries.stream().filter(query -> !queries.contains(query)).toList();
+    Map<Member, Map<Expression, List<EncodedExpression>>> known = byMember;
+    Map<EncodedExpression, BitSet> sources = new LinkedHashMap<>();
+    byMember = new HashMap<>();
+    for (String id : next.maintenance().keySet()) {
+      int position = next.positionOf(id);
+      Member member = next.member(position);
+      Map<Expression, List<EncodedExpression>> asked =
+          known.getOrDefault(member, new LinkedHashMap<>());
+      asked.keySet().retainAll(nextQueries);
+      (known.containsKey(member) ? added : nextQueries).forEach(query -> add(query, member, asked));
+      byMember.put(member, asked);
+      asked.values().stream()
+          .flatMap(List::stream)
+          .forEach(one -> sources.computeIfAbsent(one, first -> new BitSet()).set(position));
+    }
+    zone = next;
+    queries = nextQueries;
+    List<Plan.Warmup> before = sent;
+    sent =
+        sources.entrySet().stream()
+            .map(one -> new Plan.Warmup(one.getKey(), Positions.of(one.getValue())))
+            .toList();
+    return sent.equals(before) ? null : sent;
+  }
+
+  private static void add(
+      Expression query, Member member, Map<Expression, List<EncodedExpression>> asked) {
+    if (query.terms().stream().anyMatch(member::isMemberOf)) {
+      asked.put(
+          query,
+          query.ofGroup(Grouping.groupOf(member, query)).terms().stream()
+              .filter(term -> member.isMemberOf(term) && looksBack(term))
+              .map(term -> Specialiser.of(term, member.lacking(term.selector().openLabels())))
+              .filter(Objects::nonNull)
+              .map(EncodedExpression::of)
+              .toList());
+    }
+  }
+
+  private static boolean looksBack(Term term) {
+    return !term.isOfGauge()
+        && term.expression().parts().stream().anyMatch(ServerExpression::looksBack);
+  }
+}
