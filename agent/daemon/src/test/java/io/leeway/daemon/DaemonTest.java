@@ -129,7 +129,7 @@ class DaemonTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"# a comment\n", "limits.b = 5\n"})
+  @ValueSource(strings = {"# a comment\n", "limits.b = 5\n", "labels.pool = 'new'\n"})
   void aReloadKeepsTheWindowsOfTheInputsThatItDoesNotChange(String change) throws IOException {
     ServerExpression peak =
         WindowCall.of(

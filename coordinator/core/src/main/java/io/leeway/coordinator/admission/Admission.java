@@ -10,9 +10,11 @@ import io.leeway.catalog.state.WriteKey;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.QuerySyntaxException;
+import io.leeway.model.query.Specialiser;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.datagram.Names;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -176,12 +178,8 @@ public final class Admission {
     Roster roster = replica.catalog().rosters().latest();
     for (Term term : query.expression().terms()) {
       for (Matcher matcher : term.selector().matchers()) {
-        boolean isOfServers =
-            roster.labelNames().contains(matcher.label())
-                || roster.commonNames().allGiveGaugeTo(term);
-        if (isOfServers
-            && matcher.namedValues().stream()
-                .anyMatch(value -> value.length() > Names.MAX_LENGTH)) {
+        if (matcher.namedValues().stream().anyMatch(value -> value.length() > Names.MAX_LENGTH)
+            && !mayBeTriedOnSeries(matcher.label(), term, roster)) {
           return "a value of the label %s may have at most %d characters"
               .formatted(matcher.label(), Names.MAX_LENGTH);
         }
@@ -253,5 +251,11 @@ public final class Admission {
         whose,
         usedBytes / 1e6,
         limitBytes / 1e6);
+  }
+
+  private static boolean mayBeTriedOnSeries(String label, Term term, Roster roster) {
+    return (roster.sources() == 0 || !roster.commonNames().allHave(label))
+        && !roster.commonNames().allGiveGaugeTo(term)
+        && Specialiser.of(term, List.of(label)) != null;
   }
 }

@@ -79,6 +79,7 @@ public final class ZonePlan {
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
   private @Nullable MovePlan moves;
+  private @Nullable List<Plan.Warmup> newWarmups;
   private boolean hasPlannedMoves;
 
   /** A relay waits for a plan after each roster, even if it is empty. */
@@ -293,6 +294,12 @@ public final class ZonePlan {
     }
   }
 
+  /** Adds to the next plan any change in what the servers in maintenance are to evaluate. */
+  void planWarmups(Supplier<Set<Expression>> queriesLookingBack) {
+    List<Plan.Warmup> changed = warmups.takeChanges(zone, queriesLookingBack);
+    newWarmups = changed == null ? newWarmups : changed;
+  }
+
   void onRuleChanged(PlannedSubject subject) {
     withNewRules.set(subject.number(), byNumber.get(subject.number()) != null);
   }
@@ -311,8 +318,7 @@ public final class ZonePlan {
    * Returns the changes since the last call, or null if there are none. The session has recorded
    * them.
    */
-  @Nullable Plan takeChanges(Supplier<Set<Expression>> queriesLookingBack) {
-    List<Plan.Warmup> newWarmups = warmups.takeChanges(zone, queriesLookingBack);
+  @Nullable Plan takeChanges() {
     List<Plan.NewRule> rules = new ArrayList<>();
     withNewRules.stream()
         .forEach(
@@ -334,6 +340,7 @@ public final class ZonePlan {
     Plan plan =
         new Plan(
             session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups);
+    newWarmups = null;
     moves = null;
     removed = new BitSet();
     regrouped = new ArrayList<>();

@@ -108,7 +108,7 @@ public final class ZonePlans implements SubjectNumbers {
 
   void send(ZonePlan zone) {
     zone.wantAdditionsBy(context.latestTimeUs());
-    Plan plan = zone.takeChanges(this::queriesLookingBack);
+    Plan plan = zone.takeChanges();
     if (plan != null) {
       context.sendToRelay(zone.session(), plan);
       context.progress().onStep();
@@ -194,6 +194,8 @@ public final class ZonePlans implements SubjectNumbers {
       earlier.keySet().removeIf(number -> !newZones.get(number));
       addTerms(roster, newZones, earlier);
     }
+    // A warmup ends only now, when the subjects that take over its expression have been added.
+    byZone.values().forEach(zone -> zone.planWarmups(this::queriesLookingBack));
   }
 
   /** Takes, for each new zone that has one, the plan of its last session. */

@@ -28,7 +28,6 @@ import io.leeway.protocol.keyed.KeyPool;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +61,7 @@ class ZoneLimitTest {
     LiveTerm bystander = Fixtures.termOf(registry, "sum(load) within 1");
     zone.add(bystander, Positions.only(7), null);
     LiveTerm newest = terms.get(QUERIES - 1);
-    relay.follow(requireNonNull(zone.takeChanges(Set::of)));
+    relay.follow(requireNonNull(zone.takeChanges()));
 
     assertThat(zone.subjectOf(terms.get(0))).isNotNull();
     assertThat(zone.subjectOf(bystander)).isNotNull();
@@ -71,7 +70,7 @@ class ZoneLimitTest {
 
     IntStream.range(0, QUERIES / 2).forEach(n -> registry.remove(countQuery(n)));
     zone.dropUnused();
-    relay.follow(requireNonNull(zone.takeChanges(Set::of)));
+    relay.follow(requireNonNull(zone.takeChanges()));
 
     assertThat(relay.numberOf(newest)).isNotNegative();
     assertThat(summaryOf(newest).absences()).isEmpty();
@@ -116,7 +115,7 @@ class ZoneLimitTest {
       allButARack.clear(5 * n, 5 * n + 5);
       zone.add(count(n), Positions.of(allButARack), null);
     }
-    Plan plan = requireNonNull(zone.takeChanges(Set::of));
+    Plan plan = requireNonNull(zone.takeChanges());
 
     byte[] bytes = Frame.relayCodec().encode(plan);
 

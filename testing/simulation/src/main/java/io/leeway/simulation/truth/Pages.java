@@ -16,6 +16,7 @@ public final class Pages {
   private final Map<String, List<NavigableMap<Long, Page>>> bySource = new HashMap<>();
   private final Map<String, SeriesQuestion> questions = new HashMap<>();
   private final Set<String> unrecorded = new HashSet<>();
+  private final Set<String> labelled = new HashSet<>();
 
   /** For one server's pages, by the time from which each stands. Twins have one each. */
   public NavigableMap<Long, Page> open(String source) {
@@ -32,6 +33,15 @@ public final class Pages {
   /** Returns whether any server has had such series of any of some metrics. */
   public boolean hasUnrecordedSeriesOf(List<String> metrics) {
     return !Collections.disjoint(unrecorded, metrics);
+  }
+
+  /** Notes that some such series have labels. The truth has the values only of those without. */
+  public void noteLabelledSeriesOf(String metric) {
+    labelled.add(metric);
+  }
+
+  public boolean hasLabelledSeriesOf(List<String> metrics) {
+    return !Collections.disjoint(labelled, metrics);
   }
 
   public void register(String expression, SeriesQuestion question) {

@@ -158,7 +158,7 @@ public final class AnyProposal implements Runnable {
         rules.add(new Plan.NewRule(number, anyRule(planned.get(number))));
       }
     }
-    Plan plan = new Plan(coordinator.nextPlan(), removed, regrouped, added, 0, rules, null);
+    Plan plan = new Plan(coordinator.nextPlan(), removed, regrouped, added, 0, rules, null, null);
     coordinator.record(plan);
     toRelay.add(plan);
   }

@@ -141,7 +141,7 @@ class SeriesPathTest {
   void betweenBeatsOnlyTheGroupsOfQueriesThatAskAreReported() {
     scene.put("slow", "max(sessions{site=\"b\"}) within 1%");
     scene.put("often", "sum(sessions{site=\"a\"}) within 1% every 450ms");
-    scene.put("gauge", "sum(load{instance=~\".[12]\"}) within 1% every 450ms");
+    scene.put("gauge", "sum(load) within 1% every 450ms");
     scene.run(3 * BEAT_US);
     sent.clear();
     List<Told> told = scene.run(2 * BEAT_US);
@@ -174,7 +174,7 @@ class SeriesPathTest {
         .map(Digest::reports)
         .as("a poll asks for exact values, so each group costs one report even if it has not moved")
         .satisfies(
-            reports -> assertThat(reports.stream().mapToInt(n -> n).sum()).isEqualTo(5 * 3 * 2));
+            reports -> assertThat(reports.stream().mapToInt(n -> n).sum()).isEqualTo(4 * 3 * 2));
   }
 
   @Test

@@ -115,6 +115,9 @@ final class Installation {
   /** Replaces all of a server's series. The first call must come before it is enrolled. */
   void setPage(String id, List<Page.Line> lines) {
     lines.forEach(line -> truth.pages().noteSeriesOf(line.metric()));
+    lines.stream()
+        .filter(line -> !line.labelValue().isEmpty())
+        .forEach(line -> truth.pages().noteLabelledSeriesOf(line.metric()));
     pages.put(id, lines);
   }
 
