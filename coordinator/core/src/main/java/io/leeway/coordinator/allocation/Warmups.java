@@ -1,5 +1,7 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import io.leeway.link.evidence.Plan;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Specialiser;
@@ -32,6 +34,12 @@ final class Warmups {
   /** For each member in maintenance, what each query that selects it will ask. */
   private Map<Member, Map<Expression, List<EncodedExpression>>> byMember = Map.of();
 
+  /**
+   * What is wanted now, and what was at the last two beats. A group of members may get its subjects
+   * only at the beat from which it counts again, so a warmup outlasts its server's maintenance.
+   */
+  private final List<List<Plan.Warmup>> wanted = new ArrayList<>(Collections.nCopies(3, List.of()));
+
   private List<Plan.Warmup> sent = List.of();
 
   /** Returns whether a query has a window or an offset. */
@@ -39,15 +47,27 @@ final class Warmups {
     return query.terms().stream().anyMatch(Warmups::looksBack);
   }
 
+  void onBeat() {
+    wanted.add(0, wanted.get(0));
+    wanted.remove(wanted.size() - 1);
+  }
+
+  /** Returns the zone's warmups, or null if they are those that were returned last. */
+  @Nullable List<Plan.Warmup> takeChanges() {
+    List<Plan.Warmup> before = sent;
+    sent = wanted.stream().flatMap(List::stream).distinct().toList();
+    return sent.equals(before) ? null : sent;
+  }
+
   /**
-   * Returns the zone's warmups, or null if they are those that were returned last.
+   * Works out what is wanted in a version of the zone.
    *
    * @param lookingBack gives the queries that look back, as the same set while they do not change
    */
-  @Nullable List<Plan.Warmup> takeChanges(Zone next, Supplier<Set<Expression>> lookingBack) {
+  void follow(Zone next, Supplier<Set<Expression>> lookingBack) {
     Set<Expression> nextQueries = next.maintenance().isEmpty() ? Set.of() : lookingBack.get();
     if (next == zone && nextQueries.equals(queries)) {
-      return null;
+ return;
     }
     List<Expression> added =
         nextQueries.stream().filter(query -> !queries.contains(query)).toList();
@@ -68,12 +88,7 @@ final class Warmups {
     }
     zone = next;
     queries = nextQueries;
-    List<Plan.Warmup> before = sent;
-    sent =
-        sources.entrySet().stream()
-            .map(one -> new Plan.Warmup(one.getKey(), Positions.of(one.getValue())))
-            .toList();
-    return sent.equals(before) ? null : sent;
+ wanted.set(0, sources.entrySet().stream().map(one -> new Plan.Warmup(one.getKey(), Positions.of(one.getValue()))).toList());
   }
 
   private static void add(

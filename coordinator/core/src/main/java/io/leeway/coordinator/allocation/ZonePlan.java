@@ -79,7 +79,6 @@ public final class ZonePlan {
   private long addedSinceUs = Long.MIN_VALUE;
   private final BitSet withNewRules = new BitSet();
   private @Nullable MovePlan moves;
-  private @Nullable List<Plan.Warmup> newWarmups;
   private boolean hasPlannedMoves;
 
   /** A relay waits for a plan after each roster, even if it is empty. */
@@ -260,6 +259,7 @@ public final class ZonePlan {
    * earlier changes must have been sent.
    */
   void dropUnused() {
+ warmups.onBeat();
     byTerm.keySet().removeIf(term -> term.groups().isEmpty());
     for (int number = 0; number < byNumber.size(); number++) {
       PlannedSubject planned = byNumber.get(number);
@@ -296,8 +296,7 @@ public final class ZonePlan {
 
   /** Adds to the next plan any change in what the servers in maintenance are to evaluate. */
   void planWarmups(Supplier<Set<Expression>> queriesLookingBack) {
-    List<Plan.Warmup> changed = warmups.takeChanges(zone, queriesLookingBack);
-    newWarmups = changed == null ? newWarmups : changed;
+    warmups.follow(zone, queriesLookingBack);
   }
 
   void onRuleChanged(PlannedSubject subject) {
@@ -319,6 +318,7 @@ public final class ZonePlan {
    * them.
    */
   @Nullable Plan takeChanges() {
+ List<Plan.Warmup> newWarmups = warmups.takeChanges();
     List<Plan.NewRule> rules = new ArrayList<>();
     withNewRules.stream()
         .forEach(
@@ -340,7 +340,6 @@ public final class ZonePlan {
     Plan plan =
         new Plan(
             session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups);
-    newWarmups = null;
     moves = null;
     removed = new BitSet();
     regrouped = new ArrayList<>();
