@@ -1,7 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import io.leeway.link.evidence.Plan;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Specialiser;
@@ -12,7 +10,9 @@ import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.ServerExpression;
 import io.leeway.protocol.keyed.EncodedExpression;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,7 +67,7 @@ final class Warmups {
   void follow(Zone next, Supplier<Set<Expression>> lookingBack) {
     Set<Expression> nextQueries = next.maintenance().isEmpty() ? Set.of() : lookingBack.get();
     if (next == zone && nextQueries.equals(queries)) {
- return;
+      return;
     }
     List<Expression> added =
         nextQueries.stream().filter(query -> !queries.contains(query)).toList();
@@ -88,7 +88,11 @@ final class Warmups {
     }
     zone = next;
     queries = nextQueries;
- wanted.set(0, sources.entrySet().stream().map(one -> new Plan.Warmup(one.getKey(), Positions.of(one.getValue()))).toList());
+    wanted.set(
+        0,
+        sources.entrySet().stream()
+            .map(one -> new Plan.Warmup(one.getKey(), Positions.of(one.getValue())))
+            .toList());
   }
 
   private static void add(

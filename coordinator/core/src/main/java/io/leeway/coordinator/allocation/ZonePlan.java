@@ -259,7 +259,7 @@ public final class ZonePlan {
    * earlier changes must have been sent.
    */
   void dropUnused() {
- warmups.onBeat();
+    warmups.onBeat();
     byTerm.keySet().removeIf(term -> term.groups().isEmpty());
     for (int number = 0; number < byNumber.size(); number++) {
       PlannedSubject planned = byNumber.get(number);
@@ -318,7 +318,7 @@ public final class ZonePlan {
    * them.
    */
   @Nullable Plan takeChanges() {
- List<Plan.Warmup> newWarmups = warmups.takeChanges();
+    List<Plan.Warmup> newWarmups = warmups.takeChanges();
     List<Plan.NewRule> rules = new ArrayList<>();
     withNewRules.stream()
         .forEach(
