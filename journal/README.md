@@ -156,7 +156,8 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |
 | [separate-machines](separate-machines.md) | Runs on up to 1,000 machines, and what they missed. |
 | [far-machines](far-machines.md) | Long, lossy links, power failures and cut regions, on two dozen separate machines. |
-| [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. |
+| [protocol-versions](protocol-versions.md) | Each message names its version, so processes can be upgraded one at a time. *Replaced by one-version.* |
+| [one-version](one-version.md) | Coordinators and relays speak one version, and one converter opens old catalogs and backups. |
 | [what-a-release-contains](what-a-release-contains.md) | Testing commands are an extension, which a release leaves out. |
 | [packages-and-reloading](packages-and-reloading.md) | Two Debian packages share one command, and a changed config replaces the service inside its process. |
 | [newcomer-read](newcomer-read.md) | Twice a newcomer followed three questions from the README into the code, and what misled was mended. |
@@ -174,7 +175,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
 | [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *Partly open.* |
 | [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Superseded by writes-name-what-they-replace.* |
-| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Partly open.* |
+| [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Ended by one-version.* |
 | [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
 | [109](bug-109-keys-at-once.md) | `leeway keys` commands that ran at once lost revocations and tokens. |
 | [110](bug-110-reserved-rankings.md) | Alerts overwrote and deleted a query named `servers-of:ID`. |
@@ -396,7 +397,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1143](bug-1143-false-twin-after-an-outage.md) | A server that was relabelled during an outage had a stand-in for a twin. |
 | [1144](bug-1144-deep-queries-silence-agents.md) | One token's deep queries keep healthy servers silent for minutes. |
 | [1150](bug-1150-stand-in-escapes-its-servers-id.md) | Selectors by `instance` missed a server's stand-in, and the fix of 1071 forgot the server's gauges. |
-| [1200](bug-1200-upgrade-clears-an-alert.md) | A rolling upgrade cleared an alert whose server was silent. *Partly open.* |
+| [1200](bug-1200-upgrade-clears-an-alert.md) | A rolling upgrade cleared an alert whose server was silent. *Ended by one-version.* |
 | [1201](bug-1201-parameters-are-dropped.md) | A URL's parameters beyond the 1,024th were dropped. |
 | [1202](bug-1202-held-firings-of-groups.md) | The held firings of bug 402 lost short pages of groups. |
 | [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. *Partly open.* |
@@ -404,7 +405,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
 | [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
-| [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |
+| [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Ended by one-version.* |
 | [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Partly open.* |
 | [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
 | [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
@@ -419,7 +420,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1300](bug-1300-page-outlasts-a-slow-clock.md) | A page never ended if Alertmanager's clock was behind. |
 | [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |
 | [1302](bug-1302-retired-server-of-the-inventory.md) | What was known of a retired server of the inventory was forgotten. |
-| [1303](bug-1303-mixed-coordinators-split-a-query.md) | Coordinators of two versions cannot answer a query whose label one server lacks. *Open.* |
+| [1303](bug-1303-mixed-coordinators-split-a-query.md) | Coordinators of two versions cannot answer a query whose label one server lacks. *Ended by one-version.* |
 | [1304](bug-1304-restore-over-an-operators-key.md) | A restore undid the labels of a server whose new key was made for its id. |
 | [1305](bug-1305-stand-in-outside-maintenance.md) | A server in maintenance widened its queries if its new labels were refused. |
 | [1306](bug-1306-offenders-share-their-members.md) | The simulation's judge miscounted the members of an alert that lists offenders. |
@@ -437,7 +438,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
 | [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. *Open.* |
 | [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
-| [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Open.* |
+| [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Ended by one-version.* |
 | [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. *Partly open.* |
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
 | [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |

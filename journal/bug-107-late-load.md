@@ -1,5 +1,7 @@
 # Bug 107: a late try of an inventory load undid a later load
 
+What this entry leaves open was ended by [one-version](one-version.md).
+
 Found by the review of the catalog that examined bbc28c73.
 
 **How it showed.** A load waited in a paused coordinator, and its retry succeeded elsewhere. A second load added a server. The coordinator woke and removed that server, so answers were bounded without it.

@@ -1,5 +1,7 @@
 # Bug 1200: a rolling upgrade cleared an alert whose server was silent
 
+What this entry leaves open was ended by [one-version](one-version.md).
+
 Found by a tester of the operator's tools, with real processes.
 
 **How it showed.** A server made `max(m) > 900 tolerate 1 missing` fire, and died. Each coordinator that was then upgraded answered `clear`: for good without an Alertmanager, and for up to 14 s with one. The page stayed.

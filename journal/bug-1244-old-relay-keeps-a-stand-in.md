@@ -1,5 +1,7 @@
 # Bug 1244: a relay of version 5 leaves a stand-in after its server has stopped
 
+What this entry leaves open was ended by [one-version](one-version.md).
+
 Found by a tester of the operator's tools, with real processes.
 
 This bug is open.

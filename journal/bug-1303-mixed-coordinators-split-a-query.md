@@ -1,5 +1,7 @@
 # Bug 1303: coordinators of two versions cannot answer a query whose label one server lacks
 
+What this entry leaves open was ended by [one-version](one-version.md).
+
 Found by a tester of the operator's tools, with real processes.
 
 This bug is open. No answer is wrong.

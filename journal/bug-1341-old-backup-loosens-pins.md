@@ -1,5 +1,7 @@
 # Bug 1341: after a restore of version 5's backup, any zone may enrol a retired server of the inventory
 
+What this entry leaves open was ended by [one-version](one-version.md).
+
 Found by the author of the fix of [bug 1314](bug-1314-old-backup-of-a-retired-server.md), by reading, and listed by a review that held it against [SECURITY.md](../SECURITY.md#the-threat-model). That fix caused it, and was kept, since bug 1314 gave wrong answers with no attacker.
 
 This bug is open.

@@ -1,5 +1,7 @@
 # One protocol version, agreed with each peer
 
+This decision was replaced by [one-version](one-version.md).
+
 ## The problem
 
 Each format had its own version byte, and a process refused any other value. So a change of format meant stopping every agent, relay

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.wire.Versions;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -52,7 +53,7 @@ final class SourceState {
               MemberMetrics.of(hello.gauges()).withInputs(hello.hasInputs()),
               salt);
       return new Incarnation(
-          hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
+          hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions(hello.version() < Versions.CURRENT));
     }
 
     /** Whether the roster has all that this run has said of itself. */
@@ -61,7 +62,7 @@ final class SourceState {
     }
 
     Incarnation withoutExpressions() {
-      return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
+      return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions(expressions.isOldAgent()));
     }
   }
 

@@ -46,7 +46,7 @@ class KeptReadingsTest {
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();
-  private AgentExpressions agent = new AgentExpressions();
+  private AgentExpressions agent = new AgentExpressions(false);
 
   KeptReadingsTest() {
     Assignment assignment =
@@ -75,7 +75,7 @@ class KeptReadingsTest {
   @ValueSource(booleans = {false, true})
   void anAgentCannotHaveAnEditionOfItsDictionariesKeptForEveryInstant(boolean restarts) {
     for (int instantUs = 1; instantUs <= INSTANTS; instantUs++) {
-      agent = restarts ? new AgentExpressions() : agent;
+      agent = restarts ? new AgentExpressions(false) : agent;
       encoder.startAgain();
       pollAndReport(instantUs);
     }

@@ -135,7 +135,7 @@ public final class RelayPortTarget implements Target {
   /** Does with a report's series what a relay does. */
   private static final class SeriesReader {
     private final Reassembler pieces = new Reassembler();
-    private final AgentExpressions expressions = new AgentExpressions();
+    private final AgentExpressions expressions = new AgentExpressions(false);
     private final KeyPool pool = new KeyPool();
 
     void read(Datagram datagram) {
