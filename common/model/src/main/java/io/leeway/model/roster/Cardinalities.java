@@ -21,13 +21,13 @@ public final class Cardinalities {
    * @param slices one for each group in each zone where it has members
    */
   public record Size(long members, long slices, long groups) {
-    /** Returns the size rounded up by at most a sixteenth, which few changes of the roster move. */
+    /** Returns the size rounded up by at most an eighth, which few changes of the roster move. */
     public Size rounded() {
       return new Size(roundUp(members), roundUp(slices), groups);
     }
 
     private static long roundUp(long count) {
-      long unit = Math.max(1, Long.highestOneBit(count) / 16);
+      long unit = Math.max(1, Long.highestOneBit(count) / 8);
       return (count + unit - 1) / unit * unit;
     }
 

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * census holds for every roster until one of its own members changes.
  */
 final class Census {
-  private final Selector selector;
+  /** Stands in {@link #byMetric} for the census itself, which its successors must not keep alive. */
+private static final Census SAME = new Census(new Selector(List.of()), null, 0);
+
+private final Selector selector;
 
   /** The metric that the members have, or null if all that the selector picks are members. */
   private final @Nullable String metric;
@@ -145,16 +148,9 @@ final class Census {
     Census counting = byMetric.get(wanted);
     if (counting == null) {
       Census earlier = earlierByMetric.get(wanted);
-      counting =
-          earlier == null
-              ? searchFor(wanted, roster)
-              : earlier.after(
-                  changesSince.stream().filter(change -> change.countsFor(wanted)).toList(),
-                  roster);
-      byMetric = byMetric.isEmpty() ? new HashMap<>() : byMetric;
-      byMetric.put(wanted, counting);
-    }
-    return counting;
+      List<SlotChange> changes = changesSince.stream().filter(change -> change.countsFor(wanted)).toList();
+if (earlier == null || (earlier == SAME && changes.size() < changesSince.size())) { counting = searchFor(wanted, roster); } else { counting = earlier == SAME ? SAME : earlier.after(changes, roster); }byMetric = byMetric.isEmpty() ? new HashMap<>() : byMetric;
+      byMetric.put(wanted, counting); } return counting == SAME ? this : counting;
   }
 
   private Census searchFor(String wanted, Roster roster) {
@@ -167,10 +163,7 @@ final class Census {
         counting.append(numbers[index], some.size(), some);
       } else {
         counting.append(numbers[index], sizes[index], positions[index]);
-      }
-    }
-    return counting;
-  }
+      } } return counting.members == members ? SAME : counting; }
 
   /** Appends some zones of another census, and leaves the count of members to the caller. */
   private void copy(Census other, int from, int to) {

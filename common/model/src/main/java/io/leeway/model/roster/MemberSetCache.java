@@ -34,7 +34,11 @@ public final class MemberSetCache {
   /** The latest edition, which is null unless the selector is in the index. */
   private @Nullable Edition newest;
 
-  /** The last result of a cache that nobody has retained. */
+  /* These repeat the latest edition once it is worked out, which saves a beat many cache misses. */
+private Census current = MemberSet.NONE.census();
+private long currentSinceStep = Long.MAX_VALUE;
+
+/** The last result for a roster that no edition covers. */
   private MemberSet last = MemberSet.NONE;
 
   public MemberSetCache(Selector selector, RosterScanner scanner) {
@@ -56,14 +60,15 @@ public final class MemberSetCache {
     }
     StandingSelectors standing = scanner.standing();
     long step = standing.stepOf(roster);
-    Edition latest = newest == null ? enter(standing) : newest;
-    for (Edition edition = latest; edition != null; edition = edition.earlier) {
+    if (step >= currentSinceStep) { return new MemberSet(current, roster); }
+Edition latest = newest == null ? enter(standing) : newest;
+    if (step >= latest.sinceStep) { current = censusOf(latest); currentSinceStep = latest.sinceStep; last = MemberSet.NONE; }
+for (Edition edition = latest; edition != null; edition = edition.earlier) {
       if (edition.sinceStep <= step) {
         return new MemberSet(censusOf(edition), roster);
       }
     }
-    return scanner.findMembers(
-        selector, roster, new MemberSet(censusOf(latest), standing.newestRoster()));
+    if (last.roster() != roster) { last = scanner.findMembers(selector, roster, new MemberSet(censusOf(latest), standing.newestRoster())); } return last;
   }
 
   void retain() {
@@ -87,7 +92,7 @@ public final class MemberSetCache {
       oldest.census = censusOf(oldest);
       oldest.earlier = null;
     }
-    newest = new Edition(step, newest);
+    currentSinceStep = Long.MAX_VALUE; newest = new Edition(step, newest);
     newest.roster = roster;
     newest.changes = changes;
   }

@@ -43,7 +43,7 @@ public class ResolvedTerm {
   private final Reduction reduction;
   private final MemberSetCache membership;
 
-  private final String name;
+  private final String metricOfMembers; private final String name;
   private final Subjects subjects;
   private final Question question;
   private final KeyValidator keys;
@@ -55,13 +55,15 @@ public class ResolvedTerm {
   /** Some parts of its members, which only {@link Dilution} asks for. */
   private final Map<Selector, MemberSetCache> parts = new HashMap<>();
 
-  // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
-  private @Nullable Roster roster;
-  private MemberSet members = MemberSet.NONE;
-  private List<Metric> declared = List.of();
+  /** Its declared metrics, among those of the roster last asked about. */
+private List<Metric> declared = List.of();
 
-  /** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
+private List<Metric> declaredAmong = List.of();
+
+/** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
   private final Map<Integer, Integer> readAsSeries = new HashMap<>();
+
+private long readAsSeriesInVersion;
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -76,7 +78,7 @@ public class ResolvedTerm {
     this.ofSeries =
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
-    this.name = term.metric();
+    this.name = term.metric(); this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.metricNames = ofSeries.metrics();
   }
 
@@ -113,18 +115,9 @@ public class ResolvedTerm {
 
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
-    if (in != roster) {
-      members = membership.resolve(in).countingFor(term);
-      if (roster == null || roster.metrics() != in.metrics()) {
-        declared = findDeclared(in);
-      }
-      roster = in;
-      readAsSeries.clear();
-    }
-    return members;
-  }
+    return membership.resolve(in).countingFor(metricOfMembers); }
 
-  /** Finds the sources of a narrower selector, and remembers them for the next beat. */
+/** Finds the sources of a narrower selector, and remembers them for the next beat. */
   final MemberSet resolvePart(Selector selector, Roster in, RosterScanner scanner) {
     if (parts.size() > Grouping.MAX_GROUPS) {
       parts.clear();
@@ -163,7 +156,7 @@ public class ResolvedTerm {
 
   /** Returns those of the metrics in its expression that are declared. */
   final List<Metric> declaredIn(Roster in) {
-    return in == roster ? declared : findDeclared(in);
+    if (in.metrics() != declaredAmong) { declared = findDeclared(in); declaredAmong = in.metrics(); } return declared;
   }
 
   /**
@@ -199,7 +192,7 @@ public class ResolvedTerm {
   /** Returns how many members in some zones {@linkplain #hasSeriesForGauge are read so}. */
   final int countReadAsSeries(Roster in, BitSet zones) {
     int count = 0;
-    if (mayHaveSeriesForGauge(in.commonNames())) {
+    if (mayHaveSeriesForGauge(in.commonNames())) { if (in.version() != readAsSeriesInVersion) { readAsSeries.clear(); readAsSeriesInVersion = in.version(); }
       for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {
         Zone zone = slice.zone();
         count +=
