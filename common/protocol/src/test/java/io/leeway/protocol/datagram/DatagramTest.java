@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.leeway.protocol.time.Dating;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.protocol.wire.Versions;
+import io.leeway.protocol.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -21,6 +24,7 @@ import java.util.TreeMap;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
 
 class DatagramTest {
   private static final String LONGEST_ID = "x".repeat(Names.MAX_LENGTH);
@@ -30,12 +34,39 @@ class DatagramTest {
     assertThat(decode(Datagram.WIRE.encode(datagram))).isEqualTo(datagram);
   }
 
+  /** A datagram that ends where one of an older agent does is read as that. */
   @Property
-  void cutShortItIsRefused(@ForAll(supplier = Datagrams.class) Datagram datagram, @ForAll int at) {
+  void cutShortWithinAFieldItIsRefused(
+      @ForAll(supplier = Datagrams.class) Datagram datagram, @ForAll int at) {
     byte[] whole = Datagram.WIRE.encode(datagram);
     byte[] part = Arrays.copyOf(whole, Math.floorMod(at, whole.length));
 
-    assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decode(part));
+    if (endsOfEarlierVersions(datagram, whole.length).contains(part.length)) {
+      assertThat(Datagram.WIRE.encode(decode(part))).startsWith(part);
+    } else {
+      assertThatExceptionOfType(MalformedMessageException.class).isThrownBy(() -> decode(part));
+    }
+  }
+
+  private static List<Integer> endsOfEarlierVersions(Datagram datagram, int length) {
+    if (datagram instanceof Report report) {
+      return List.of(length - sizeOf(report.dating()));
+    } else if (datagram instanceof Fragment fragment) {
+      return List.of(length - sizeOf(fragment.dating()));
+    } else if (datagram instanceof Hello hello) {
+      WireWriter first =
+          new WireWriter().text(hello.source()).fixed64(0).signed(hello.sentAtUs()).flag(false);
+      hello.limits().write(first.labels(hello.labels()).texts(hello.gauges()));
+      int end = MessageCodec.HEADER_BYTES + first.size();
+      return List.of(end, end + 1, end + 2);
+    }
+    return datagram instanceof Order order && order.twinned() ? List.of(length - 1) : List.of();
+  }
+
+  private static int sizeOf(@Nullable Dating dating) {
+    WireWriter out = new WireWriter();
+    Dating.write(dating, out);
+    return out.size();
   }
 
   @Property
@@ -91,10 +122,10 @@ class DatagramTest {
     Report report = new Report("s1", 7, -1, 64, 3, true, false, List.of(spiked, Reading.UNKNOWN));
     String header = "05 07 02 027331 0000000000000007 01 8001 03 01 00";
     String readings = "02 0d 4000000000000000 40400000 3f800000 00";
-    String noExpressionsDatingOrSeries = "00 00 00";
+    String noExpressionsOrDating = "00 00";
 
     assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(report)))
-        .isEqualTo((header + readings + noExpressionsDatingOrSeries).replace(" ", ""));
+        .isEqualTo((header + readings + noExpressionsOrDating).replace(" ", ""));
   }
 
   @Example

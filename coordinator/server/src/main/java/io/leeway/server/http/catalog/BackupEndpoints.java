@@ -12,7 +12,6 @@ import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiException.Code;
 import io.leeway.server.http.request.ApiRequest;
 import io.leeway.server.http.request.FairQueue;
-import io.leeway.server.http.request.Json;
 import io.leeway.server.http.request.Routes;
 import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
@@ -33,7 +32,7 @@ public final class BackupEndpoints {
 
   private record Restoration(Backup backup, List<Command> commands) {
     static Restoration of(InputStream text) throws IOException {
-      Backup backup = Json.read(text, Backup.class);
+      Backup backup = Backup.read(text);
       return new Restoration(backup, backup.commands());
     }
   }
