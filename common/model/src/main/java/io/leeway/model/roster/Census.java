@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
  * census holds for every roster until one of its own members changes.
  */
 final class Census {
-  /** Stands in {@link #byMetric} for the census itself, which its successors must not keep alive. */
-private static final Census SAME = new Census(new Selector(List.of()), null, 0);
+  /**
+   * Stands in {@link #byMetric} for the census itself, which its successors must not keep alive.
+   */
+  private static final Census SAME = new Census(new Selector(List.of()), null, 0);
 
-private final Selector selector;
+  private final Selector selector;
 
   /** The metric that the members have, or null if all that the selector picks are members. */
   private final @Nullable String metric;
@@ -148,9 +150,17 @@ private final Selector selector;
     Census counting = byMetric.get(wanted);
     if (counting == null) {
       Census earlier = earlierByMetric.get(wanted);
-      List<SlotChange> changes = changesSince.stream().filter(change -> change.countsFor(wanted)).toList();
-if (earlier == null || (earlier == SAME && changes.size() < changesSince.size())) { counting = searchFor(wanted, roster); } else { counting = earlier == SAME ? SAME : earlier.after(changes, roster); }byMetric = byMetric.isEmpty() ? new HashMap<>() : byMetric;
-      byMetric.put(wanted, counting); } return counting == SAME ? this : counting;
+      List<SlotChange> changes =
+          changesSince.stream().filter(change -> change.countsFor(wanted)).toList();
+      if (earlier == null || (earlier == SAME && changes.size() < changesSince.size())) {
+        counting = searchFor(wanted, roster);
+      } else {
+        counting = earlier == SAME ? SAME : earlier.after(changes, roster);
+      }
+      byMetric = byMetric.isEmpty() ? new HashMap<>() : byMetric;
+      byMetric.put(wanted, counting);
+    }
+    return counting == SAME ? this : counting;
   }
 
   private Census searchFor(String wanted, Roster roster) {
@@ -163,7 +173,10 @@ if (earlier == null || (earlier == SAME && changes.size() < changesSince.size())
         counting.append(numbers[index], some.size(), some);
       } else {
         counting.append(numbers[index], sizes[index], positions[index]);
-      } } return counting.members == members ? SAME : counting; }
+      }
+    }
+    return counting.members == members ? SAME : counting;
+  }
 
   /** Appends some zones of another census, and leaves the count of members to the caller. */
   private void copy(Census other, int from, int to) {

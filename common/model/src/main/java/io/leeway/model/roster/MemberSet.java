@@ -73,16 +73,18 @@ public final class MemberSet {
   }
 
   /** Returns the metric that a term's members must be able to have. */
-public static String metricOf(Term term) {
+  public static String metricOf(Term term) {
     return requireNonNullElse(term.metricOfMembers(), MemberMetrics.SERIES);
   }
 
   /** Those that have a metric, and are not in maintenance. */
   public MemberSet countingFor(String metric) {
-    Census counting = roster.zonesExcluding(metric).isEmpty() ? census : census.countingFor(metric, roster);
-return counting == census ? this : new MemberSet(counting, roster); }
+    Census counting =
+        roster.zonesExcluding(metric).isEmpty() ? census : census.countingFor(metric, roster);
+    return counting == census ? this : new MemberSet(counting, roster);
+  }
 
-public boolean touches(BitSet zones) {
+  public boolean touches(BitSet zones) {
     int end = zones.length();
     for (int index = firstIndexIn(zones);
         index < census.zones() && census.numberAt(index) < end;

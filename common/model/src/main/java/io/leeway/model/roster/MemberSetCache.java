@@ -35,10 +35,10 @@ public final class MemberSetCache {
   private @Nullable Edition newest;
 
   /* These repeat the latest edition once it is worked out, which saves a beat many cache misses. */
-private Census current = MemberSet.NONE.census();
-private long currentSinceStep = Long.MAX_VALUE;
+  private Census current = MemberSet.NONE.census();
+  private long currentSinceStep = Long.MAX_VALUE;
 
-/** The last result for a roster that no edition covers. */
+  /** The last result for a roster that no edition covers. */
   private MemberSet last = MemberSet.NONE;
 
   public MemberSetCache(Selector selector, RosterScanner scanner) {
@@ -60,15 +60,26 @@ private long currentSinceStep = Long.MAX_VALUE;
     }
     StandingSelectors standing = scanner.standing();
     long step = standing.stepOf(roster);
-    if (step >= currentSinceStep) { return new MemberSet(current, roster); }
-Edition latest = newest == null ? enter(standing) : newest;
-    if (step >= latest.sinceStep) { current = censusOf(latest); currentSinceStep = latest.sinceStep; last = MemberSet.NONE; }
-for (Edition edition = latest; edition != null; edition = edition.earlier) {
+    if (step >= currentSinceStep) {
+      return new MemberSet(current, roster);
+    }
+    Edition latest = newest == null ? enter(standing) : newest;
+    if (step >= latest.sinceStep) {
+      current = censusOf(latest);
+      currentSinceStep = latest.sinceStep;
+      last = MemberSet.NONE;
+    }
+    for (Edition edition = latest; edition != null; edition = edition.earlier) {
       if (edition.sinceStep <= step) {
         return new MemberSet(censusOf(edition), roster);
       }
     }
-    if (last.roster() != roster) { last = scanner.findMembers(selector, roster, new MemberSet(censusOf(latest), standing.newestRoster())); } return last;
+    if (last.roster() != roster) {
+      last =
+          scanner.findMembers(
+              selector, roster, new MemberSet(censusOf(latest), standing.newestRoster()));
+    }
+    return last;
   }
 
   void retain() {
@@ -92,7 +103,8 @@ for (Edition edition = latest; edition != null; edition = edition.earlier) {
       oldest.census = censusOf(oldest);
       oldest.earlier = null;
     }
-    currentSinceStep = Long.MAX_VALUE; newest = new Edition(step, newest);
+    currentSinceStep = Long.MAX_VALUE;
+    newest = new Edition(step, newest);
     newest.roster = roster;
     newest.changes = changes;
   }

@@ -34,7 +34,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
 public class ResolvedTerm {
@@ -43,7 +42,8 @@ public class ResolvedTerm {
   private final Reduction reduction;
   private final MemberSetCache membership;
 
-  private final String metricOfMembers; private final String name;
+  private final String metricOfMembers;
+  private final String name;
   private final Subjects subjects;
   private final Question question;
   private final KeyValidator keys;
@@ -56,14 +56,14 @@ public class ResolvedTerm {
   private final Map<Selector, MemberSetCache> parts = new HashMap<>();
 
   /** Its declared metrics, among those of the roster last asked about. */
-private List<Metric> declared = List.of();
+  private List<Metric> declared = List.of();
 
-private List<Metric> declaredAmong = List.of();
+  private List<Metric> declaredAmong = List.of();
 
-/** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
+  /** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
   private final Map<Integer, Integer> readAsSeries = new HashMap<>();
 
-private long readAsSeriesInVersion;
+  private long readAsSeriesInVersion;
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -78,7 +78,8 @@ private long readAsSeriesInVersion;
     this.ofSeries =
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
-    this.name = term.metric(); this.metricOfMembers = MemberSet.metricOf(term).intern();
+    this.name = term.metric();
+    this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.metricNames = ofSeries.metrics();
   }
 
@@ -115,9 +116,10 @@ private long readAsSeriesInVersion;
 
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
-    return membership.resolve(in).countingFor(metricOfMembers); }
+    return membership.resolve(in).countingFor(metricOfMembers);
+  }
 
-/** Finds the sources of a narrower selector, and remembers them for the next beat. */
+  /** Finds the sources of a narrower selector, and remembers them for the next beat. */
   final MemberSet resolvePart(Selector selector, Roster in, RosterScanner scanner) {
     if (parts.size() > Grouping.MAX_GROUPS) {
       parts.clear();
@@ -156,7 +158,11 @@ private long readAsSeriesInVersion;
 
   /** Returns those of the metrics in its expression that are declared. */
   final List<Metric> declaredIn(Roster in) {
-    if (in.metrics() != declaredAmong) { declared = findDeclared(in); declaredAmong = in.metrics(); } return declared;
+    if (in.metrics() != declaredAmong) {
+      declared = findDeclared(in);
+      declaredAmong = in.metrics();
+    }
+    return declared;
   }
 
   /**
@@ -192,7 +198,11 @@ private long readAsSeriesInVersion;
   /** Returns how many members in some zones {@linkplain #hasSeriesForGauge are read so}. */
   final int countReadAsSeries(Roster in, BitSet zones) {
     int count = 0;
-    if (mayHaveSeriesForGauge(in.commonNames())) { if (in.version() != readAsSeriesInVersion) { readAsSeries.clear(); readAsSeriesInVersion = in.version(); }
+    if (mayHaveSeriesForGauge(in.commonNames())) {
+      if (in.version() != readAsSeriesInVersion) {
+        readAsSeries.clear();
+        readAsSeriesInVersion = in.version();
+      }
       for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {
         Zone zone = slice.zone();
         count +=

@@ -24,12 +24,14 @@ final class TrueGroups {
         return;
       }
     }
-    // Until its gauge is declared an answer lists no members, so any of its groups may be a newcomer's.
-boolean mayHaveMore = answer.members() == 0 && answer.status() == Status.UNAVAILABLE; mayHaveMore |= GaugesAsSeries.missesSeries(answer, query);
-require( rosters.stream()
+    // Until its gauge is declared an answer lists no members, so any of its groups may be a
+    // newcomer's.
+    boolean mayHaveMore = answer.members() == 0 && answer.status() == Status.UNAVAILABLE;
+    mayHaveMore |= GaugesAsSeries.missesSeries(answer, query);
+    require(
+        rosters.stream()
             .map(roster -> TrueValue.groups(query, roster))
-            .anyMatch(
-                groups -> areListed(groups, labels, mayHaveMore)),
+            .anyMatch(groups -> areListed(groups, labels, mayHaveMore)),
         "its groups are not the roster's",
         answer);
     List<Result> groups = answer.groups().stream().map(Answer.Group::result).toList();

@@ -58,7 +58,8 @@ final class TrueSeriesAlerts {
         .map(
             pages ->
                 question.valueOver(pages).entrySet().stream()
-                    .filter(group -> !question.isCountOfNone(group.getValue())).filter(group -> passes(group.getValue(), requireNonNull(query.alert())))
+                    .filter(group -> !question.isCountOfNone(group.getValue()))
+                    .filter(group -> passes(group.getValue(), requireNonNull(query.alert())))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toSet()))
         .toList();

@@ -93,9 +93,11 @@ public record SeriesQuestion(Kind kind, String label, String value) {
   }
 
   /** A count of none is shown as zero, but meets no condition, as in Prometheus. */
-public boolean isCountOfNone(double result) { return kind == Kind.FULL_DISKS && result == 0; }
+  public boolean isCountOfNone(double result) {
+    return kind == Kind.FULL_DISKS && result == 0;
+  }
 
-/** By the labels of each group. For a ranking, of all the groups that it ranks. */
+  /** By the labels of each group. For a ranking, of all the groups that it ranks. */
   public Map<Map<String, String>, Double> valueOver(List<Page> pages) {
     return switch (kind) {
       case ERROR_SHARE ->
