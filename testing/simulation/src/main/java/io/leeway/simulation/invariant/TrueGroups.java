@@ -26,7 +26,9 @@ final class TrueGroups {
     }
     // Until its gauge is declared an answer lists no members, so any of its groups may be a
     // newcomer's.
-    boolean mayHaveMore = (answer.members() == 0 && answer.status() == Status.UNAVAILABLE) || GaugesAsSeries.missesSeries(answer, query);
+    boolean mayHaveMore =
+        (answer.members() == 0 && answer.status() == Status.UNAVAILABLE)
+            || GaugesAsSeries.missesSeries(answer, query);
     require(
         rosters.stream()
             .map(roster -> TrueValue.groups(query, roster))
