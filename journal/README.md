@@ -53,7 +53,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [groups-and-alerts](groups-and-alerts.md) | One answer holds all of a query's groups, and an alert is unknown if a beat was not seen. |
 | [unknown-labels](unknown-labels.md) | A selector that matches nothing is accepted with a warning. |
 | [formulas](formulas.md) | A query is terms and one formula of intervals over them, with three-valued presence of groups. |
-| [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. Partly replaced by [bug 202](bug-202-meaning-of-labels.md). |
+| [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. Replaced by [compiled-once](compiled-once.md). |
+| [compiled-once](compiled-once.md) | What a query asks of a server follows from that server's own record. |
+| [windows-through-changes](windows-through-changes.md) | Agents keep their windows under new labels, and fill them in maintenance. |
 | [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
 
 ## Time and long links
@@ -190,8 +192,8 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [119](bug-119-settings.md) | Two changes of different settings lost one. |
 | [120](bug-120-end-of-the-log.md) | The catalog's log ended at 2^31 entries. |
 | [201](bug-201-lost-gauge.md) | A server that lost a gauge dropped out of bounded sums and rankings. |
-| [202](bug-202-meaning-of-labels.md) | Other servers' labels decided what a query's labels meant. |
-| [203](bug-203-gauge-hides-series.md) | One server's gauge hid everyone's series of the same name. |
+| [202](bug-202-meaning-of-labels.md) | Other servers' labels decided what a query's labels meant. Replaced by [compiled-once](compiled-once.md). |
+| [203](bug-203-gauge-hides-series.md) | One server's gauge hid everyone's series of the same name. Replaced by [compiled-once](compiled-once.md). |
 | [204](bug-204-put-before-the-servers.md) | A query that was put before any agent enrolled dropped its tests of labels. |
 | [205](bug-205-agents-that-share-an-id.md) | Several agents with one id were counted once, in bounded answers. |
 | [206](bug-206-ratio-of-different-servers.md) | An average or a ratio divided over different servers, and was usable. |
@@ -290,7 +292,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
 | [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
-| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. |
+| [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. Replaced by [compiled-once](compiled-once.md). |
 | [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.* |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
@@ -302,14 +304,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [853](bug-853-members-reconnect-in-a-rotation.md) | A rotation breaks the connections between the catalog's members. *Open.* |
 | [854](bug-854-many-groups-fire-at-once.md) | Alerts with many groups that fired at once held the coordinator's thread. |
 | [860](bug-860-unlabelled-server-over-its-limit.md) | One server without a label widened healthy queries of other servers. |
-| [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. |
-| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. *Open for the groups of other aggregates.* |
+| [861](bug-861-diluted-groups.md) | One server without a label made a group usable with half of its servers missing. Replaced by [compiled-once](compiled-once.md). |
+| [862](bug-862-silent-server-without-the-label.md) | A missing server without a label stopped every group of a quantile, whatever it tolerated. Replaced by [compiled-once](compiled-once.md). |
 | [870](bug-870-feedback-while-a-server-joins.md) | A coordinator logged a failure if a server joined while a peer's partial was late. |
 | [871](bug-871-gauge-forgotten-between-beats.md) | A retired server that returned without its gauge shrank a sum before the next beat. |
 | [872](bug-872-stand-in-alone-in-its-zone.md) | With a long lease, a stand-in that was alone in its zone never went. |
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
-| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. *Partly open.* |
+| [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. Replaced by [compiled-once](compiled-once.md). |
 | [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
 | [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
 | [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |

@@ -1,5 +1,7 @@
 # Bug 203: one server's gauge hid everyone's series
 
+**Replaced** by [compiling each query once](compiled-once.md).
+
 Found by the reviews of the limits that the documents admitted and of security that examined bbc28c73.
 
 ## How it showed

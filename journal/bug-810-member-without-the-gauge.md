@@ -1,5 +1,7 @@
 # Bug 810: a server that never had a gauge counted as a member of its queries
 
+**Replaced** by [compiling each query once](compiled-once.md).
+
 Found by the independent check of the promises, with its record of real clients.
 
 It made answers more cautious than was promised, and none wrong.

@@ -1,5 +1,7 @@
 # Bug 861: one server without a label made a group usable with half of its servers missing
 
+**Replaced** by [compiling each query once](compiled-once.md).
+
 Found by a developer who was attacking the fixes of schemas and formulas.
 
 ## How it showed

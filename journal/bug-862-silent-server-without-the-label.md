@@ -1,5 +1,7 @@
 # Bug 862: a missing server without a label stopped every group of a quantile
 
+**Replaced** by [compiling each query once](compiled-once.md), which also mends what is called open below.
+
 Found by a developer who was attacking the fixes of schemas and formulas.
 
 It withheld answers, and made none wrong. A part is open.

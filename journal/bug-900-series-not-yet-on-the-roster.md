@@ -1,5 +1,7 @@
 # Bug 900: series of a gauge's name counted only once the roster had heard of them
 
+**Replaced** by [compiling each query once](compiled-once.md), which also mends what is called open below.
+
 Found by the developer who mended bug 810.
 
 It is what [the fix of 810](bug-810-member-without-the-gauge.md) left of [203](bug-203-gauge-hides-series.md). A part is open.

@@ -1,6 +1,6 @@
 # Whose label is it?
 
-**Partly replaced.** The choice below is now only a first guess, which [is corrected](bug-202-meaning-of-labels.md) whenever a server makes it wrong.
+**Replaced** by [compiling each query once](compiled-once.md).
 
 **Problem.** In `sum(rate(requests_total{region="eu", code="500"}[1m]))`, `region` picks servers and `code` picks series, but the text does not say so. Taking `region` out of the agents'
 expression lets all regions share it, and keeps a silent server elsewhere from widening the answer. Taking `code` out would be silently wrong.

@@ -98,7 +98,7 @@ def _with_relapses(repository, folder, seed, links, coordinators):
     load = Load(cluster, seed, relapses.cast_for(cluster.coordinators))
     time.sleep(5)
     relapses.run(cluster, seed)
-    _finish(operator, load, steady=relapses.STEADY_IDS, early=relapses.EARLY_IDS)
+    _finish(operator, load, steady=relapses.STEADY_IDS)
 
 
 def _with_guests(make_cluster, part, repository, folder, seed, links, coordinators):

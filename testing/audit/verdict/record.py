@@ -149,13 +149,6 @@ class RelapseRecord(DaemonRecord):
         self.absences, self.held_writes = of["absent"], of["after a held write"]
         self.spikes, self.rejoinings, self.known_values = of["spikes"], of["rejoined"], of["known"]
         _unlist(self.calls, "servers-of:")
-        # Like a warning, it follows the roster, and is no part of what was written.
-        self.outdated = set()
-        for call in (call for call in self.calls if call["path"].startswith("/v1/queries")):
-            reply = call.get("reply", {})
-            for query in reply.get("queries", [reply]):
-                if query.pop("outdated", False):
-                    self.outdated.add(query["id"])
 
 
 class GuestRecord(DaemonRecord):
@@ -168,11 +161,6 @@ class GuestRecord(DaemonRecord):
         self.timepieces, self.sessions = of["timepiece"], of["session"]
         self.fillings = of["filling"]
         _unlist(self.calls, "servers-of:")
-        # These follow the roster, which the guests change, and are no part of what was written.
-        for call in (call for call in self.calls if call["path"].startswith("/v1/queries")):
-            reply = call.get("reply", {})
-            for query in reply.get("queries", [reply]):
-                query.pop("outdated", None)
 
 
 def _is_loot(event):

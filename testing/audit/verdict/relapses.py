@@ -61,16 +61,6 @@ def series_hidden(record):
     record.answers = [saying(a, lo=0, hi=0) for a in record.answers if a["data"]["query"] == id]
 
 
-def early_queries_are_outdated(record):
-    """Those that were put before any server had enrolled, and no others."""
-    for id in record.writes:
-        yield (id in record.outdated) == (id in record.end["early"]), id
-
-
-def nothing_outdated(record):
-    record.outdated = set()
-
-
 def held_writes_undo_nothing(record):
     for read in record.held_writes:
         yield read["reply"] == read["wanted"], read

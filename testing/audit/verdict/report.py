@@ -176,7 +176,6 @@ RELAPSE_CHECKS = {check: (ATTACK_CHECKS | DAEMON_CHECKS)[check] for check in _FO
     relapses.the_absent_are_missed: relapses.absence_overlooked,
     relapses.absences_end: relapses.absence_goes_on,
     relapses.no_gauge_hides_series: relapses.series_hidden,
-    relapses.early_queries_are_outdated: relapses.nothing_outdated,
     relapses.held_writes_undo_nothing: relapses.held_write_made,
     relapses.spikes_page_nobody: relapses.spike_paged,
     relapses.members_rejoin: relapses.member_kept_out,

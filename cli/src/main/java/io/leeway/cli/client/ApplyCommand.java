@@ -134,8 +134,7 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   /**
-   * Texts are compared in their canonical spelling, which is how the cluster lists them. An
-   * outdated query differs from its own text, and so is put again.
+   * Texts are compared in their canonical spelling, which is how the cluster lists them. 
    */
   private void planQueries(Manifest manifest, LeewayClient client) {
     Map<String, Query> registered = new TreeMap<>();
@@ -225,8 +224,8 @@ public final class ApplyCommand implements Callable<Integer> {
   }
 
   private static String spell(Query query) {
-    String text = spell(query.query(), Metadata.of(query.labels(), query.annotations()));
-    return query.outdated() ? text + ", as it was read for an earlier fleet" : text;
+    return spell(query.query(), Metadata.of(query.labels(), query.annotations()));
+    
   }
 
   private static String spell(String query, Metadata metadata) {

@@ -118,17 +118,6 @@ class ApplyCommandTest {
     assertThat(run.out()).doesNotContain("servers-of:hot");
   }
 
-  @Test
-  void anOutdatedQueryIsPutAgain(@TempDir Path dir) throws IOException {
-    String file = manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n");
-    coordinator.reply(
-        "GET /v1/queries",
-        200,
-        """
-        {"queries":[{"id":"new","query":"sum(x) within 1","outdated":true}]}""");
-
-    assertThat(coordinator.leeway("apply", file).out()).contains("earlier fleet", "Made 1 change");
-  }
 
   @Test
   void aQuerysWarningsAreShown(@TempDir Path dir) throws IOException {

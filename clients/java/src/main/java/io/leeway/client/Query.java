@@ -15,8 +15,6 @@ import java.util.Map;
  * @param labels those of its alerts in Alertmanager
  * @param annotations likewise
  * @param warnings of the labels and values that it names and no source has at present
- * @param outdated whether the fleet has changed so that putting it again would read its names
- *     differently
  */
 public record Query(
     String id,
@@ -29,5 +27,4 @@ public record Query(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, String> annotations,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> warnings,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean outdated) {}
+        List<String> warnings) {}

@@ -38,7 +38,7 @@ class RequestsTest {
     second.replyWith(200, REGISTERED);
 
     assertThat(client.putQuery("q", "sum(x) within 1"))
-        .isEqualTo(new Query("q", "sum(x) within 1", 9, "", Map.of(), Map.of(), List.of(), false));
+        .isEqualTo(new Query("q", "sum(x) within 1", 9, "", Map.of(), Map.of(), List.of()));
 
     assertThat(second.requests.get(0).idempotencyKey()).isNotBlank();
     assertThat(first.requests.get(0)).isEqualTo(second.requests.get(0));

@@ -259,7 +259,7 @@ public final class ZonePlan {
    * earlier changes must have been sent.
    */
   void dropUnused() {
-    warmups.onBeat();
+    warmups.onSweep();
     byTerm.keySet().removeIf(term -> term.groups().isEmpty());
     for (int number = 0; number < byNumber.size(); number++) {
       PlannedSubject planned = byNumber.get(number);

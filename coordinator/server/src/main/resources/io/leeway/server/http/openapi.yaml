@@ -883,9 +883,6 @@ components:
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}
-        outdated:
-          type: boolean
-          description: The fleet has changed so that putting it again would read its names differently. Absent if false.
 
     AlertLabels:
       type: object

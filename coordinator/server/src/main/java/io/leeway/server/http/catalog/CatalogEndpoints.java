@@ -45,9 +45,8 @@ public final class CatalogEndpoints {
       @JsonInclude(Include.NON_EMPTY) String changedBy,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
-      @JsonInclude(Include.NON_EMPTY) List<String> warnings,
-      @JsonInclude(Include.NON_DEFAULT) boolean outdated) {
-    static QueryJson of(StandingQuery standing, QueryWarnings.Findings found) {
+      @JsonInclude(Include.NON_EMPTY) List<String> warnings) {
+    static QueryJson of(StandingQuery standing, List<String> warnings) {
       return new QueryJson(
           standing.id(),
           standing.query().toString(),
@@ -55,8 +54,7 @@ public final class CatalogEndpoints {
           standing.changedBy(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
-          found.warnings(),
-          found.outdated());
+          warnings);
     }
   }
 
@@ -133,7 +131,7 @@ public final class CatalogEndpoints {
             .map(
                 standing ->
                     QueryJson.of(
-                        standing, QueryWarnings.Findings.of(standing.query().expression(), check)))
+                        standing, check.of(standing.query().expression())))
             .toList();
     return Reply.json(Map.of("queries", listed));
   }

@@ -84,7 +84,7 @@ public final class ExplainEndpoints {
       ApiRequest request, Query query, Explanation explanation, Quote quote) {
     return warnings
         .of(request, query)
-        .map(found -> Reply.json(new ExplanationJson(explanation, quote, found.warnings())));
+        .map(found -> Reply.json(new ExplanationJson(explanation, quote, found)));
   }
 
   private Future<QueryStatistics> gatherStatistics(ApiRequest request, Query query) {

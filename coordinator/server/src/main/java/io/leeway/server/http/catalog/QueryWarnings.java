@@ -13,18 +13,6 @@ import java.util.Optional;
 
 /** Checks queries against the latest roster, on neither the coordinator's thread nor the API's. */
 public final class QueryWarnings {
-  /**
-   * What is found of one query.
-   *
-   * @param outdated whether its names would be read differently if it were put again
-   */
-  record Findings(List<String> warnings, boolean outdated) {
-    static final Findings NONE = new Findings(List.of(), false);
-
-    static Findings of(Expression expression, LabelWarnings.Check check) {
-      return new Findings(check.of(expression), false);
-    }
-  }
 
   private final LabelWarnings labels = new LabelWarnings();
   private final CoordinatorGateway gateway;
@@ -46,17 +34,17 @@ public final class QueryWarnings {
    * For a query that has just been put. It has none if the coordinator is too busy to check, since
    * a write that was made must not be reported as failed.
    */
-  Future<Findings> ofPut(ApiRequest request, String id) {
+  Future<List<String>> ofPut(ApiRequest request, String id) {
     return gateway
         .ask(coordinatorApi -> Optional.ofNullable(coordinatorApi.catalog().queries().get(id)))
         .compose(found -> of(request, found.orElseThrow().query()))
-        .otherwise(Findings.NONE);
+        .otherwise(List.of());
   }
 
   /** For a query whose names have been resolved. */
-  Future<Findings> of(ApiRequest request, Query query) {
+  Future<List<String>> of(ApiRequest request, Query query) {
     return check()
-        .compose(check -> routes.offLoop(request, () -> Findings.of(query.expression(), check)))
-        .otherwise(Findings.NONE);
+        .compose(check -> routes.offLoop(request, () -> check.of(query.expression())))
+        .otherwise(List.of());
   }
 }
