@@ -133,9 +133,7 @@ public final class ApplyCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * Texts are compared in their canonical spelling, which is how the cluster lists them. 
-   */
+  /** Texts are compared in their canonical spelling, which is how the cluster lists them. */
   private void planQueries(Manifest manifest, LeewayClient client) {
     Map<String, Query> registered = new TreeMap<>();
     client.listQueries().forEach(query -> registered.put(query.id(), query));
@@ -225,7 +223,6 @@ public final class ApplyCommand implements Callable<Integer> {
 
   private static String spell(Query query) {
     return spell(query.query(), Metadata.of(query.labels(), query.annotations()));
-    
   }
 
   private static String spell(String query, Metadata metadata) {

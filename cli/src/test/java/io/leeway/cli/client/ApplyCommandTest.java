@@ -118,7 +118,6 @@ class ApplyCommandTest {
     assertThat(run.out()).doesNotContain("servers-of:hot");
   }
 
-
   @Test
   void aQuerysWarningsAreShown(@TempDir Path dir) throws IOException {
     String file = manifest(dir, "[queries]\nnew = 'sum(x) within 1'\n");

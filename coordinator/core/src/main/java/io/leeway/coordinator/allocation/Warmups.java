@@ -35,8 +35,9 @@ final class Warmups {
   private Map<Member, Map<Expression, List<EncodedExpression>>> byMember = Map.of();
 
   /**
-   * What is wanted now, and what was at the last two sweeps. A group of members may get its subjects
-   * only at the beat from which it counts again, so a warmup outlasts its server's maintenance.
+   * What is wanted now, and what was at the last two sweeps. A group of members may get its
+   * subjects only at the beat from which it counts again, so a warmup outlasts its server's
+   * maintenance.
    */
   private final List<List<Plan.Warmup>> wanted = new ArrayList<>(Collections.nCopies(3, List.of()));
 
@@ -48,7 +49,7 @@ final class Warmups {
   }
 
   /** Is called whenever unused subjects are swept away, which is at most once a beat. */
- void onSweep() {
+  void onSweep() {
     wanted.add(0, wanted.get(0));
     wanted.remove(wanted.size() - 1);
   }

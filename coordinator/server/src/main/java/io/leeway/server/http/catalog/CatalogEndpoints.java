@@ -128,10 +128,7 @@ public final class CatalogEndpoints {
   private static Reply listing(List<StandingQuery> queries, LabelWarnings.Check check) {
     List<QueryJson> listed =
         queries.stream()
-            .map(
-                standing ->
-                    QueryJson.of(
-                        standing, check.of(standing.query().expression())))
+            .map(standing -> QueryJson.of(standing, check.of(standing.query().expression())))
             .toList();
     return Reply.json(Map.of("queries", listed));
   }

@@ -1,6 +1,5 @@
 package io.leeway.server.http.catalog;
 
-import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.LabelWarnings;
 import io.leeway.model.roster.Roster;
