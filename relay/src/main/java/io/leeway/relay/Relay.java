@@ -62,8 +62,8 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ZoneBudget budget;
   private final ReportMemory memory;
   private final KeyPool keys = new KeyPool();
-  private final RosterBatcher rosterBatcher;
-  private final UnclaimedStandIns standIns;
+  private final HeardRuns runs;
+ private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
   private final DeclaredMetrics declared;
   private final StallWatch stalls;
@@ -94,8 +94,8 @@ public final class Relay implements StateMachine, Link.Listener {
     this.declared = new DeclaredMetrics(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
-    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time, port);
-    this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
+    this.runs = new HeardRuns(sourceTable::describes, clock.monotonicUs());
+ this.runReporter = new RunReporter(runs, uplink::send);
   }
 
   /** Takes a datagram whose key has no salt, or that is not sealed. */
@@ -109,8 +109,12 @@ public final class Relay implements StateMachine, Link.Listener {
     if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
       return;
     }
+    if (datagram instanceof Hello hello) {
+      runs.onHello(hello, memberOf(hello, salt), clock.monotonicUs());
+    }
     if (assignment != null && sender != null && !sender.admits(salt)) {
-      rosterBatcher.onOtherKey(sender, datagram, assignment, clock.monotonicUs());
+      // Someone has another key for this id, and the real server may be either of the two.
+      sender.twins().markTwinned(clock.monotonicUs(), assignment.timetable());
       return;
     }
     if (assignment != null && sender != null && sender.position() >= 0) {
@@ -124,8 +128,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
       port.send(from, new StandbyReply(datagram.source()));
     }
-    if (!isActive()) {
-      rosterBatcher.onOverheard(from, datagram, salt, assignment, clock.monotonicUs());
+    if (!isActive() && datagram instanceof Hello) {
+      keepAddress(datagram.source(), from);
     }
     if (now == null || assignment == null || !assignment.active()) {
       return;
@@ -138,14 +142,14 @@ public final class Relay implements StateMachine, Link.Listener {
         port.send(from, new ReportRequest(datagram.source(), beatUs, true));
       }
     } else if (datagram instanceof Report report) {
-      onReport(from, report, assignment, now);
+      onReport(from, report, salt, assignment, now);
     } else if (datagram instanceof Fragment fragment) {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     } else if (datagram instanceof SeriesNotice notice && sender != null) {
       declared.onNotice(sender, notice, now.monotonicUs());
-      rosterBatcher.onAgentHeard(sender, assignment, now.monotonicUs());
+      
     }
   }
 
@@ -177,18 +181,16 @@ public final class Relay implements StateMachine, Link.Listener {
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
       nextUs =
-          Math.min(nextUs, collectors.poll(now, rosterBatcher.digestSender(assignment, nowUs)));
+          Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }
-    List<String> unclaimed =
-        assignment == null ? List.of() : standIns.poll(sourceTable, assignment, nowUs);
-    if (assignedOnThisLink && !unclaimed.isEmpty()) {
-      rosterBatcher.send(new RosterRequests(List.of(), unclaimed));
-    }
     if (assignment != null && assignedOnThisLink) {
-      nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));
+      nextUs = Math.min(nextUs, sourceTable.poll(assignment.timetable(), nowUs, uplink::send));
+    }
+    if (now != null && assignedOnThisLink) {
+      nextUs = Math.min(nextUs, runReporter.poll(now));
     }
     return stalls.expectPoll(Math.min(nextUs, time.nextReadAtUs()), nowUs);
   }
@@ -205,6 +207,23 @@ public final class Relay implements StateMachine, Link.Listener {
     boolean recordsSalts = assignment != null && assignment.recordsSalts();
     return new SourceStatus(
         now.time().latestUs(), isActive(), enrolled, reporting, saltOf(id), recordsSalts);
+  }
+
+  /** Takes the authentic request of an agent that has a join token and no key. */
+  public void onKeyRequest(String id, SortedMap<String, String> labels, Verdict verdict) {
+    RunState state =
+        switch (verdict) {
+          case TOKEN_EXPIRED -> RunState.TOKEN_EXPIRED;
+          case ID_IN_USE -> RunState.TOKEN_REFUSED;
+          case LABELS_REFUSED -> RunState.LABELS_REFUSED;
+          default -> RunState.AWAITING_KEY;
+        };
+    runs.onKeyRequest(new Member(id, labels), state, clock.monotonicUs());
+  }
+
+  /** Notes a request with a join token that is not this zone's. */
+  public void onWrongToken() {
+    runs.onWrongToken(clock.monotonicUs());
   }
 
   /** Returns the salt of the key that a source enrolled with, or 0 if it is not enrolled. */
@@ -232,6 +251,18 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.closeLinks();
   }
 
+  private static Member memberOf(Hello hello, long salt) {
+    return new Member(hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()), salt);
+  }
+
+  /** A standby keeps the address of an agent that greets it, to contact it on taking over. */
+  private void keepAddress(String id, InetSocketAddress address) {
+    SourceState source = sourceTable.admit(id, clock.monotonicUs());
+    if (source != null) {
+      sourceTable.locate(source, address, clock.monotonicUs());
+    }
+  }
+
   private void onHello(
       InetSocketAddress from, Hello hello, long salt, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
@@ -241,26 +272,27 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
     if (!source.isCurrent(hello.incarnation()) || source.saidHelloWithOtherKey(salt)) {
-      Incarnation newcomer = Incarnation.of(hello, sourceTable.intern(hello.gauges()), salt);
+      Incarnation newcomer = Incarnation.of(hello, memberOf(hello, salt), sourceTable.intern(hello.gauges()));
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
-    source.awaitAgain(nowUs, assigned.timetable());
+    source.noteReady(runs.isReady(source.id(), hello.incarnation(), nowUs));
+ source.await(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
-    rosterBatcher.onAgentHeard(source, assigned, nowUs);
+    
   }
 
-  private void onReport(InetSocketAddress from, Report report, Assignment assigned, TimeFix now) {
+  private void onReport(InetSocketAddress from, Report report, long salt, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(report.source());
     if (source != null) {
       source.detectDuplicate(report.incarnation(), from, nowUs, assigned.timetable());
     }
-    if (source == null || !source.isCurrent(report.incarnation())) {
+    if (!runs.onReport(report, salt, nowUs) || source == null || !source.isCurrent(report.incarnation())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -289,6 +321,10 @@ public final class Relay implements StateMachine, Link.Listener {
             incarnation.fingerprint(),
             incarnation.gauges(),
             readings);
+    if (runs.onValues(said, nowUs)) {
+      source.twins().markTwinned(nowUs, assigned.timetable());
+    }
+    source.noteReady(runs.isReady(source.id(), report.incarnation(), nowUs));
     boolean collected = collectors.onReport(source, said, now, stalls.stalledUs(nowUs));
     boolean credible = said.isCredible(now.time());
     boolean lags = source.keepsLagging(report.dating(), now.time());
@@ -299,8 +335,12 @@ public final class Relay implements StateMachine, Link.Listener {
         || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
-    if (collected && !source.isTwinned(nowUs)) {
+    if (collected) {
       source.lastHeard().onReport(said);
+    }
+    if (collected && source.position() >= 0 && (source.isTwinned(nowUs) || !credible)) {
+      // A report that does not count may still show that a range is not to be assumed.
+      recall(source);
     }
     if (!credible) {
       collectors.askToDateAgain(source, report.instantUs(), uplink.roundTripUs());
@@ -312,7 +352,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }
-    rosterBatcher.onAgentHeard(source, assigned, nowUs);
+    
   }
 
   private void onFragment(
@@ -325,7 +365,7 @@ public final class Relay implements StateMachine, Link.Listener {
     memory.onFragment(fragment, now.monotonicUs());
     Report report = source.reassembler().add(fragment, salt);
     if (report != null) {
-      onReport(from, report, assigned, now);
+      onReport(from, report, salt, assigned, now);
     }
   }
 
@@ -378,14 +418,14 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
-    List<SourceState> dropped = sourceTable.assign(next.sources(), nowUs);
+    sourceTable.assign(next.sources(), nowUs);
     declared.follow(next, sourceTable.all(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
-      rosterBatcher.onTakeover(next.timetable(), nowUs);
+      
     }
-    rosterBatcher.onRoster(next, dropped, nowUs);
+    runs.onAssignment(next, takingOver, nextBeatAtUs(next.timetable(), nowUs), nowUs);
     session =
         next.active()
             ? Session.of(next, sourceTable, slots(next), new DigestChecker(next, keys, budget))
@@ -403,7 +443,7 @@ public final class Relay implements StateMachine, Link.Listener {
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
-      rosterBatcher.onNewOwner(next, nowUs);
+      sourceTable.onNewOwner(nowUs);
     }
     TimeFix now = time.read();
     if (takingOver && now != null) {
@@ -411,6 +451,14 @@ public final class Relay implements StateMachine, Link.Listener {
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
       sourceTable.all().forEach(source -> collectors.askToIntroduce(source, beatUs));
     }
+  }
+
+  /** Returns the first monotonic time at which the next beat may have come. */
+  private long nextBeatAtUs(Timetable timetable, long nowUs) {
+    TimeFix now = time.read();
+    return now == null
+        ? nowUs + timetable.beatUs()
+        : now.monotonicBefore(timetable.beatAfter(now.time().earliestUs()));
   }
 
   private void onSessionFrame(Session current, Frame frame) {
@@ -454,7 +502,8 @@ public final class Relay implements StateMachine, Link.Listener {
     expressions = null;
     assignedOnThisLink = false;
     sourceTable.onOwnerChanged(clock.monotonicUs());
-    collectors.attach(null);
+    runs.onOwnerLost();
+ collectors.attach(null);
     moves = null;
   }
 
@@ -485,10 +534,13 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onOwnerFrame(Frame frame) {
+ TimeFix now = time.read();
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
-      } else if (frame instanceof OutdatedApplications outdated) {
-        sourceTable.endComebacks(outdated.sources());
+      } else if (frame instanceof RunRecords records) {
+        runs.onRecords(records, now, clock.monotonicUs());
+      } else if (frame instanceof OverheardRuns overheard && now != null) {
+        runs.onOverheard(overheard, now);
       } else if (session != null) {
         onSessionFrame(session, frame);
       }

@@ -245,22 +245,22 @@ final class ReportCollector {
     } else if (nowUs >= askAtUs) {
       retry(nowUs, requester);
     }
-    if (nowUs >= digestAtUs && awaitsNewcomer(nowUs)) {
-      return Math.min(askAtUs, newcomersDueAtUs());
+    if (nowUs >= digestAtUs && awaitsUndescribedRun(nowUs)) {
+      return Math.min(askAtUs, undescribedDueAtUs());
     } else if (nowUs >= digestAtUs) {
       sendDigest(nowUs, uplink);
     }
     return Math.min(askAtUs, digestAtUs);
   }
 
-  /** A server that is joining has a slot too, and its first report may be outside its range. */
-  private boolean awaitsNewcomer(long nowUs) {
-    return nowUs < newcomersDueAtUs()
+  /** An undescribed run has a slot too, and its report may be outside its range. */
+  private boolean awaitsUndescribedRun(long nowUs) {
+    return nowUs < undescribedDueAtUs()
         && session().assignment().timetable().isBeat(instantUs)
-        && session().newcomers().isAnyAwaited(this::hasReportFrom, nowUs);
+        && session().runs().awaitsAny(atUs, nowUs);
   }
 
-  private long newcomersDueAtUs() {
+  private long undescribedDueAtUs() {
     return slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US;
   }
 
@@ -405,8 +405,8 @@ final class ReportCollector {
         .forEach(likely::set);
     Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
     Digest digest = digests().next(presence, likely, nowUs);
-    List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
-    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));
+    UndescribedRuns undescribed = session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
+    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

@@ -19,19 +19,16 @@ record Session(
     List<SourceState> roster,
     ReportSchedule slots,
     DigestChecker checker,
-    Newcomers newcomers) {
+    HeardRuns runs) {
   Session(
       Assignment assignment,
       List<SourceState> roster,
       ReportSchedule slots,
       DigestChecker checker) {
-    this(assignment, roster, slots, checker, new Newcomers());
+    this(assignment, roster, slots, checker, new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2));
   }
 
-  static Session of(
-      Assignment assignment, SourceTable sources, ReportSchedule slots, DigestChecker checker) {
-    return new Session(assignment, sources.roster(), slots, checker, sources.newcomers());
-  }
+
 
   /** Finds the sources that have told of series which the assignment does not list. */
   List<NewSeries> newSeries() {

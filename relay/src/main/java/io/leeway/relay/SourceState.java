@@ -44,14 +44,7 @@ final class SourceState {
   record Incarnation(
       long id, Member member, long fingerprint, List<String> gauges, AgentExpressions expressions) {
     /** Takes the hello's gauges as {@link SourceTable#intern} returned them. */
-    static Incarnation of(Hello hello, List<String> gauges, long salt) {
-      Member member =
-          new Member(
-              hello.source(),
-              hello.labels(),
-              hello.limits(),
-              MemberMetrics.of(hello.gauges()),
-              salt);
+    static Incarnation of(Hello hello, Member member, List<String> gauges) {
       return new Incarnation(
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
@@ -60,11 +53,7 @@ final class SourceState {
       return new Incarnation(id, member.withSeries(series), fingerprint, gauges, expressions);
     }
 
-    /** Whether the roster has all that this run has said of itself. */
-    boolean isAs(Assignment.Enrolled enrolled) {
-      return enrolled.fingerprint() == fingerprint
-          && enrolled.series().containsAll(member.metrics().series());
-    }
+
 
     Incarnation withoutExpressions() {
       return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
@@ -76,9 +65,9 @@ final class SourceState {
   private final Reassembler reassembler = new Reassembler();
   private final TrackedSource tracked = new TrackedSource();
   private final TwinDetector twins = new TwinDetector();
-  private final OtherDescriptions others = new OtherDescriptions();
+  
   private final LastHeard lastHeard = new LastHeard();
-  private final Comeback comeback = new Comeback();
+  
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -93,9 +82,10 @@ final class SourceState {
   private int lateReports;
   private boolean canEcho;
   private boolean leaving;
-  private boolean joining;
-  private boolean isRejoining;
-  private boolean isOverruled;
+ private boolean ready;
+  
+  
+  
   private int position = -1;
   private long enrolledSalt;
   private long enrolledFingerprint;
@@ -118,75 +108,44 @@ final class SourceState {
 
   void place(int newPosition) {
     position = newPosition;
-    joining &= position < 0;
+    
   }
 
-  /** The roster no longer has it. Returns whether its {@link Comeback} makes it an applicant. */
-  boolean rejoin(long nowUs) {
-    isRejoining = comeback.stands(nowUs) && current != null && !leaving;
-    joining = isRejoining;
-    return joining;
-  }
 
-  boolean isRejoining() {
-    return isRejoining;
-  }
 
-  /** When it last said anything that counts as an application. */
-  long appliedAtUs() {
-    return isRejoining ? comeback.atUs() : heardAtUs;
-  }
+
+
+
 
   long enrolledSalt() {
     return enrolledSalt;
   }
 
-  /**
-   * Takes the roster's entry, and forgets the runs of agents whose keys it shuts out. It also
-   * forgets a run that the roster had, if another relay's application has overtaken that. The entry
-   * may be this relay's own application if it has heard the source describe itself so.
-   *
-   * @param servedSinceUs before then, another relay may have been serving the zone
-   */
-  void bind(Assignment.Enrolled enrolled, long servedSinceUs) {
-    boolean isChanged =
-        current != null
-            && current.fingerprint() == enrolledFingerprint
-            && current.fingerprint() != enrolled.fingerprint();
-    boolean isOvertaken =
-        isChanged && heardAtUs < servedSinceUs && !others.includes(enrolled.fingerprint());
-    isOverruled |= isChanged;
+  /** Takes the roster's entry, and forgets the agents whose keys it shuts out. */
+  void bind(Assignment.Enrolled enrolled) {
     enrolledSalt = enrolled.salt();
     enrolledFingerprint = enrolled.fingerprint();
-    if (isOvertaken || (current != null && !admits(current.member().salt()))) {
-      forgetRuns();
+    if (current != null && !admits(current.member().salt())) {
+      current = null;
+      previous = null;
+      leaving = false;
+      lastHeard.forget();
     }
   }
 
-  void forgetRuns() {
-    current = null;
-    previous = null;
-    others.clear();
-    leaving = false;
-    lastHeard.forget();
+  /** Returns whether the roster has the source with this {@link Member#fingerprint}. */
+  boolean isEnrolledAs(long fingerprint) {
+    return position >= 0 && enrolledFingerprint == fingerprint;
   }
+
+
 
   /** Returns whether a key with this salt may speak for the source. */
   boolean admits(long salt) {
     return position < 0 || SourceStatus.admits(enrolledSalt, salt);
   }
 
-  /**
-   * Someone has another key for this id. The real server may be either of the two, so they count as
-   * twins.
-   */
-  void onOtherKey(Datagram datagram, long nowUs, Timetable timetable) {
-    twins.markTwinned(nowUs, timetable);
-    if (datagram instanceof Hello hello) {
-      // The salt alone is no reason for a stand-in.
-      others.add(Incarnation.of(hello, List.of(), enrolledSalt), nowUs);
-    }
-  }
+
 
   /** An incarnation's number is no secret, so only the key that said its hello may use it. */
   boolean saidHelloWithOtherKey(long salt) {
@@ -240,17 +199,13 @@ final class SourceState {
   }
 
   void replaceIncarnation(Incarnation newcomer, long nowUs, Timetable timetable) {
-    if (position >= 0 || leaving) {
-      comeback.note(leaving, nowUs, timetable);
-    }
+    
     twins.onCurrent(newcomer.id());
     if (current != null && current.id() != newcomer.id()) {
       twins.onReplaced(current.id(), nowUs, timetable);
     }
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
-    if (previous != null && previous.fingerprint() != newcomer.fingerprint()) {
-      others.add(previous, heardAtUs);
-    }
+    
     current = newcomer;
     held = null;
     leaving = false;
@@ -278,31 +233,11 @@ final class SourceState {
     return twins.isTwinned(nowUs);
   }
 
-  /** Returns the twins that have been heard lately, unless the roster describes them all. */
-  List<Member> unlikeTwins(Timetable timetable, long nowUs) {
-    if (position < 0 || !twins.mayBeTwinned(nowUs)) {
-      return List.of();
-    }
-    Map<Long, Member> described = new LinkedHashMap<>();
-    Stream.concat(Stream.ofNullable(current), others.heardSince(nowUs - 2 * timetable.leaseUs()))
-        .forEach(run -> described.putIfAbsent(run.fingerprint(), run.member()));
-    return described.keySet().stream().allMatch(one -> one == enrolledFingerprint)
-        ? List.of()
-        : List.copyOf(described.values());
-  }
 
-  /** Whether any agent has been heard with its id since a time, whatever its key. */
-  boolean isClaimedSince(long sinceUs) {
-    return heardAtUs >= sinceUs || others.heardSince(sinceUs).findAny().isPresent();
-  }
 
-  /** Whether it has been heard since a time, and then only as the roster describes it. */
-  boolean isUndisputedSince(long sinceUs) {
-    return heardAtUs >= sinceUs
-        && !isTwinned(heardAtUs)
-        && current != null
-        && current.fingerprint() == enrolledFingerprint;
-  }
+
+
+
 
   /** Whether the source is enrolled, and this incarnation alone speaks for it. */
   boolean isTrusted(long incarnation, long nowUs) {
@@ -348,28 +283,14 @@ final class SourceState {
     agentClockUs = sentAtUs;
     heardAtUs = nowUs;
     canEcho = true;
-    joining = position < 0;
-    isRejoining = false;
-    isOverruled = false;
+    
   }
 
-  /**
-   * Whether it has been heard since it was last on the roster. Earlier messages are not a request
-   * to join, because it may have died since and been retired.
-   */
-  boolean isJoining() {
-    return joining;
-  }
 
-  /** Whether it has asked to join, has not taken that back, and has had no answer. */
-  boolean isApplying() {
-    return joining && !leaving && current != null;
-  }
 
-  /** Its stand-in, or a later retirement, is the answer until it is heard again. */
-  void onRefused() {
-    joining = false;
-  }
+
+
+
 
   long heardAtUs() {
     return heardAtUs;
@@ -378,7 +299,7 @@ final class SourceState {
   /** Renews the lease, and returns whether the report may count. */
   boolean renew(Report report, TimeFix now, long stalledUs, Timetable timetable) {
     noteLeaving(report.leaving());
-    awaitAgain(now.monotonicUs(), timetable);
+    await(now.monotonicUs(), timetable);
     return lease.renew(report, now, stalledUs, timetable);
   }
 
@@ -406,13 +327,7 @@ final class SourceState {
     awaitedUntilUs = nowUs + timetable.leaseUs();
   }
 
-  /** Its agent has spoken, so it is awaited. */
-  void awaitAgain(long nowUs, Timetable timetable) {
-    if (position >= 0 && !isAwaited(nowUs)) {
-      comeback.note(false, nowUs, timetable);
-    }
-    await(nowUs, timetable);
-  }
+
 
   boolean isAwaited(long nowUs) {
     return nowUs < awaitedUntilUs;
@@ -423,20 +338,15 @@ final class SourceState {
     leaving |= flagged;
   }
 
-  boolean isLeaving() {
-    return leaving;
-  }
 
-  /** Whether it is on the roster as its agent describes it, and means to stay. */
-  boolean agreesWith(List<Assignment.Enrolled> roster) {
-    return position >= 0 && !leaving && current != null && current.isAs(roster.get(position));
-  }
+
+
 
   /** Returns the declared metrics that it has as series, and is applying to be listed with. */
   List<String> seriesBeyond(Assignment.Enrolled enrolled) {
     if (current == null
         || leaving
-        || current.isAs(enrolled)
+        
         || current.fingerprint() != enrolled.fingerprint()) {
       return List.of();
     }
@@ -445,23 +355,20 @@ final class SourceState {
         .toList();
   }
 
-  /** Whether its only agent was last heard with another description than the roster has. */
-  boolean wantsRelabelling(List<Assignment.Enrolled> roster) {
-    return position >= 0
-        && !leaving
-        && current != null
-        && !twins.mayBeTwinned(heardAtUs)
-        && !agreesWith(roster);
+
+
+
+
+
+
+  /** Takes whether the run that is being served is ready. */
+  void noteReady(boolean isReady) {
+    ready = isReady;
   }
 
-  /** Whether its entry described its agent, and has been changed since that was last heard. */
-  boolean isOverruled() {
-    return isOverruled;
-  }
-
-  /** Whether the roster may lack what it last said, rather than have later news. */
-  boolean mayBeNewerThanEntry(long nowUs) {
-    return !isOverruled || (comeback.stands(nowUs) && others.includes(enrolledFingerprint));
+  /** An agent that is leaving must go on reporting for as long as the roster has its source. */
+  private boolean counts() {
+    return leaving ? position >= 0 : ready;
   }
 
   TrackedSource tracked() {
@@ -474,9 +381,8 @@ final class SourceState {
         Objects.hash(
             tracked.rulesHash(),
             assignment.timetable().leaseUs(),
-            assignment.spreadUs(),
-            position >= 0,
-            twins.mayBeTwinned(heardAtUs)));
+            assignment.spreadUs(), counts(),
+            twins.isTwinned(heardAtUs)));
   }
 
   /**
@@ -498,10 +404,9 @@ final class SourceState {
         incarnation.id(),
         echo,
         assignment.timetable(),
-        slots.offsetUs(id),
-        position >= 0,
+        slots.offsetUs(id), counts(),
         orderId(assignment),
         rules,
-        twins.mayBeTwinned(heardAtUs));
+        twins.isTwinned(heardAtUs));
   }
 }

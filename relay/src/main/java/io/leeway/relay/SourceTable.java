@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class SourceTable {
   private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
 
-  /** A source that is not on the roster is forgotten after this many leases of silence. */
-  private static final int UNENROLLED_LEASES = 3;
+
 
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
   private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
-  private final Newcomers newcomers = new Newcomers();
+  
   private List<SourceState> roster = List.of();
-  private List<String> lastGauges = List.of();
+  private long tidyAtUs = Long.MAX_VALUE;
+ private List<String> lastGauges = List.of();
   private long ownerChangedAtUs = Long.MIN_VALUE / 2;
 
   /** Null if the relay is full. */
@@ -61,9 +61,7 @@ final class SourceTable {
     return byId.values();
   }
 
-  Newcomers newcomers() {
-    return newcomers;
-  }
+
 
   /** By position. */
   List<SourceState> roster() {
@@ -85,28 +83,19 @@ final class SourceTable {
         || source.hasMovedSince(mayHaveFailedAtUs - ReportTimes.ROSTER_BATCH_US);
   }
 
-  /** Takes a new roster, and returns the sources that it drops. */
-  List<SourceState> assign(List<Enrolled> sources, long nowUs) {
-    List<SourceState> before = roster;
+  /** Takes a new roster. */
+ void assign(List<Enrolled> sources, long nowUs) {
+    
     roster.forEach(source -> source.place(-1));
     roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
-      roster.get(position).bind(sources.get(position), ownerChangedAtUs);
+      roster.get(position).bind(sources.get(position));
     }
-    return before.stream().filter(source -> source.position() < 0).toList();
+    
   }
 
-  /**
-   * Stops applying for the sources whose comebacks were before their retirements, since a restored
-   * catalog would not know of those. One that has been heard again goes on applying.
-   */
-  void endComebacks(List<String> retiredSince) {
-    retiredSince.stream()
-        .flatMap(id -> Stream.ofNullable(byId.get(id)))
-        .filter(SourceState::isRejoining)
-        .forEach(SourceState::onRefused);
-  }
+
 
   void locate(SourceState source, InetSocketAddress address, long nowUs) {
     if (source.locate(address)) {
@@ -127,18 +116,42 @@ final class SourceTable {
     }
   }
 
-  /** Whether it holds only enrolled sources, and the coordinator has been told where each is. */
-  boolean isSettled() {
-    return byId.size() == roster.size() && unsentAddresses.isEmpty();
+
+
+  /** Returns whether the roster has an id with this {@link Member#fingerprint}. */
+  boolean describes(String id, long fingerprint) {
+    SourceState source = byId.get(id);
+    return source != null && source.isEnrolledAs(fingerprint);
   }
 
-  /** A new coordinator knows no addresses. */
-  void markAddressesUnsent() {
+  /** A new owner is sent every address, but after the first digest, which it needs sooner. */
+  void onNewOwner(long nowUs) {
     unsentAddresses.addAll(byId.values());
+    tidyAtUs = nowUs + ReportTimes.HANDOVER_STATE_US;
+  }
+
+  /**
+   * Tells the owner of new addresses in batches, forgets the silent sources that are not enrolled, and
+   * returns when to be called again.
+   */
+  long poll(Timetable timetable, long nowUs, Consumer<Frame> owner) {
+    if (!unsentAddresses.isEmpty()) {
+      tidyAtUs = Math.min(tidyAtUs, nowUs + ReportTimes.ROSTER_BATCH_US);
+    }
+    if (nowUs >= tidyAtUs) {
+      List<Listing> listings = takeUnsentAddresses();
+      if (!listings.isEmpty()) {
+        owner.accept(new AgentAddresses(listings));
+      }
+      long cutoffUs = nowUs - RunTimes.keptUs(timetable);
+      byId.values().removeIf(source -> source.position() < 0 && source.heardAtUs() < cutoffUs);
+      tidyAtUs = nowUs + RunTimes.keptUs(timetable);
+    }
+    return tidyAtUs;
   }
 
   /** The addresses that the coordinator has not been told. */
-  List<Listing> takeUnsentAddresses() {
+  private List<Listing> takeUnsentAddresses() {
     List<Listing> listings = new ArrayList<>();
     for (SourceState source : unsentAddresses) {
       InetSocketAddress address = source.address();
@@ -150,95 +163,21 @@ final class SourceTable {
     return listings;
   }
 
-  /** How the agents heard since a time differ from the roster. */
-  RosterRequests rosterRequests(List<Enrolled> enrolled, long sinceUs, long nowUs) {
-    List<Member> joining = new ArrayList<>();
-    List<String> leaving = new ArrayList<>();
-    for (SourceState source : byId.values()) {
-      Incarnation incarnation = source.incarnation();
-      if (incarnation == null || source.heardAtUs() < sinceUs) {
-        continue;
-      }
-      int position = source.position();
-      // Two agents with one id may not retire or relabel it. They may enrol it, so that answers
-      // show the conflict, and for the same reason they may add to its series.
-      if (position >= 0
-          && source.twins().mayBeTwinned(nowUs)
-          && source.seriesBeyond(enrolled.get(position)).isEmpty()) {
-        continue;
-      }
-      if (source.isLeaving()) {
-        if (position >= 0) {
-          leaving.add(source.id());
-        }
-      } else if (position < 0 && source.isJoining()) {
-        joining.add(incarnation.member());
-      } else if (position >= 0 && !incarnation.isAs(enrolled.get(position))) {
-        joining.add(incarnation.member());
-      }
-    }
-    return new RosterRequests(joining, leaving);
-  }
 
-  /** Returns the twins, heard since a time, whose source's entry does not describe them all. */
-  List<Member> unlikeTwins(Timetable timetable, long sinceUs, long nowUs) {
-    return roster.stream()
-        .filter(source -> source.isClaimedSince(sinceUs))
-        .flatMap(source -> source.unlikeTwins(timetable, nowUs).stream())
-        .toList();
-  }
 
-  /** Takes the roster's word for it that the sources whose twins have stand-ins may be twinned. */
-  void expectTwins(Timetable timetable, long nowUs) {
-    roster.stream()
-        .filter(standIn -> StandIns.causeOf(standIn.id()) == StandIns.Cause.DUPLICATE)
-        .flatMap(standIn -> Stream.ofNullable(byId.get(StandIns.serverOf(standIn.id()))))
-        .filter(source -> source.position() >= 0)
-        .forEach(source -> source.twins().expectTwins(nowUs, timetable));
-  }
 
-  void forgetUnenrolled(long nowUs, Timetable timetable) {
-    long cutoffUs = nowUs - UNENROLLED_LEASES * timetable.leaseUs();
-    byId.values()
-        .removeIf(
-            source ->
-                source.position() < 0
-                    && source.heardAtUs()
-                        < (source.isApplying()
-                            ? nowUs - CatalogTimes.APPLICANTS_KEPT_US
-                            : cutoffUs));
-  }
 
-  /**
-   * Returns the applicants that the roster has neither as themselves nor as stand-ins. A stand-in
-   * answers only what was heard before a time.
-   */
-  List<SourceState> unansweredApplicants(String zone, long heardBeforeUs) {
-    for (SourceState source : byId.values()) {
-      if (source.isApplying() && source.heardAtUs() < heardBeforeUs && hasStandIn(source, zone)) {
-        source.onRefused();
-      }
-    }
-    return byId.values().stream().filter(SourceState::isApplying).toList();
-  }
 
-  /**
-   * Returns the enrolled sources that were last heard since a time, and not as the roster has them.
-   */
-  List<SourceState> unansweredRelabellings(List<Enrolled> enrolled, long sinceUs) {
-    return roster.stream()
-        .filter(source -> source.heardAtUs() >= sinceUs && source.wantsRelabelling(enrolled))
-        .toList();
-  }
 
-  boolean hasStandIn(SourceState source, String zone) {
-    return StandIns.idsOf(source.id(), zone).stream().anyMatch(this::isEnrolled);
-  }
 
-  private boolean isEnrolled(String id) {
-    SourceState source = byId.get(id);
-    return source != null && source.position() >= 0;
-  }
+
+
+
+
+
+
+
+
 
   private SourceState findOrAdd(String id, long nowUs) {
     return byId.computeIfAbsent(id, absent -> new SourceState(id, nowUs));

@@ -27,7 +27,7 @@ final class TwinDetector {
 
   private @Nullable Speaker reporter;
   private long twinnedUntilUs = NEVER;
-  private long expectedUntilUs = NEVER;
+  
 
   boolean isTwinned(long nowUs) {
     return nowUs < twinnedUntilUs;
@@ -89,12 +89,7 @@ final class TwinDetector {
     twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
   }
 
-  /** Another relay has heard twins, which may take some beats to find this one. */
-  void expectTwins(long nowUs, Timetable timetable) {
-    expectedUntilUs = nowUs + 2 * timetable.leaseUs();
-  }
 
-  boolean mayBeTwinned(long nowUs) {
-    return nowUs < Math.max(twinnedUntilUs, expectedUntilUs);
-  }
+
+
 }

@@ -18,7 +18,7 @@ public interface Frame extends MessageCodec.Message {
         .with(4, Heartbeat.class, Heartbeat::read)
         .with(5, Assignment.class, Assignment::read)
         .with(6, AgentAddresses.class, AgentAddresses::read)
-        .with(7, RosterRequests.class, RosterRequests::read)
+        .with(7, RunClaims.class, RunClaims::read)
         .with(8, Digest.class, Digest::read)
         .with(9, Plan.class, Plan::read)
         .with(11, Poll.class, Poll::read)
@@ -28,7 +28,8 @@ public interface Frame extends MessageCodec.Message {
         .with(45, RelayKeys.class, RelayKeys::read)
         .with(46, GaugeRequest.class, GaugeRequest::read)
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
-        .with(48, OutdatedApplications.class, OutdatedApplications::read)
+        .with(48, RunRecords.class, RunRecords::read)
+.with(120, OverheardRuns.class, OverheardRuns::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

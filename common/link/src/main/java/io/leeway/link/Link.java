@@ -8,6 +8,11 @@ public interface Link {
   /** Closes it after what was sent. The listener is not told, and hears nothing more from it. */
   void close();
 
+  /** Returns the pins in the other end's present certificate, or null if the link has no TLS. */
+  default @Nullable Pins pins() {
+    return null;
+  }
+
   /** Opens links. */
   interface Dialer {
     /** Returns at once. Frames wait for the connection; if it fails the listener is told later. */

@@ -105,76 +105,33 @@ final class LinkAuthorization {
         : links.encoder().codec().receive(bytes);
   }
 
-  /**
-   * Returns the part of the frame that the sender is allowed to send, or throws if the link must
-   * end.
-   */
-  Frame authorize(Frame frame) {
-    if (sender == null) {
-      return frame;
-    }
-    if (frame instanceof PeerHello) {
+  /** Throws if the frame claims another identity than the sender's, so that the link must end. */
+  void authorize(Frame frame) {
+    if (sender != null && frame instanceof PeerHello) {
       require(sender.role() == Role.COORDINATOR, sender + " claims to be a coordinator");
-    } else if (frame instanceof RelayHello hello) {
+    } else if (sender != null && frame instanceof RelayHello hello) {
       require(
           sender.role() == Role.RELAY && sender.zone().equals(hello.zone()),
           sender + " claims to be a relay of zone " + hello.zone());
-    } else if (frame instanceof RosterRequests requests) {
-      Map<String, Set<String>> pins =
-          sender.pins().stream().collect(groupingBy(Pin::label, mapping(Pin::value, toSet())));
-      return new RosterRequests(
-          permitted(requests.joining(), sender),
-          requests.leaving(),
-          requests.heardByUs(),
-          requests.doubtUs(),
-          Stream.concat(
-                  permitted(requests.twins(), sender).stream(),
-                  refused(requests.twins(), sender).stream())
-              .toList(),
-          pins,
-          refused(requests.joining(), sender),
-          forbidden(requests.joining(), sender));
     }
-    return frame;
   }
 
-  private static List<Member> forbidden(List<Member> joining, Identity relay) {
-    return joining.stream().filter(member -> !relay.mayVouchFor(member.labels())).toList();
+  /** Returns the pins in the sender's certificate, or null on a link without TLS. */
+  @Nullable Pins pins() {
+    if (sender == null) {
+      return null;
+    }
+    SortedMap<String, List<String>> byLabel =
+        sender.pins().stream()
+            .collect(groupingBy(Pin::label, TreeMap::new, mapping(Pin::value, Collectors.toList())));
+    return new Pins(byLabel);
   }
 
-  /** Returns those, with the first allowed value in place of each that is forbidden. */
-  private List<Member> refused(List<Member> joining, Identity relay) {
-    List<Member> refused = new ArrayList<>();
-    for (Member member : forbidden(joining, relay)) {
-      try {
-        refused.add(member.withLabels(allowedValues(member, relay.pins())));
-      } catch (IllegalArgumentException e) {
-        links.loops().malformedInput().note(relay, new MalformedMessageException(e.toString()));
-      }
-    }
-    return refused;
-  }
 
-  private static Map<String, String> allowedValues(Member member, List<Pin> pins) {
-    Map<String, String> allowed = new HashMap<>();
-    for (Pin pin : pins) {
-      Pin own = new Pin(pin.label(), member.labels().getOrDefault(pin.label(), ""));
-      allowed.putIfAbsent(pin.label(), pins.contains(own) ? own.value() : pin.value());
-    }
-    return allowed;
-  }
 
-  /** Drops members with forbidden labels. Closing the link instead would cut off the whole zone. */
-  private List<Member> permitted(List<Member> joining, Identity relay) {
-    List<Member> allowed = new ArrayList<>();
-    for (Member member : joining) {
-      if (relay.mayVouchFor(member.labels())) {
-        allowed.add(member);
-      } else {
-        String problem = "%s has labels other than %s".formatted(member.id(), relay.pins());
-        links.loops().malformedInput().note(relay, new MalformedMessageException(problem));
-      }
-    }
-    return allowed;
-  }
+
+
+
+
+
 }

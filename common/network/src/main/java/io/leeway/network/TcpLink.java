@@ -114,6 +114,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
   }
 
   @Override
+  public @Nullable Pins pins() {
+    return authorization == null ? null : authorization.pins();
+  }
+
+  @Override
   public void onMessage(SocketChannel channel, ByteBuffer bytes) {
     if (authorization == null) {
       links.newcomers().forget(channel);
@@ -275,12 +280,12 @@ final class TcpLink implements Link, TcpConnection.Listener {
         certificates.onOffer(offer);
         return;
       }
-      Frame authorized = requireNonNull(authorization).authorize(frame);
+      requireNonNull(authorization).authorize(frame);
       if (!knownToListener) {
         knownToListener = true;
         endpoint.accept(links.datagrams().newOffer());
       }
-      links.listener().onFrame(TcpLink.this, authorized);
+      links.listener().onFrame(TcpLink.this, frame);
     }
 
     @Override

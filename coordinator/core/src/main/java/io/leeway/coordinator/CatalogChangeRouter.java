@@ -71,14 +71,19 @@ record CatalogChangeRouter(
     } else if (command instanceof Retire retire) {
       relayManager.onRetired(retire.sources());
     } else if (command instanceof FleetChange.RetireSilent retire) {
-      RosterHistory rosters = replica.catalog().rosters();
-      relayManager.onRetired(
-          retire.sources().stream().filter(id -> !rosters.isEnrolled(id)).toList());
+      relayManager.onRetired(retire.sources());
+    } else if (command instanceof FleetChange.RecordRuns runs) {
+      relayManager.onRecorded(runs);
+    } else if (command instanceof FleetChange.RestoreSources || command instanceof Command.Enrol) {
+      relayManager.onRecordsReplaced();
+    } else if (command instanceof Command.ForgetRelay gone) {
+      forgetListIfAbandoned(gone.zone());
     }
   }
 
   /** The whole catalog has been replaced, as by a snapshot. */
   void onReplaced() {
+ relayManager.onRecordsReplaced();
     budget.setCapacity(capacity.get());
     registry.admit(replica.catalog().rosters().latest());
     List.copyOf(registry.queryIds()).forEach(this::syncQuery);
@@ -88,6 +93,14 @@ record CatalogChangeRouter(
         .forEach(query -> syncQuery(query.id()));
     latestAnswers.onRosterChanged(replica.catalog().queries());
     syncPlacement();
+  }
+
+  /** A zone's last list would stay in force for ever once all its relays are gone for good. */
+  private void forgetListIfAbandoned(String name) {
+    Zone zone = replica.catalog().rosters().zoneNamed(name);
+    if (zone != null && replica.catalog().knownRelays().of(name).isEmpty()) {
+      rounds.zoneLists().forget(zone.number());
+    }
   }
 
   private void syncChangedQueries() {

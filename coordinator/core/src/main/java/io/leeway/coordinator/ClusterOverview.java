@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param usableAnswers how many may be acted on, the bounded ones included
  * @param outOfRange the metrics whose declared ranges are exceeded
  * @param slowedQueries those whose {@code every} would poll too much, and their answers a beat
- * @param latestRoster which answers may already go by, while the zones are of an earlier beat
+ * @param undescribed the latest list of each zone that has any, by the zone's name
  */
 public record ClusterOverview(
     String coordinator,
@@ -34,7 +34,7 @@ public record ClusterOverview(
     List<ZoneState> zones,
     List<Breach> outOfRange,
     Map<String, Integer> slowedQueries,
-    Roster latestRoster) {
+    Map<String, UndescribedRuns> undescribed) {
 
   /**
    * Automatic retirement.

@@ -93,6 +93,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
+ private final ZoneLists zoneLists = new ZoneLists();
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
@@ -183,7 +184,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             replica,
             peers,
             rounds,
-            relayManager.pendingApplications(),
+            
             sharing,
             estimator,
             spikeGate,
@@ -259,7 +260,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
-    relayManager.pendingApplications().poll(replica.catalog(), now);
+    
     nextUs = Math.min(nextUs, rounds.poll(now));
     nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
@@ -423,9 +424,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public PendingApplications pendingApplications() {
-      return relayManager.pendingApplications();
-    }
+    public ZoneLists zoneLists() {
+ return zoneLists;
+ }
 
     @Override
     public RosterScanner scanner() {

@@ -375,8 +375,7 @@ public final class CoordinatorApi {
         coordinatorStatuses,
         zones,
         rounds.outliers().breaches(silentSources.roster()),
-        catalog().slowedQueries(),
-        catalog().rosters().latest());
+        catalog().slowedQueries(), latestLists());
   }
 
   /** Empty if there is no such query. It draws on the same budget as an explanation. */
@@ -392,5 +391,16 @@ public final class CoordinatorApi {
   private int costOfRefreshing(LiveQuery query, Roster roster) {
     long steps = registry.time().stepsMeasured(query.standing().id());
     return query.membersIn(roster) + (int) (steps / STEPS_LIKE_ONE_SOURCE);
+  }
+
+  private Map<String, UndescribedRuns> latestLists() {
+    Map<String, UndescribedRuns> byName = new TreeMap<>();
+    rounds.zoneLists().at(Long.MAX_VALUE).forEach((number, list) -> {
+      Zone zone = catalog().rosters().latest().zone(number);
+      if (zone != null) {
+        byName.put(zone.name(), list);
+      }
+    });
+    return byName;
   }
 }

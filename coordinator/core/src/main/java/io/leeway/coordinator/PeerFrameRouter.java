@@ -31,7 +31,7 @@ record PeerFrameRouter(
     CatalogReplica replica,
     Peers peers,
     Rounds rounds,
-    PendingApplications pendingApplications,
+    
     Sharing sharing,
     Estimator estimator,
     SpikeGate spikeGate,
@@ -47,8 +47,8 @@ record PeerFrameRouter(
       // In another history the same roster version is another roster.
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);
-    } else if (frame instanceof Applications applications) {
-      pendingApplications.add(applications, now.monotonicUs());
+    } else if (frame instanceof UnservedZones unserved) {
+ rounds.onUnservedZones(unserved, now);
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);
     } else if (frame instanceof Subscription subscription) {

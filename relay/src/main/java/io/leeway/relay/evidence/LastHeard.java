@@ -49,19 +49,19 @@ public final class LastHeard {
     byGauge.clear();
   }
 
-  /** Compares it with the ranges that are assumed of the source as it has applied. */
-  public Newcomer compare(Member applicant, List<Metric> metrics) {
+  /** Compares the values with the ranges that are assumed of a run that the roster does not describe. */
+  public UndescribedRun compare(Member member, RunState state, List<Metric> metrics) {
     BitSet above = new BitSet();
     BitSet below = new BitSet();
     for (int metric = 0; metric < metrics.size(); metric++) {
       Held held = byGauge.get(metrics.get(metric).name());
       if (held != null) {
-        Range assumed = applicant.assumedRange(metrics.get(metric));
+        Range assumed = member.assumedRange(metrics.get(metric));
         above.set(metric, held.range().hi() > assumed.hi());
         below.set(metric, held.range().lo() < assumed.lo());
       }
     }
-    return new Newcomer(applicant.id(), applicant.fingerprint(), above, below);
+    return new UndescribedRun(member, state, above, below);
   }
 
   Map<String, Held> byGauge() {

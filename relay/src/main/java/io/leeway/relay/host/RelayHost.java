@@ -155,6 +155,16 @@ public final class RelayHost implements AutoCloseable {
     }
 
     @Override
+    public void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
+      relay.onKeyRequest(source, labels, verdict);
+    }
+
+    @Override
+    public void onWrongToken() {
+      relay.onWrongToken();
+    }
+
+    @Override
     public Optional<String> refusedLabel(Map<String, String> labels) {
       return credentials == null ? Optional.empty() : credentials.identity().refusedLabel(labels);
     }

@@ -41,6 +41,14 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
     deliver(running -> running.onDatagram(from, datagram, salt));
   }
 
+  void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
+    deliver(running -> running.onKeyRequest(source, labels, verdict));
+  }
+
+  void onWrongToken() {
+    deliver(Relay::onWrongToken);
+  }
+
   long saltOf(String source) {
     return relay == null ? 0 : relay.saltOf(source);
   }

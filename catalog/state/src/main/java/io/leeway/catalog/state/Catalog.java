@@ -325,7 +325,7 @@ public final class Catalog {
     } else if (command instanceof DeleteMetric delete) {
       return deleteMetric(delete.name(), effect);
     } else if (command instanceof Retire retire) {
-      return fleet.retire(retire.sources(), retire.askedUs(), effect);
+      return fleet.retire(retire.sources(), effect.beatUs(), effect);
     } else if (command instanceof Enrol enrol) {
       return fleet.enrol(enrol, effect);
     } else if (command instanceof RecordRelays seen) {

@@ -42,7 +42,7 @@ public interface Command extends MessageCodec.Message {
           .with(3, DeclareMetric.class, in -> new DeclareMetric(Metric.read(in)))
           .with(50, DeleteMetric.class, in -> new DeleteMetric(in.text()))
           .with(4, Enrol.class, Enrol::read)
-          .with(5, Retire.class, in -> new Retire(in.texts(), Retire.readDate(in)))
+          .with(5, Retire.class, in -> new Retire(in.texts()))
           .with(6, Configure.class, in -> new Configure(Settings.read(in)))
           .with(7, Announce.class, Announce::read)
           .with(8, Activate.class, in -> new Activate(in.text()))
@@ -80,11 +80,12 @@ public interface Command extends MessageCodec.Message {
               33,
               RestoreMaintenance.class,
               in -> new RestoreMaintenance(MaintenanceWindow.read(in)))
-          .with(34, RetireSilent.class, in -> new RetireSilent(in.texts(), Retire.readDate(in)))
+          .with(34, RetireSilent.class, in -> new RetireSilent(in.list(RunId::read), in.signed()))
           .with(35, ConfirmRetirements.class, in -> new ConfirmRetirements())
           .with(100, MarkOutliers.class, in -> new MarkOutliers(in.list(OutlierMarks.Change::read)))
           .with(102, AsOwner.class, AsOwner::read)
-          .with(101, TurnAway.class, in -> new TurnAway(in.text(), in.list(Member::read)))
+          .with(103, FleetChange.RecordRuns.class, FleetChange.RecordRuns::read)
+.with(104, FleetChange.PinZone.class, FleetChange.PinZone::read)
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));
 
@@ -187,68 +188,32 @@ public interface Command extends MessageCodec.Message {
   }
 
   /**
-   * Adds sources to a zone, or changes their labels. Opens the zone if it is new.
-   *
-   * @param receivedUs when their relay had the applications. If it is later than the entry's stamp,
-   *     that counts
+   * Opens a zone if it is new, and gives sources records in it that name no run. A source that is
+   * enrolled in another zone stays there.
    */
-  record Enrol(String zone, List<Member> members, long receivedUs) implements Command {
-    public Enrol(String zone, List<Member> members) {
-      this(zone, members, Long.MAX_VALUE);
-    }
-
+  record Enrol(String zone, List<Member> members) implements Command {
     public Enrol {
       Names.checkText("zone name", zone);
     }
 
     @Override
-    public int minVersion() {
-      return members.stream().anyMatch(Member::hasLongId)
-          ? Versions.V6
-          : Command.super.minVersion();
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.text(zone).list(members, Member::write);
-      if (out.version() >= Versions.V6) {
-        out.signed(receivedUs);
-      }
     }
 
     static Enrol read(WireReader in) {
-      return new Enrol(
-          in.text(),
-          in.list(Member::read),
-          in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE);
+      return new Enrol(in.text(), in.list(Member::read));
     }
   }
 
   /**
-   * Ends sources' enrolment. They leave the roster, but for those that the inventory lists. Refused
-   * only if none of them is enrolled.
-   *
-   * @param askedUs when their relay asked for it. An application that is later than this, or than
-   *     the entry's stamp, enrols a source again
+   * An operator ends every run of some sources. They leave the roster, but for those that the
+   * inventory lists. It is refused only if none of them is enrolled.
    */
-  record Retire(List<String> sources, long askedUs) implements Command {
-    public Retire(List<String> sources) {
-      this(sources, Long.MAX_VALUE);
-    }
-
+  record Retire(List<String> sources) implements Command {
     @Override
     public void write(WireWriter out) {
-      writeDate(askedUs, out.texts(sources));
-    }
-
-    static void writeDate(long dateUs, WireWriter out) {
-      if (out.version() >= Versions.V6) {
-        out.signed(dateUs);
-      }
-    }
-
-    static long readDate(WireReader in) {
-      return in.version() >= Versions.V6 ? in.signed() : Long.MAX_VALUE;
+      out.texts(sources);
     }
   }
 

@@ -41,18 +41,14 @@ public final class Fleet {
   private final Maintenance maintenance = new Maintenance();
   private final AutomaticRetirements retirements = new AutomaticRetirements();
   private final OutlierMarks outliers = new OutlierMarks();
-  private final SourceTimes applicationTimes =
-      new SourceTimes(CatalogTimes.APPLICATION_TIMES_KEPT_US);
-  private final SourceTimes retirementTimes = new SourceTimes(CatalogTimes.APPLICANTS_KEPT_US);
-
-  /** The date of each recent enrolment, by its source and description. */
-  private final SourceTimes enrolments = new SourceTimes(CatalogTimes.ENROLMENTS_KEPT_US);
+  private final RecordedRuns runs;
 
   /** Each of these is on the roster, enrolled or not. */
   private final SortedMap<String, Member> inventory = new TreeMap<>();
 
   Fleet(RosterHistory rosters) {
     this.rosters = rosters;
+ this.runs = new RecordedRuns(rosters, inventory);
   }
 
   public Maintenance maintenance() {
@@ -63,15 +59,11 @@ public final class Fleet {
     return outliers;
   }
 
-  /** When each source's relay received the first of its applications that may not count yet. */
-  public SourceTimes applicationTimes() {
-    return applicationTimes;
-  }
+  public RecordedRuns runs() {
+ return runs;
+ }
 
-  /** When each retirement was decided, for as long as a relay may repeat an earlier application. */
-  public SourceTimes retirementTimes() {
-    return retirementTimes;
-  }
+
 
   public AutomaticRetirements retirements() {
     return retirements;
@@ -95,66 +87,15 @@ public final class Fleet {
         silent.stream().distinct().filter(this::mayRetireForSilence).toList(), rosters);
   }
 
-  /**
-   * The member that an agent's request to enrol would make, or null if it would change nothing. A
-   * source that is enrolled in another zone stays there: two servers may have been given the same
-   * id.
-   */
-  public @Nullable Member afterEnrolment(Member applicant, String zone) {
-    return isTwinOfItself(applicant, zone) ? null : afterPlacing(applicant, zone);
-  }
 
-  /**
-   * Whether this is the stand-in for a twin that its source's own entry describes. An owner asks
-   * for one if it hears of a new run twice before it sees the first application in the catalog.
-   */
-  private boolean isTwinOfItself(Member applicant, String zone) {
-    if (StandIns.causeOf(applicant.id()) != Cause.DUPLICATE) {
-      return false;
-    }
-    String server = StandIns.serverOf(applicant.id());
-    Member entry = rosters.member(server);
-    return entry != null
-        && isIn(server, zone)
-        && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint()
-        && entry.metrics().series().containsAll(applicant.metrics().series());
-  }
 
-  private @Nullable Member afterPlacing(Member applicant, String zone) {
-    if (!rosters.isEnrolled(applicant.id())) {
-      return inheriting(applicant, zone);
-    }
-    Member old = requireNonNull(rosters.member(applicant.id()));
-    Member next =
-        applicant.withMetrics(
-            applicant.metrics().keeping(old.metrics(), rosters.latest().metrics()));
-    return requireNonNull(rosters.zoneOf(old.id())).name().equals(zone) && !next.equals(old)
-        ? next
-        : null;
-  }
 
-  private boolean isIn(String source, String zone) {
-    Zone home = rosters.zoneOf(source);
-    return home != null && home.name().equals(zone);
-  }
 
-  /**
-   * A server and the stand-in for its refused new labels pass their metrics on to each other. A
-   * twin in its zone may be the same server, so that one's stand-in has them too.
-   */
-  private Member inheriting(Member applicant, String zone) {
-    String server = StandIns.serverOf(applicant.id());
-    Member earlier = rosters.member(StandIns.idOf(server, zone, Cause.NEW_LABELS));
-    Cause cause = StandIns.causeOf(applicant.id());
-    if (earlier == null
-        && (cause == Cause.NEW_LABELS || (cause == Cause.DUPLICATE && isIn(server, zone)))) {
-      earlier = rosters.member(server);
-    }
-    return earlier == null
-        ? applicant
-        : applicant.withMetrics(
-            applicant.metrics().keeping(earlier.metrics(), rosters.latest().metrics()));
-  }
+
+
+
+
+
 
   Outcome declare(Metric metric, Effect effect) {
     int known = rosters.latest().metricIndex(metric.name());
@@ -204,111 +145,105 @@ public final class Fleet {
     } else if (!edit.open(zone)) {
       return Outcome.failed(Kind.INVALID, "at most " + Roster.MAX_ZONES + " zones are allowed");
     }
-    List<String> joining = new ArrayList<>();
-    for (Member applicant : enrol.members()) {
-      if (isRepeated(applicant, enrol.receivedUs(), effect)) {
+    List<String> placed = new ArrayList<>();
+    for (Member member : enrol.members()) {
+      Zone home = rosters.zoneOf(member.id());
+      boolean isElsewhere = home != null && !home.isOfUnenrolled() && !home.name().equals(zone);
+      if (!isElsewhere && !describes(member) && edit.put(zone, inheriting(member))) {
+        runs.record(RunId.anyOf(member.id()), effect.stampUs());
+        placed.add(member.id());
+      }
+    }
+    welcome(placed, zone);
+    return commit(edit, effect);
+  }
+
+  /** Records and ends runs. Of the claims that would change one id's record, the first counts. */
+  Outcome recordRuns(String zone, List<RunClaim> claims, Effect effect) {
+    Zone known = rosters.zoneNamed(zone);
+    if (known == null || known.isOfUnenrolled()) {
+      return Outcome.failed(Kind.NOT_FOUND, "no zone is named " + zone);
+    }
+    RosterEdit edit = new RosterEdit(rosters);
+    Set<String> recorded = new LinkedHashSet<>();
+    Set<String> left = new HashSet<>();
+    for (RunClaim claim : claims) {
+      String id = claim.member().id();
+      if (recorded.contains(id) || left.contains(id)) {
         continue;
       }
-      // A restore replaces an entry, and in the same command gives the displaced server a stand-in.
-      boolean mayBeNeedless =
-          effect.version() >= Versions.V6 && !edit.hasPlaced(StandIns.serverOf(applicant.id()));
-      Member member =
-          mayBeNeedless ? afterEnrolment(applicant, zone) : afterPlacing(applicant, zone);
-      if (member != null && edit.put(zone, member)) {
-        removeStandIn(member.id(), zone, edit, effect);
-        date(member.id(), Math.min(enrol.receivedUs(), effect.stampUs()), effect);
-        if (!rosters.isEnrolled(member.id())) {
-          outliers.onEnrolment(member.id(), rosters.member(member.id()) != null);
-          joining.add(member.id());
-        }
-        retirements.onReturned(member.id());
-      } else if (member != null && effect.version() >= Versions.V6) {
-        putInAnnex(member, zone, edit);
+      if (claim.leaving() && honour(zone, claim, edit, effect)) {
+        left.add(id);
+      } else if (!claim.leaving() && record(zone, claim, edit, effect)) {
+        recorded.add(id);
       }
     }
-    if (effect.version() >= Versions.V6) {
-      maintenance.admit(joining, zone, rosters);
-      withdrawReplaced(enrol.members(), zone, edit);
-    }
+    welcome(recorded, zone);
     return commit(edit, effect);
   }
 
-  /**
-   * Notes an enrolment, and returns whether the log has had it before. A second copy can come late,
-   * and would undo whatever its source has applied for since.
-   */
-  private boolean isRepeated(Member applicant, long dateUs, Effect effect) {
-    if (effect.version() < Versions.V6 || dateUs > effect.stampUs()) {
-      return false;
+  /** Returns whether the claim has made its id's record name its run. */
+  private boolean record(String zone, RunClaim claim, RosterEdit edit, Effect effect) {
+    Member member = claim.member();
+    boolean isRecorded =
+        !runs.isRecorded(zone, claim.run())
+            && runs.judge(zone, claim, effect.beatUs()) == RunState.RECORDED
+            && (describes(member) || edit.put(zone, inheriting(member)));
+    if (isRecorded) {
+      runs.record(claim.run(), effect.stampUs());
     }
-    String key =
-        applicant.id() + " " + applicant.fingerprint() + " " + applicant.metrics().series().size();
-    boolean isKnown = enrolments.isAfter(key, dateUs - 1, dateUs);
-    enrolments.record(key, dateUs);
-    return isKnown;
+    return isRecorded;
   }
 
-  /**
-   * An earlier application keeps its time while an answer may still have to miss the source for it.
-   */
-  private void date(String source, long appliedUs, Effect effect) {
-    long answeredFromUs = appliedUs - CatalogTimes.APPLICATION_TIMES_KEPT_US;
-    if (effect.version() >= Versions.V6 && rosters.isUnchangedSince(source, answeredFromUs)) {
-      applicationTimes.record(source, appliedUs);
+  /** Ends a run that has said goodbye, and returns whether its id's record has gone with it. */
+  private boolean honour(String zone, RunClaim goodbye, RosterEdit edit, Effect effect) {
+    String id = goodbye.member().id();
+    boolean isWithdrawn = runs.namesRecord(zone, goodbye) && withdraw(id, edit);
+    if (isWithdrawn) {
+      runs.record(RunId.anyOf(id), effect.stampUs());
     }
+    runs.end(goodbye.run(), effect.stampUs());
+    return isWithdrawn;
   }
 
-  Outcome turnAway(String zone, List<Member> applicants, Effect effect) {
-    RosterEdit edit = new RosterEdit(rosters);
-    applicants.forEach(applicant -> putInAnnex(applicant, zone, edit));
-    withdrawReplaced(applicants, zone, edit);
-    return commit(edit, effect);
+  /** Returns whether a member's id is enrolled, and its record would not change for the member. */
+  public boolean describes(Member member) {
+    return rosters.isEnrolled(member.id()) && inheriting(member).equals(rosters.member(member.id()));
   }
 
-  /** Takes out the sources whose stand-ins for refused new labels are among those just placed. */
-  private void withdrawReplaced(List<Member> members, String zone, RosterEdit edit) {
-    Set<String> standIns =
-        members.stream()
-            .map(Member::id)
-            .filter(id -> StandIns.causeOf(id) == Cause.NEW_LABELS && edit.hasPlaced(id))
-            .collect(Collectors.toSet());
-    Zone home = rosters.zoneNamed(zone);
-    if (home != null && !standIns.isEmpty()) {
-      home.members().stream()
-          .map(Member::id)
-          .filter(id -> standIns.contains(StandIns.idOf(id, zone, Cause.NEW_LABELS)))
-          .forEach(id -> withdraw(id, edit));
-    }
+  /** A successor keeps the metrics of its predecessor, so that a restart cannot shrink a sum. */
+  private Member inheriting(Member member) {
+    Member record = rosters.isEnrolled(member.id()) ? rosters.member(member.id()) : null;
+    return record == null
+        ? member
+        : member.withMetrics(member.metrics().keeping(record.metrics(), rosters.latest().metrics()));
   }
 
-  /** Whether a zone's annex would change if it were given a member that does not fit the zone. */
-  public boolean isNewsToAnnex(Member member, String zone) {
-    Member standIn = StandIns.inAnnex(inheriting(member, zone), zone);
-    Member old = rosters.member(standIn.id());
-    Zone annex = rosters.zoneNamed(StandIns.annexOf(zone));
-    return old != null
-        ? !old.equals(standIn)
-        : annex == null || annex.size() < StandIns.MAX_IN_ANNEX;
+  /** Does what follows when these sources are about to have records in a zone. */
+  private void welcome(Collection<String> sources, String zone) {
+    List<String> joining = sources.stream().filter(id -> !rosters.isEnrolled(id)).toList();
+    joining.forEach(id -> outliers.onEnrolment(id, rosters.member(id) != null));
+    sources.forEach(retirements::onReturned);
+    maintenance.admit(joining, zone, rosters);
   }
 
-  private void putInAnnex(Member member, String zone, RosterEdit edit) {
-    String annex = StandIns.annexOf(zone);
-    if (isNewsToAnnex(member, zone) && edit.open(annex)) {
-      edit.put(annex, StandIns.inAnnex(inheriting(member, zone), zone), StandIns.MAX_IN_ANNEX);
-    }
-  }
 
-  private void removeStandIn(String source, String zone, RosterEdit edit, Effect effect) {
-    StandIns.idsOf(source, zone).stream()
-        .filter(standIn -> effect.version() >= Versions.V6 && !inventory.containsKey(standIn))
-        .forEach(edit::remove);
-  }
 
-  Outcome retire(List<String> sources, long decidedUs, Effect effect) {
-    List<String> enrolled =
-        notRetiredSince(decidedUs, sources, effect).stream()
-            .filter(id -> rosters.isEnrolled(id) || isInAnnex(id))
-            .toList();
+
+
+
+
+
+
+
+
+
+
+
+
+  /** Retires sources. An agent of one that is heard from a time on enrols again. */
+  Outcome retire(List<String> sources, long heardFromUs, Effect effect) {
+    List<String> enrolled = sources.stream().filter(rosters::isEnrolled).toList();
     if (enrolled.isEmpty()) {
       return sources.stream().anyMatch(inventory::containsKey)
           ? Outcome.failed(
@@ -317,23 +252,15 @@ public final class Fleet {
     }
     RosterEdit edit = new RosterEdit(rosters);
     for (String source : enrolled) {
-      if (!withdraw(source, edit) && effect.version() >= Versions.V6) {
+      if (!withdraw(source, edit)) {
         return FULL;
       }
     }
-    if (effect.version() >= Versions.V6) {
-      long dateUs = Math.min(decidedUs, effect.stampUs());
-      enrolled.forEach(source -> retirementTimes.record(source, dateUs));
-    }
+    enrolled.forEach(source -> runs.retire(source, heardFromUs));
     return commit(edit, effect);
   }
 
-  /** The log may repeat a retirement after its source has enrolled again. */
-  private List<String> notRetiredSince(long decidedUs, List<String> sources, Effect effect) {
-    return sources.stream()
-        .filter(id -> !retirementTimes.isAfter(id, decidedUs - 1, effect.stampUs()))
-        .toList();
-  }
+
 
   /** Returns false if the source is expected, and there is no room for it among the unenrolled. */
   private boolean withdraw(String source, RosterEdit edit) {
@@ -347,17 +274,19 @@ public final class Fleet {
     return true;
   }
 
-  private boolean isInAnnex(String id) {
-    return rosters.zoneOf(id) != null && !rosters.isEnrolled(id) && !inventory.containsKey(id);
-  }
 
-  Outcome retireSilent(List<String> silent, long silentAtUs, Effect effect) {
-    List<String> permitted = permittedRetirements(notRetiredSince(silentAtUs, silent, effect));
+
+  Outcome retireSilent(List<RunId> silent, long silentAtUs, Effect effect) {
+    List<String> permitted =
+        permittedRetirements(
+            silent.stream().filter(run -> runs.of(run.source()).equals(run))
+                .filter(run -> runs.endedAtUs(run, effect.beatUs()) < silentAtUs)
+                .map(RunId::source).toList());
     if (permitted.isEmpty()) {
       return Outcome.failed(Kind.CONFLICT, "none of them may be retired automatically");
     }
     permitted.forEach(id -> retirements.add(id, requireNonNull(rosters.zoneOf(id))));
-    return retire(permitted, silentAtUs, effect);
+    return retire(permitted, Math.min(silentAtUs, effect.stampUs()), effect);
   }
 
   Outcome expect(List<Member> expected, Effect effect) {
@@ -394,32 +323,10 @@ public final class Fleet {
   }
 
   Outcome restoreSources(String zone, List<Member> saved, Effect effect) {
-    Zone home = rosters.zoneNamed(zone);
-    Set<String> needless = new HashSet<>();
-    if (home != null && saved.stream().anyMatch(one -> StandIns.isStandIn(one.id()))) {
-      home.members()
-          .forEach(live -> needless.add(StandIns.idOf(live.id(), zone, Cause.NEW_LABELS)));
-    }
-    List<Member> members =
-        Stream.concat(
-                saved.stream().filter(one -> !needless.contains(one.id())).map(this::restored),
-                saved.stream().flatMap(one -> standInForDisplaced(one, zone)))
-            .toList();
-    return enrol(new Enrol(zone, members), effect);
+    return enrol(new Enrol(zone, saved.stream().map(this::restored).toList()), effect);
   }
 
-  /**
-   * The server whose entry a backup's replaces may be the real one. So it becomes a twin, and has a
-   * stand-in if the backup describes it otherwise.
-   */
-  private Stream<Member> standInForDisplaced(Member saved, String zone) {
-    Zone home = rosters.zoneOf(saved.id());
-    return Stream.ofNullable(rosters.member(saved.id()))
-        .filter(live -> home != null && home.name().equals(zone) && mayBeImpostor(live, saved))
-        .filter(
-            live -> !live.labels().equals(saved.labels()) || !live.limits().equals(saved.limits()))
-        .map(live -> StandIns.of(live, zone, Cause.DUPLICATE));
-  }
+
 
   /**
    * A source that has enrolled already stays as it is, and regains the metrics that it has lost.
@@ -464,48 +371,24 @@ public final class Fleet {
   Outcome renew(Set<String> sources, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     sources.forEach(edit::renew);
-    if (!sources.isEmpty()) {
-      rosters.latest().zones().stream()
-          .flatMap(zone -> zone.members().stream())
-          .map(Member::id)
-          .filter(id -> replacesItsServer(id) && sources.contains(StandIns.serverOf(id)))
-          .forEach(edit::renew);
-    }
+    
     return commit(edit, effect);
   }
 
   private Outcome commit(RosterEdit edit, Effect effect) {
-    return rosters.commit(edit, maintenanceOf(edit), effect);
+    return rosters.commit(edit, maintenance.untilUsBySource(), effect);
   }
 
-  /** A stand-in that has replaced its server is in maintenance while that is. */
-  private Map<String, Long> maintenanceOf(RosterEdit edit) {
-    Map<String, Long> ofSources = maintenance.untilUsBySource();
-    List<String> standIns =
-        edit.drafts().stream()
-            .flatMap(draft -> draft.members().keySet().stream())
-            .filter(id -> replacesItsServer(id) && ofSources.containsKey(StandIns.serverOf(id)))
-            .toList();
-    if (standIns.isEmpty()) {
-      return ofSources;
-    }
-    Map<String, Long> all = new HashMap<>(ofSources);
-    standIns.forEach(id -> all.merge(id, ofSources.get(StandIns.serverOf(id)), Math::max));
-    return all;
-  }
 
-  private static boolean replacesItsServer(String id) {
-    return StandIns.causeOf(id) == Cause.NEW_LABELS;
-  }
+
+
 
   void write(WireWriter out) {
     maintenance.write(out);
     retirements.write(out);
     out.texts(inventory.keySet());
     outliers.write(out);
-    applicationTimes.write(out);
-    retirementTimes.write(out);
-    enrolments.write(out);
+    runs.write(out);
   }
 
   /** They end a snapshot, so that one from before they were kept can still be read. */
@@ -518,9 +401,7 @@ public final class Fleet {
     retirements.read(in);
     in.texts().forEach(id -> inventory.put(id, new Member(id, new TreeMap<>())));
     outliers.read(in);
-    applicationTimes.read(in);
-    retirementTimes.read(in);
-    enrolments.read(in);
+    runs.read(in);
   }
 
   void readExpectedLabels(WireReader in) {

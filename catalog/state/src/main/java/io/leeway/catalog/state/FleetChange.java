@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A command about maintenance, automatic retirement, the inventory or outliers. {@link Fleet}
+ * A command about runs, maintenance, automatic retirement, the inventory or outliers. {@link Fleet}
  * applies it.
  */
 public sealed interface FleetChange extends Command {
@@ -71,18 +71,19 @@ public sealed interface FleetChange extends Command {
   }
 
   /**
-   * A coordinator retires sources that have long been silent, as far as the limits allow.
+   * A coordinator retires the sources whose recorded runs have long been silent, as far as the limits
+   * allow.
    *
-   * @param silentAtUs when they were still silent. A later application enrols a source again
+   * @param silentAtUs when they were still silent. A run that has been heard since enrols again
    */
-  record RetireSilent(List<String> sources, long silentAtUs) implements FleetChange {
-    public RetireSilent(List<String> sources) {
-      this(sources, Long.MAX_VALUE);
+  record RetireSilent(List<RunId> runs, long silentAtUs) implements FleetChange {
+    public List<String> sources() {
+      return runs.stream().map(RunId::source).toList();
     }
 
     @Override
     public void write(WireWriter out) {
-      Retire.writeDate(silentAtUs, out.texts(sources));
+      out.list(runs, RunId::write).signed(silentAtUs);
     }
   }
 
@@ -94,12 +95,7 @@ public sealed interface FleetChange extends Command {
 
   /** Adds sources to the inventory. Their labels count while they are not enrolled. */
   record Expect(List<Member> sources) implements FleetChange {
-    @Override
-    public int minVersion() {
-      return sources.stream().anyMatch(Member::hasLongId)
-          ? Versions.V6
-          : FleetChange.super.minVersion();
-    }
+    
 
     @Override
     public void write(WireWriter out) {
@@ -145,16 +141,27 @@ public sealed interface FleetChange extends Command {
     }
   }
 
-  /** A zone's owner gives stand-ins to the servers for which the zone has no room. */
-  record TurnAway(String zone, List<Member> applicants) implements FleetChange {
-    @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
+  /** A zone's owner passes on its relay's claims. Each is judged when it is applied. */
+  record RecordRuns(String zone, List<RunClaim> claims) implements FleetChange {
     @Override
     public void write(WireWriter out) {
-      out.text(zone).list(applicants, Member::write);
+      out.text(zone).list(claims, RunClaim::write);
+    }
+
+    static RecordRuns read(WireReader in) {
+      return new RecordRuns(in.text(), in.list(RunClaim::read));
+    }
+  }
+
+  /** A zone's owner records the pins in the certificate of its active relay. */
+  record PinZone(String zone, Pins pins) implements FleetChange {
+    @Override
+    public void write(WireWriter out) {
+      pins.write(out.text(zone));
+    }
+
+    static PinZone read(WireReader in) {
+      return new PinZone(in.text(), Pins.read(in));
     }
   }
 

@@ -48,7 +48,7 @@ final class FleetChangeHandler {
     } else if (command instanceof RestoreMaintenance restore) {
       return restore(restore.part(), effect);
     } else if (command instanceof RetireSilent retire) {
-      return fleet.retireSilent(retire.sources(), retire.silentAtUs(), effect);
+      return fleet.retireSilent(retire.runs(), retire.silentAtUs(), effect);
     } else if (command instanceof Expect expect) {
       return fleet.expect(expect.sources(), effect);
     } else if (command instanceof RestoreSources restore) {
@@ -57,8 +57,10 @@ final class FleetChangeHandler {
       return fleet.restoreRetired(restore.sources(), effect);
     } else if (command instanceof StopExpecting stop) {
       return fleet.stopExpecting(stop.sources(), effect);
-    } else if (command instanceof TurnAway full) {
-      return fleet.turnAway(full.zone(), full.applicants(), effect);
+    } else if (command instanceof FleetChange.RecordRuns runs) {
+      return fleet.recordRuns(runs.zone(), runs.claims(), effect);
+    } else if (command instanceof FleetChange.PinZone pin) {
+      fleet.runs().pin(pin.zone(), pin.pins());
     } else if (command instanceof MarkOutliers marks) {
       fleet.outliers().apply(marks.changes(), rosters);
     } else if (command instanceof RestoreOutliers restore) {

@@ -58,6 +58,11 @@ public final class Maintenance {
     return untilUsBySource;
   }
 
+  /** Returns whether a window has the source at an instant, even if the source has no record. */
+  public boolean holds(String source, long instantUs) {
+    return instantUs < untilUsBySource.getOrDefault(source, Long.MIN_VALUE);
+  }
+
   /** Whether a token may replace or end the window of this name, if there is one. */
   boolean mayChange(String name, String owner) {
     MaintenanceWindow window = byName.get(name);

@@ -85,9 +85,7 @@ final class RosterEdit {
     return open(unenrolledZone()) && put(unenrolledZone(), member);
   }
 
-  boolean hasPlaced(String source) {
-    return placed.containsKey(source);
-  }
+
 
   void remove(String source) {
     Draft home = homeOf(source);

@@ -134,19 +134,7 @@ public final class RosterHistory {
     return zone == null ? null : zone.member(zone.positionOf(source));
   }
 
-  /**
-   * Whether the latest roster lacks a source, or is known to have it as that of an instant does.
-   */
-  boolean isUnchangedSince(String source, long instantUs) {
-    Roster then = at(instantUs);
-    Zone zone = zoneOf(source);
-    if (then == null || zone == null) {
-      return zone == null;
-    }
-    Zone earlier = then.versionOf(zone);
-    int position = earlier.positionOf(source);
-    return position >= 0 && earlier.member(position).equals(member(source));
-  }
+
 
   /** Whether it is in the latest roster because its agent applied, and not only as expected. */
   public boolean isEnrolled(String source) {

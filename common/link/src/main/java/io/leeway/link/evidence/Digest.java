@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     gives, or else is inside its filters
  * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
  *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
- * @param newcomers the servers that have lately asked to join
+ * @param undescribed the runs that the relay had heard by the instant, and its roster does not describe
  */
 public record Digest(
     long session,
@@ -34,7 +34,7 @@ public record Digest(
     Changes changes,
     BitSet covered,
     @Nullable Long latestSentUs,
-    List<Newcomer> newcomers)
+    UndescribedRuns undescribed)
     implements Frame {
   /** Of reports whose time is not in doubt. */
   public Digest(
@@ -46,7 +46,7 @@ public record Digest(
       List<RangeCheck> ranges,
       Changes changes,
       BitSet covered) {
-    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null, List.of());
+    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null, UndescribedRuns.NONE);
   }
 
   /**
@@ -88,10 +88,10 @@ public record Digest(
 
   public Digest withLatestSentUs(@Nullable Long timeUs) {
     return new Digest(
-        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs, newcomers);
+        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs, undescribed);
   }
 
-  public Digest withNewcomers(List<Newcomer> heard) {
+  public Digest withUndescribed(UndescribedRuns heard) {
     return new Digest(
         session,
         sentAtUs,
@@ -118,7 +118,7 @@ public record Digest(
     if (out.version() >= Versions.V6) {
       out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
     }
-    Newcomer.writeAll(newcomers, out);
+    undescribed.write(out);
   }
 
   public static Digest read(WireReader in) {
@@ -132,6 +132,6 @@ public record Digest(
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
         in.version() >= Versions.V6 ? in.optional(WireReader::signed) : null,
-        Newcomer.readAll(in));
+        UndescribedRuns.read(in));
   }
 }

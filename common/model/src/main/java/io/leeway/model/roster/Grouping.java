@@ -67,7 +67,8 @@ public final class Grouping {
     return Optional.of(groups.stream().sorted(BY_VALUES).toList());
   }
 
-  static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
+  /** Returns the labels of the groups that an expression makes of some members. */
+  public static Set<SortedMap<String, String>> groupsIn(Slice slice, Expression expression) {
     Set<SortedMap<String, String>> groups = new HashSet<>();
     for (int i = 0; i < slice.positions().size(); i++) {
       Member member = slice.zone().member(slice.positions().get(i));

@@ -25,7 +25,7 @@ public record Member(
     String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics, long salt) {
 
   public Member {
-    StandIns.checkId(id);
+    Names.checkText("source id", id);
     Names.checkLabels(labels);
     SortedMap<String, String> shared = new TreeMap<>();
     // A large fleet repeats a few thousand strings a million times.
@@ -67,13 +67,13 @@ public record Member(
     return metric.assumedRange(limits);
   }
 
-  /**
-   * The labels {@code id} and {@code instance} are its id, whatever labels it claims. A stand-in
-   * has its server's, so that it is missed wherever that would count.
-   */
+  /** The labels {@code id} and {@code instance} are its id, whatever labels it claims. */
   public String label(String name) {
-    boolean isId = name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
-    return isId ? StandIns.serverOf(id) : labels.getOrDefault(name, "");
+    return isIdLabel(name) ? id : labels.getOrDefault(name, "");
+  }
+
+  public static boolean isIdLabel(String name) {
+    return name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
   }
 
   /**
@@ -100,10 +100,7 @@ public record Member(
     return checksum.getValue();
   }
 
-  /** Whether its id is longer than a server's can be. Version 5 cannot read such a member. */
-  public boolean hasLongId() {
-    return id.getBytes(StandardCharsets.UTF_8).length > Names.MAX_LENGTH;
-  }
+
 
   public void write(WireWriter out) {
     limits.write(out.text(id).labels(labels));

@@ -95,6 +95,25 @@ public final class Zone {
     }
   }
 
+  /**
+   * Returns a zone that is in no roster, and holds the runs that a roster does not describe.
+   *
+   * @param runs in order of id, which gives their positions. An id may be repeated
+   */
+  public static Zone ofUndescribed(Roster roster, List<Member> runs) {
+    return new Zone(roster.zones().size(), NOT_ENROLLED, roster.version(), runs, Map.of());
+  }
+
+  /** Returns the positions of a term's members here, as a new set. It remembers nothing. */
+  public BitSet findMembers(Term term) {
+    BitSet found = new BitSet();
+    Positions selected = select(term.selector());
+    if (selected != null) {
+      selected.within(countingFor(MemberSet.metricOf(term))).addTo(found);
+    }
+    return found;
+  }
+
   /** Its index in every roster that has it. */
   public int number() {
     return number;
@@ -135,10 +154,7 @@ public final class Zone {
     return members.size();
   }
 
-  /** Returns null unless the member at a position {@linkplain StandIns stands in} for a server. */
-  public StandIns.@Nullable Cause causeOfRefusal(int position) {
-    return StandIns.causeOf(members.get(position).id());
-  }
+
 
   /** Whether its members are known only from the inventory. Such a zone has no relays. */
   public boolean isOfUnenrolled() {
@@ -166,7 +182,7 @@ public final class Zone {
     return counting;
   }
 
-  /** Each member's {@link Member#assumedRange}, by position. Nothing is assumed of a stand-in. */
+  /** Each member's {@link Member#assumedRange}, by position.  */
   public List<Range> assumedRanges(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
   }
@@ -182,7 +198,7 @@ public final class Zone {
     List<Range> ranges =
         members.stream()
             .map(
-                member -> StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric))
+                member ->  member.assumedRange(metric))
             .map(range -> distinct.computeIfAbsent(range, first -> first))
             .toList();
     return distinct.size() == 1

@@ -8,7 +8,7 @@ import java.util.Set;
  * A source gets one turn in a period, so one key or one recording cannot use up the others' turns.
  */
 final class GrantLimit {
-  static final int SOURCES_PER_PERIOD = 5;
+  static final int SOURCES_PER_PERIOD = 10;
   static final long PERIOD_US = 100_000;
 
   private final Set<String> served = new HashSet<>();

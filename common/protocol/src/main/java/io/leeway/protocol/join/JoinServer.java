@@ -37,6 +37,12 @@ public final class JoinServer {
 
     /** The name of a label whose value the zone does not allow. */
     Optional<String> refusedLabel(Map<String, String> labels);
+
+    /** Notes that a running agent has asked for its key with an authentic token, and the verdict. */
+    default void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {}
+
+    /** Notes that somebody has asked for a key with a token that is not authentic. */
+    default void onWrongToken() {}
   }
 
   private final @Nullable Supplier<KeyRing> zoneKeys;
@@ -77,11 +83,19 @@ public final class JoinServer {
     Envelope envelope = Envelope.copyOf(packet);
     JoinRequest request = envelope.read(Envelope.REQUEST, JoinRequest::read);
     KeyRing keys = zoneKeys == null ? null : zoneKeys.get();
+    boolean wantsFirstKey = request.token() != null && request.publicKey() != null;
     for (SecretKey secret : secretsFor(request, keys)) {
       if (envelope.isSealedWith(secret)) {
-        send(from, reply(from, request, envelope.tag(), keys), secret);
+        JoinReply reply = reply(from, request, envelope.tag(), keys);
+        if (wantsFirstKey) {
+          zone.onKeyRequest(request.source(), request.labels(), reply.verdict());
+        }
+        send(from, reply, secret);
         return;
       }
+    }
+    if (wantsFirstKey) {
+      zone.onWrongToken();
     }
     if (refusals.tryTake(clock.monotonicUs())) {
       Verdict verdict = keys == null ? Verdict.NO_SECURITY : Verdict.WRONG_KEY;

@@ -13,18 +13,11 @@ public final class CatalogTimes {
    */
   public static final long RETRY_US = 300_000;
 
-  /**
-   * A relay keeps a source whose application has had no answer for an hour, to outlast an outage.
-   */
-  public static final long APPLICANTS_KEPT_US = 3_600_000_000L;
 
-  /**
-   * The time of an application is kept for longer than any answer is made about an earlier instant.
-   */
-  public static final long APPLICATION_TIMES_KEPT_US = 10_000_000;
 
-  /** An enrolment is remembered for longer than a catalog member holds a second copy of it. */
-  public static final long ENROLMENTS_KEPT_US = 120_000_000;
+
+
+
 
   /** A generation of the keys of plain writes lasts a day. */
   public static final long KEY_GENERATION_US = 86_400_000_000L;
@@ -159,10 +152,7 @@ public final class CatalogTimes {
     return 5_000_000 + 30 * roundTripUs;
   }
 
-  /** A retirement reaches the relays within this long, unless its write is held up for minutes. */
-  public static long lateRetirementUs(Timetable timetable) {
-    return 60_000_000 + 2 * timetable.leaseUs();
-  }
+
 
   /** No right clock has given a change of the roster, or a query, a later start than this. */
   public static long latestSoundStartUs(long nowUs, Timetable timetable) {

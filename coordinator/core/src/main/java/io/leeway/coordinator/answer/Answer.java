@@ -49,6 +49,13 @@ public record Answer(
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, result, List.of());
   }
 
+  /** Returns the same answer, in which some missing members of one zone are neither counted nor named. */
+  public Answer notCounting(Zone zone, BitSet positions) {
+    List<Group> recounted =
+        groups.stream().map(group -> new Group(group.labels(), group.result().notCounting(zone, positions))).toList();
+    return new Answer(query, revision, timestampUs, expiresUs, result.notCounting(zone, positions), recounted, unlisted);
+  }
+
   public Status status() {
     return result.status();
   }

@@ -43,6 +43,13 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
     return new Coverage(inAny, missing, tolerated, 0);
   }
 
+  /** Leaves some missing members of one zone out of the counts. What is tolerated stays as it is. */
+  Coverage notCounting(Zone zone, BitSet positions) {
+    MissingMembers rest = missing.without(zone, positions);
+    int dropped = rest == missing ? 0 : missing.sources().size() - rest.sources().size();
+    return new Coverage(members - dropped, rest, tolerated, excluded);
+  }
+
   boolean isComplete() {
     return missing.count() == 0;
   }

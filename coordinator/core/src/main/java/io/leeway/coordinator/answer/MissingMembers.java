@@ -46,6 +46,12 @@ public final class MissingMembers {
       return new Part(zone, rest, reason, assumed);
     }
 
+    private Part besides(BitSet positions) {
+      int[] places = IntStream.range(0, sources.size()).filter(place -> !positions.get(sources.get(place))).toArray();
+      Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
+      return new Part(zone, sources.where(position -> !positions.get(position)), reason, ofRest);
+    }
+
     private Stream<String> ids() {
       return IntStream.range(0, sources.size()).mapToObj(this::id);
     }
@@ -58,7 +64,7 @@ public final class MissingMembers {
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
 
-  private volatile @Nullable Set<String> servers;
+  
 
   /**
    * Lists them at once.
@@ -109,20 +115,13 @@ public final class MissingMembers {
   }
 
   /**
-   * Whether a source or its stand-in is among them, or could be one of those that are not listed.
+   * Whether a source is among them, or could be one of those that are not listed.
    */
   public boolean mayInclude(String source) {
-    return !areAllListed() || servers().contains(source);
+    return !areAllListed() || sources().contains(source);
   }
 
-  private Set<String> servers() {
-    Set<String> known = servers;
-    if (known == null) {
-      known = sources().stream().map(StandIns::serverOf).collect(Collectors.toSet());
-      servers = known;
-    }
-    return known;
-  }
+
 
   /** A partial may count a member without naming it. */
   public boolean areAllListed() {
@@ -203,6 +202,20 @@ public final class MissingMembers {
   @Override
   public String toString() {
     return count + " of " + parts();
+  }
+
+  /** Returns these members but for some of one zone, or this same object if it has none of those. */
+  MissingMembers without(Zone zone, BitSet positions) {
+    List<Part> all = parts();
+    if (all.stream().noneMatch(part -> part.zone() == zone && part.sources().anyIn(positions))) {
+      return this;
+    }
+    List<Part> rest =
+        all.stream().map(part -> part.zone() == zone ? part.besides(positions) : part)
+            .filter(part -> part.sources().size() > 0).toList();
+    Map<Zone, BitSet> distinct = new IdentityHashMap<>();
+    rest.forEach(part -> part.sources().addTo(distinct.computeIfAbsent(part.zone(), first -> new BitSet())));
+    return new MissingMembers(distinct.values().stream().mapToInt(BitSet::cardinality).sum(), rest);
   }
 
   /** The gravest reason. There must be some missing. */

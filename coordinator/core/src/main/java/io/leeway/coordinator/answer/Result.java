@@ -119,6 +119,10 @@ public record Result(
         null);
   }
 
+  Result notCounting(Zone zone, BitSet positions) {
+    return coverage.isComplete() ? this : withCoverage(coverage.notCounting(zone, positions));
+  }
+
   public int members() {
     return coverage.members();
   }

@@ -50,19 +50,7 @@ final class AwaitedMembers {
         .anyMatch(term -> merger.lacksSummary(term, term.resolveMembers(roster)));
   }
 
-  /** Whether a zone has yet to speak in which it selects servers that may have gained series. */
-  boolean isAnyCandidateUnheard(LiveQuery query, Roster roster) {
-    for (LiveTerm term : query.terms()) {
-      MemberSet candidates = term.resolveCandidates(roster);
-      if (candidates != term.resolveMembers(roster)
-          && candidates.slicesOutside(merger.coveredZones()).stream()
-              .map(MemberSet.Slice::zone)
-              .anyMatch(zone -> !zone.isOfUnenrolled() && !darkZones.get(zone.number()))) {
-        return true;
-      }
-    }
-    return false;
-  }
+
 
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */
   boolean isAnyMissing(LiveQuery query) {

@@ -70,7 +70,7 @@ final class EarlyProbes {
   }
 
   /**
-   * The term's reports are probably all in. Its answers wait for the catalog, or for members that
+   * The term's reports are probably all in. Its answers wait for the catalog, for a zone's list, or for members that
    * were missing at the last beat, as they do when a relay has just taken over.
    */
   void onMerged(LiveTerm term) {

@@ -47,7 +47,7 @@ public final class QueryEvaluator {
   private final LatestAnswers latestAnswers;
   private final QueryQueue queue = new QueryQueue();
   private final AwaitedMembers members;
-  private final AwaitedNews news = new AwaitedNews();
+  private final AwaitedLists lists;
   private final EarlyProbes earlyProbes;
   private final TermTuner tuner;
   private final List<Feedback> feedback = new ArrayList<>();
@@ -71,7 +71,8 @@ public final class QueryEvaluator {
     this.instantUs = queries.instantUs();
     this.queries = queries;
     this.members = new AwaitedMembers(merger);
-    this.earlyProbes = new EarlyProbes(queries, registry.time(), context);
+    this.lists = new AwaitedLists(merger);
+ this.earlyProbes = new EarlyProbes(queries, registry.time(), context);
     this.deadline = deadline;
     this.context = context;
     this.registry = registry;
@@ -102,6 +103,7 @@ public final class QueryEvaluator {
   public void onMoved(LocalAggregator own) {
     roster = own.roster();
     tuner.onMoved(own);
+ lists.onNews();
     reconsiderAll();
   }
 
@@ -110,7 +112,7 @@ public final class QueryEvaluator {
     LiveTerm term = context.answered().needs(key) ? registry.withKey(key) : null;
     if (term != null && isWorthDrafting(term)) {
       term.groups().forEach(group -> reconsider(group.query()));
-      if (!isConfirmed() && term.existsIn(roster)) {
+      if (term.existsIn(roster) && (!isConfirmed() || awaitsAList(term))) {
         earlyProbes.onMerged(term);
       }
     } else if (term != null && members.areAsManyInAsLastTime(term, roster)) {
@@ -130,7 +132,7 @@ public final class QueryEvaluator {
 
   /** A partial has come, which may speak for further zones. */
   public void onPartial() {
-    news.onNews();
+    lists.onNews();
   }
 
   public void onFeedback(Feedback received) {
@@ -146,10 +148,15 @@ public final class QueryEvaluator {
   /** Their owner has stopped waiting for these zones. */
   public void onDark(BitSet zones) {
     members.onDark(zones);
-    news.onNews();
+ lists.onUnserved(zones);
     if (deadline.isOverdue()) {
       onWaitEnded();
     }
+  }
+
+  /** These zones have no relay, so their lists are not waited for. */
+  public void onUnserved(BitSet zones) {
+    lists.onUnserved(zones);
   }
 
   /** Whatever has not come is no longer waited for. */
@@ -194,11 +201,9 @@ public final class QueryEvaluator {
       narrowAgainAtUs = Long.MAX_VALUE;
       queue.addTooWide();
     }
-    if (certifier.followApplications()) {
-      news.onNews();
-    }
+    
     long dueUs = instantUs + times.dueUs();
-    reconsider(news.takeReleased(now, dueUs));
+    reconsider(lists.takeReleased(now, dueUs));
     boolean mayAnswer =
         context.trustsClock()
             && now.time().latestUs() < certifier.expiresUs()
@@ -220,7 +225,7 @@ public final class QueryEvaluator {
     }
     hasBacklog = hasTurn && !queue.isEmpty();
     long nextUs = Math.min(narrowAgainAtUs, tuner.flush(nowUs));
-    return hasBacklog ? nowUs + 1 : Math.min(nextUs, news.endsAtUs(now, dueUs));
+    return hasBacklog ? nowUs + 1 : Math.min(nextUs, lists.endsAtUs(now, dueUs));
   }
 
   private void reconsider(LiveQuery query) {
@@ -326,18 +331,11 @@ public final class QueryEvaluator {
 
     StandingQuery standing = query.standing();
     Expression expression = standing.query().expression();
-    if (certifier.gainsAMemberBetweenBeats(expression)
-        || certifier.mayLoseAMemberBetweenBeats(expression)) {
+    if (lists.holds(query, roster, context.catalog())) {
+      return;
+    } else if (certifier.runs().changeMembersOf(expression)) {
       // Members change only at a beat, so the query's next answer is that beat's.
       return;
-    } else if (certifier.awaitsAnApplication(expression)) {
-      news.await(query.number());
-      if (mayWait) {
-        queue.markHeld(query.number());
-      }
-      if (mayWait || !deadline.isEvidenceDue()) {
-        return;
-      }
     }
     Optional<List<LiveGroup>> groups = query.groupsIn(roster);
     if (groups.isEmpty() || isIsolated()) {
@@ -346,10 +344,7 @@ public final class QueryEvaluator {
     } else if (isWorthDrafting(query)) {
       AnswerBuilder.Draft draft = draft(standing, groups.get(), builder);
       boolean bounded = draft.answer().status() == Status.BOUNDED;
-      boolean awaitsAZone = awaitsAZone(query);
-      if (awaitsAZone) {
-        news.await(query.number());
-      } else if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
+      if (!bounded && draft.narrowable() && awaitsARetry(query, pacing)) {
         // The beat may close meanwhile, since the retry has a round of its own.
         narrowAgainAtUs = Math.min(narrowAgainAtUs, pacing.deadlineAtUs());
       } else if (mayWait && !bounded && awaitsAProbe(query, builder, pacing.nowUs())) {
@@ -359,7 +354,7 @@ public final class QueryEvaluator {
       }
       if (draft.narrowable()) {
         queue.markTooWide(query.number());
-      } else if (bounded && !awaitsAZone) {
+      } else if (bounded) {
         queue.markFinished(query.number());
       } else if (draft.settled() && isConfirmed()) {
         // No probe can be on its way, so the end of a wait would give the same answer again.
@@ -368,11 +363,8 @@ public final class QueryEvaluator {
     }
   }
 
-  /** A zone that stays silent only delays the answer, since none of its servers is a member. */
-  private boolean awaitsAZone(LiveQuery query) {
-    return !news.isOverdue()
-        && !deadline.isEvidenceDue()
-        && members.isAnyCandidateUnheard(query, roster);
+  private boolean awaitsAList(LiveTerm term) {
+    return term.groups().stream().anyMatch(group -> lists.holds(group.query(), roster, context.catalog()));
   }
 
   /**

@@ -56,6 +56,11 @@ public final class RoundQueries {
         : wantedQueries().flatMap(query -> query.terms().stream()).distinct().toList();
   }
 
+  /** Returns the queries that have asked for this instant between beats. */
+  public List<LiveQuery> asking() {
+    return wantedQueries().toList();
+  }
+
   private Stream<LiveQuery> wantedQueries() {
     return wanted.stream().map(registry::query).filter(Objects::nonNull);
   }

@@ -52,10 +52,7 @@ public final class Certifier {
     /** Calls back with true once the catalog holds all that was committed before this call. */
     void whenCurrent(Consumer<Boolean> done);
 
-    /** The latest that the time can be now. */
-    long latestTimeUs();
-
-    PendingApplications pendingApplications();
+    ZoneLists zoneLists();
   }
 
   /** One value that a query asks for: a group of its members, or all of them. */
@@ -67,8 +64,8 @@ public final class Certifier {
     AlertDeciders alertDeciders();
   }
 
-  /** A group whose only members are applicants. It has no past, and nothing is planned for it. */
-  private record GroupOfApplicants(
+  /** A group whose only members are undescribed runs. It has no past, and nothing is planned for it. */
+  private record GroupOfRuns(
       SortedMap<String, String> labels, List<ResolvedTerm> terms, AlertDeciders alertDeciders)
       implements Group {}
 
@@ -76,9 +73,9 @@ public final class Certifier {
   private static final long STEPS_PER_TERM = 15;
 
   /** A query with {@code by} is unavailable while more servers are joining it, or more groups. */
-  private static final int MOST_GROUPED_APPLICANTS = 1_000;
+  private static final int MOST_GROUPED_RUNS = 1_000;
 
-  private static final int MOST_GROUPS_OF_APPLICANTS = 20;
+  private static final int MOST_GROUPS_OF_RUNS = 20;
 
   private final long instantUs;
   private final PartialMerger merger;
@@ -91,12 +88,10 @@ public final class Certifier {
 
   private Timetable timetable;
 
-  private Arrivals arrivals = Arrivals.NONE;
+  private InstantRuns runs = InstantRuns.NONE;
 
-  /** What the arrivals were found in. */
-  private @Nullable Roster latestSeen;
-
-  private long changesSeen;
+  /** The {@link ZoneLists#changes} that the runs were found after. */
+  private long changesSeen = -1;
 
   public Certifier(
       long instantUs,
@@ -134,45 +129,23 @@ public final class Certifier {
    * @param lastKnown the roster to go by until the catalog has been confirmed
    */
   public Batch batch(Roster lastKnown, AbsentZones absentZones) {
-    return new Batch(roster == null ? lastKnown : roster, arrivals.applicants(), absentZones);
+    return new Batch(roster == null ? lastKnown : roster, runs().members(), absentZones);
   }
 
-  /**
-   * Takes in the applications that have been told of or committed since the confirmation, and
-   * returns whether there were any. Those from after the instant change nothing.
-   */
-  public boolean followApplications() {
-    Roster latest = view.catalog().rosters().latest();
-    long changes = view.pendingApplications().changes();
-    if (roster == null || (latest == latestSeen && changes == changesSeen)) {
-      return false;
+  /** Returns the undescribed runs by the lists that have come, or none until the catalog is confirmed. */
+  public InstantRuns runs() {
+    if (roster != null && changesSeen != view.zoneLists().changes()) {
+      changesSeen = view.zoneLists().changes();
+      runs = InstantRuns.at(instantUs, roster, view.zoneLists(), view.catalog());
     }
-    latestSeen = latest;
-    changesSeen = changes;
-    arrivals = Arrivals.at(instantUs, roster, view);
-    return true;
+    return runs;
   }
 
-  /**
-   * Whether it may include a server whose application the catalog lacks, or dates after the
-   * instant.
-   */
-  public boolean awaitsAnApplication(Expression expression) {
-    return arrivals.areUncountedIn(expression);
-  }
 
-  /** Whether it would have a member at this instant that it did not have at the last beat. */
-  public boolean gainsAMemberBetweenBeats(Expression expression) {
-    return arrivals.sinceBeat().areMissedBy(expression);
-  }
 
-  /**
-   * Whether this instant is between beats, and it has a member by a label that is changing. The
-   * relay may have the next beat's roster by now, and so count that member's gauges.
-   */
-  public boolean mayLoseAMemberBetweenBeats(Expression expression) {
-    return !timetable.isBeat(instantUs) && arrivals.applicants().areRelabelledIn(expression);
-  }
+
+
+
 
   private void onReply(boolean current, Consumer<Roster> done) {
     Roster confirmed = view.catalog().rosters().at(instantUs);
@@ -180,7 +153,7 @@ public final class Certifier {
     if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
-      followApplications();
+      
       done.accept(confirmed);
     }
   }
@@ -194,8 +167,9 @@ public final class Certifier {
   /** Answers that share their terms' results. It must not be kept while partials arrive. */
   public final class Batch {
     private final boolean confirmed = Certifier.this.isConfirmed();
-    private final Applicants pending;
-    private final AbsentZones absentZones;
+    private final UndescribedMembers undescribed;
+    private final BitSet relabelled;
+ private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
     private final SeriesOnTheirWay unlisted;
@@ -206,21 +180,22 @@ public final class Certifier {
     /** By the applicants that they leave out. */
     private final Map<BitSet, Batch> withoutMovers = new HashMap<>();
 
-    private Batch(Roster answeredBy, Applicants pending, AbsentZones absentZones) {
-      this.pending = pending;
+    private Batch(Roster answeredBy, UndescribedMembers undescribed, AbsentZones absentZones) {
+      this.undescribed = undescribed;
+ this.relabelled = undescribed.relabelled();
       this.absentZones = absentZones;
       this.answeredBy = answeredBy;
       this.unlisted =
           new SeriesOnTheirWay(
               merger.countsOnly(answeredBy) ? merger.newSeriesByZone() : Map.of(),
               answeredBy,
-              pending.zone());
+              undescribed.zone());
       this.results =
           new TermResults(
               instantUs,
               answeredBy,
               rosterOfSessions(answeredBy),
-              pending,
+              undescribed,
               merger,
               outliers,
               absentZones);
@@ -240,17 +215,19 @@ public final class Certifier {
 
     /** An overrun of the meter comes before any alert's history has been changed. */
     public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
-      return batchFor(standing.query()).assemble(standing, groups, this, meter);
+      Answer answer = batchFor(standing.query()).assemble(standing, groups, this, meter);
+      // A relabelled server widens what its new labels select, and is counted under its old ones alone.
+      return relabelled.isEmpty() ? answer : answer.notCounting(undescribed.zone(), relabelled);
     }
 
     /** A server that is moving between a query's groups makes no new one, and counts once. */
     private Batch batchFor(Query query) {
       BitSet movers =
-          moversByExpression.computeIfAbsent(query.expression(), pending::movingBetweenGroupsOf);
+          moversByExpression.computeIfAbsent(query.expression(), undescribed::movingBetweenGroupsOf);
       return movers.isEmpty()
           ? this
           : withoutMovers.computeIfAbsent(
-              movers, first -> new Batch(answeredBy, pending.besides(movers), absentZones));
+              movers, first -> new Batch(answeredBy, undescribed.besides(movers), absentZones));
     }
 
     /** A server that is moving to a group is missing from it, as {@code withMovers} has it. */
@@ -265,7 +242,7 @@ public final class Certifier {
       Expression expression = standing.query().expression();
       Catalog catalog = view.catalog();
       if (!catalog.isExact(expression, answeredBy)
-          || (pending != Applicants.NONE && !catalog.isExact(expression, pending.roster()))) {
+          ) {
         // Queries are corrected for the latest roster, which this instant may not have yet.
         boolean willPass = catalog.isExact(expression, catalog.rosters().latest());
         return Answer.unavailable(
@@ -277,8 +254,8 @@ public final class Certifier {
       if (unlisted.mayCountIn(expression)) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.WARMING_UP);
       }
-      Collection<? extends Group> all = withGroupsOfApplicants(expression, groups);
-      if (all == null || awaitsAnApplication(expression)) {
+      Collection<? extends Group> all = withGroupsOfRuns(expression, groups);
+      if (all == null || undescribed.mayHaveUnnamedIn(expression)) {
         return Answer.unavailable(standing, instantUs, expiresUs(), Reason.NOT_ENROLLED);
       }
       Guards guards = new Guards(expression, all, this::resultOf);
@@ -297,7 +274,7 @@ public final class Certifier {
           parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));
           hasGuests = true;
         } else if (withMovers != this
-            && withMovers.countApplicantsTo(group) > countApplicantsTo(group)) {
+            && withMovers.countRunsIn(group) > countRunsIn(group)) {
           parts.add(partOf(group, withMovers.ownEvaluationOf(standing.query(), group, meter)));
           hasGuests = true;
         } else {
@@ -313,8 +290,8 @@ public final class Certifier {
       return hasGuests ? assembler.withMembersOf(withoutGuests, answer) : answer;
     }
 
-    private int countApplicantsTo(Group group) {
-      return group.terms().stream().mapToInt(term -> pending.of(term.term()).size()).sum();
+    private int countRunsIn(Group group) {
+      return group.terms().stream().mapToInt(term -> undescribed.missedBy(term.term()).size()).sum();
     }
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
@@ -333,7 +310,7 @@ public final class Certifier {
       if (query.expression().formula() instanceof Formula.Leaf) {
         return true;
       }
-      return !pending.divide(group.terms().stream().map(ResolvedTerm::term).toList())
+      return !undescribed.divide(group.terms().stream().map(ResolvedTerm::term).toList())
           && Reporters.agree(
               group.terms().stream().map(this::resultOf).toList(),
               group.terms().stream().map(term -> term.resolveMembers(answeredBy)).toList());
@@ -352,18 +329,18 @@ public final class Certifier {
     }
 
     /** Returns null if that would be more work than an answer may take unplanned. */
-    private @Nullable Collection<? extends Group> withGroupsOfApplicants(
+    private @Nullable Collection<? extends Group> withGroupsOfRuns(
         Expression expression, List<? extends Group> groups) {
       int applying =
-          expression.isGrouped() ? pending.joiningGroupsOf(expression).positions().size() : 0;
-      if (applying == 0 || applying > MOST_GROUPED_APPLICANTS) {
+          expression.isGrouped() ? undescribed.joiningGroupsOf(expression).positions().size() : 0;
+      if (applying == 0 || applying > MOST_GROUPED_RUNS) {
         return applying == 0 ? groups : null;
       }
       SortedMap<SortedMap<String, String>, Group> all = new TreeMap<>(Grouping.BY_VALUES);
       groups.forEach(group -> all.put(group.labels(), group));
-      Set<SortedMap<String, String>> added = pending.groupsOf(expression);
+      Set<SortedMap<String, String>> added = Grouping.groupsIn(undescribed.joiningGroupsOf(expression), expression);
       added.removeIf(all::containsKey);
-      if (added.size() > MOST_GROUPS_OF_APPLICANTS) {
+      if (added.size() > MOST_GROUPS_OF_RUNS) {
         return null;
       }
       for (SortedMap<String, String> labels : added) {
@@ -371,7 +348,7 @@ public final class Certifier {
             expression.ofGroup(labels).terms().stream()
                 .map(term -> new ResolvedTerm(term, new MemberSetCache(term.selector(), scanner)))
                 .toList();
-        all.put(labels, new GroupOfApplicants(labels, terms, new AlertDeciders()));
+        all.put(labels, new GroupOfRuns(labels, terms, new AlertDeciders()));
       }
       return all.values();
     }
@@ -420,7 +397,7 @@ public final class Certifier {
               .limit(expression.termsBeforeGuards())
               .map(term -> results.withGuests(term, guests))
               .toList();
-      int inAny = MemberSet.countInAny(members) + pending.countInAny(asked) + guests.count();
+      int inAny = MemberSet.countInAny(members) + undescribed.countInAny(asked) + guests.count();
       boolean agree = termsAgree(query, group);
       Evaluation evaluation = Evaluation.of(query, terms, inAny, agree, meter);
       Dilution dilution = new Dilution(query, group.terms(), terms, answeredBy, scanner);

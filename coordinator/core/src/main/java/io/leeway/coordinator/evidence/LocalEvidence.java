@@ -46,6 +46,11 @@ public final class LocalEvidence {
    */
   private static final int MAX_EXTRA_KEYS = 2_000_000;
 
+  /** Each term is matched with every named run, so beyond this many a zone may name only a few. */
+  private static final int MOST_NAMED = 2 * UndescribedRuns.MAX_NAMED;
+
+  private static final int LEAST_NAMED_IN_ZONE = 5;
+
   private final long instantUs;
   private final Roster roster;
   private final @Nullable ZoneEvidence[] byZone;
@@ -193,12 +198,23 @@ public final class LocalEvidence {
               zone,
               heard(zone).silent(),
               found,
-              heard(zone).newcomers(),
+              listOf(zone),
               heard(zone).newSeriesIn(roster.zones().get(zone)));
       anyChanged |= !described.equals(covered.put(zone, described));
     }
     renewedZones.clear();
     return anyChanged;
+  }
+
+  /** Returns a zone's list, which names as many runs as the partial has room for. */
+  private UndescribedRuns listOf(int zone) {
+    UndescribedRuns list = heard(zone).undescribedIn(roster.zones().get(zone));
+    if (list.named().size() <= LEAST_NAMED_IN_ZONE) {
+      return list;
+    }
+    int elsewhere = covered.values().stream().filter(other -> other.zone() != zone)
+        .mapToInt(other -> other.undescribed().named().size()).sum();
+    return list.namingAtMost(Math.max(LEAST_NAMED_IN_ZONE, MOST_NAMED - elsewhere));
   }
 
   private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {

@@ -35,9 +35,9 @@ final class MissingValues {
     add(range, members, true);
   }
 
-  /** The same for applicants, which may have started after the instant, and so add nothing. */
-  void addApplicants(Range range, int members) {
-    add(range, members, false);
+  /** Adds an undescribed run, which may have started just after the instant, and so add nothing. */
+  void addUndescribed(Range range) {
+    add(range, 1, false);
   }
 
   private void add(Range range, int members, boolean surelyCount) {
@@ -91,7 +91,7 @@ final class MissingValues {
         || root.by().equals(LabelChoice.NONE);
   }
 
-  /** Only an aggregation of series, or an applicant, can come to nothing. */
+  /** Only an aggregation of series, or an undescribed run, can come to nothing. */
   private int certainOf(Assumed assumed, int members) {
     return term.term().expression() instanceof Aggregation || !assumed.surelyCounts() ? 0 : members;
   }

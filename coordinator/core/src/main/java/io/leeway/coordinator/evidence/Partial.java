@@ -23,22 +23,22 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent sources, its outliers for each metric that has any, the
-   * servers that are joining it, and its sources with series that the roster lacks.
+   * A zone, the positions of its silent sources, its outliers for each metric that has any, its
+ * undescribed runs, and its sources with series that the roster lacks.
    */
   public record Covered(
       int zone,
       BitSet silent,
       List<Outliers> outliers,
-      List<Newcomer> newcomers,
+      UndescribedRuns undescribed,
       List<NewSeries> newSeries) {
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
-      this(zone, silent, outliers, List.of(), List.of());
+      this(zone, silent, outliers, UndescribedRuns.NONE, List.of());
     }
 
     void write(WireWriter out) {
       out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
-      Newcomer.writeAll(newcomers, out);
+      undescribed.write(out);
       NewSeries.writeAll(newSeries, out);
     }
 
@@ -47,7 +47,7 @@ public record Partial(
           in.index(),
           in.bits(),
           in.list(Outliers::read),
-          Newcomer.readAll(in),
+          UndescribedRuns.read(in),
           NewSeries.readAll(in));
     }
   }

@@ -215,10 +215,7 @@ public final class PartialMerger {
     return demand;
   }
 
-  /** Returns what has been said of each zone that somebody has spoken for. */
-  List<Covered> covered() {
-    return Arrays.stream(countedPartials).flatMap(one -> one.covered.stream()).toList();
-  }
+
 
   /** For each zone that somebody has spoken for. */
   public Map<Integer, BitSet> silentByZone() {

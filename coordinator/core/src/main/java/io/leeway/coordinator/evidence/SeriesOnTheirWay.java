@@ -82,16 +82,12 @@ final class SeriesOnTheirWay {
           position,
           !zone.maintenance().containsKey(member.id())
               && !lists(applicants, member.id(), metric)
-              && !hasStandIn(member, zone, metric));
+              );
     }
     byMetric.computeIfAbsent(metric, first -> new ArrayList<>()).add(new Holders(zone, positions));
   }
 
-  /** A full zone takes no more names, so a stand-in is missing in the server's place. */
-  private boolean hasStandIn(Member member, Zone zone, String metric) {
-    Zone annex = annexes.get(StandIns.annexOf(zone.name()));
-    return annex != null && lists(annex, StandIns.inAnnex(member, zone.name()).id(), metric);
-  }
+
 
   private static boolean lists(Zone zone, String id, String metric) {
     int position = zone.positionOf(id);

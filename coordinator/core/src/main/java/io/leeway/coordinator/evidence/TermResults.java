@@ -38,8 +38,7 @@ final class TermResults {
   private final long instantUs;
   private final Roster roster;
   private final Roster next;
-  private final Applicants applicants;
-  private final ApplicantRanges applicantRanges;
+  private final UndescribedMembers undescribed;
   private final PartialMerger merger;
   private final OutlierRegistry outliers;
   private final AbsentZones absentZones;
@@ -50,7 +49,7 @@ final class TermResults {
       long instantUs,
       Roster roster,
       Roster next,
-      Applicants applicants,
+      UndescribedMembers undescribed,
       PartialMerger merger,
       OutlierRegistry outliers,
       AbsentZones absentZones) {
@@ -60,8 +59,7 @@ final class TermResults {
     this.instantUs = instantUs;
     this.roster = roster;
     this.next = next;
-    this.applicants = applicants;
-    this.applicantRanges = new ApplicantRanges(roster, applicants, merger);
+    this.undescribed = undescribed;
     this.merger = merger;
     this.outliers = outliers;
     this.absentZones = absentZones;
@@ -90,18 +88,18 @@ final class TermResults {
     MemberSet scope = term.resolveMembers(roster);
     int listed = merged.reporting() + merged.givenUp();
     boolean lacksNobody =
-        merged.reporting() == scope.members() && applicants.of(term.term()).size() == 0;
+        merged.reporting() == scope.members() && undescribed.missedBy(term.term()).size() == 0;
     boolean fits = lacksNobody || listed == scope.membersIn(merger.coveredZones());
     return fits ? complete(term, merged, MissingMembers.NONE) : null;
   }
 
   /**
    * Adds the members that the summary lists as absent, those in zones that it does not cover, the
-   * applicants and the guests.
+   * undescribed runs and the guests.
    */
   private TermResult complete(ResolvedTerm term, TermSummary summary, MissingMembers guests) {
     MemberSet scope = term.resolveMembers(roster);
-    Positions pending = applicants.of(term.term());
+    Positions pending = undescribed.missedBy(term.term());
     int members = scope.members() + pending.size() + guests.count();
     int missing = members - summary.reporting();
     MissingValues values = new MissingValues(term);
@@ -124,7 +122,7 @@ final class TermResults {
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
-          applicantRanges.allowingFor(
+          allowingForRuns(
               term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
       IntStream.range(0, absence.sources().size())
           .forEach(member -> values.add(ranges.apply(member), 1));
@@ -137,7 +135,7 @@ final class TermResults {
           "the counted and the absent are not the members of " + term.term());
     }
     if (pending.size() > 0) {
-      parts.add(addApplicants(term, pending, assumed, values));
+      parts.addAll(addRuns(term, pending, values));
     }
     for (Part part : guests.parts()) {
       values.add(Range.ALL, part.sources().size());
@@ -161,49 +159,46 @@ final class TermResults {
         new OutlierRegistry.Scope(roster, next, kind.ofSeries()), kind.metrics(), merger, outliers);
   }
 
-  /** Adds the term's applicants to the missing values, and returns them. */
-  private Part addApplicants(
-      ResolvedTerm term, Positions pending, AssumedRanges assumed, MissingValues values) {
-    IntFunction<Range> ofOthers = applicantRanges.of(term, pending);
-    Map<Integer, Range> ofRelabelled = rangesOfRelabelled(term, pending, assumed);
-    IntFunction<Range> ranges = place -> ofRelabelled.getOrDefault(place, ofOthers.apply(place));
-    Map<Range, Integer> counts = new LinkedHashMap<>();
-    IntStream.range(0, pending.size())
-        .forEach(one -> counts.merge(ranges.apply(one), 1, Integer::sum));
-    counts.forEach(values::addApplicants);
-    return new Part(applicants.zone(), pending, Reason.NOT_ENROLLED, term.assuming(ranges));
+  /** Adds the term's undescribed runs to the missing values, and returns them. */
+  private List<Part> addRuns(ResolvedTerm term, Positions runs, MissingValues values) {
+    List<Part> parts = new ArrayList<>();
+    for (boolean isDuplicate : List.of(false, true)) {
+      Positions some = runs.where(position -> undescribed.isDuplicate(position) == isDuplicate);
+      List<Range> ranges = some.stream().mapToObj(position -> rangeOf(term, undescribed.runsAt(position))).toList();
+      ranges.forEach(values::addUndescribed);
+      Reason reason = isDuplicate ? Reason.DUPLICATE_SOURCE : Reason.NOT_ENROLLED;
+      parts.add(new Part(undescribed.zone(), some, reason, term.assuming(ranges::get)));
+    }
+    parts.removeIf(part -> part.sources().size() == 0);
+    return parts;
   }
 
-  /**
-   * By place among the pending. A relay compares a gauge with its range whatever labels it has, so
-   * where its evidence has come, the same is assumed under a server's new labels as under its old.
-   */
-  private Map<Integer, Range> rangesOfRelabelled(
-      ResolvedTerm term, Positions pending, AssumedRanges assumed) {
-    Map<Integer, Map<Integer, Integer>> placesByZone = new HashMap<>();
-    for (int place = 0; place < pending.size() && term.term().isOfGauge(); place++) {
-      int number = applicants.zoneOfRelabelled(pending.get(place));
-      Zone home = number >= 0 && merger.covers(number) ? roster.zone(number) : null;
-      String id = applicants.zone().member(pending.get(place)).id();
-      if (home != null && home.positionOf(id) >= 0) {
-        placesByZone
-            .computeIfAbsent(number, first -> new HashMap<>())
-            .put(home.positionOf(id), place);
-      }
+  /** Widens the ranges of some missing members to hold those of the runs that their records stand for. */
+  private IntFunction<Range> allowingForRuns(ResolvedTerm term, Zone zone, Positions sources, IntFunction<Range> assumed) {
+    if (!undescribed.hasRecords()) {
+      return assumed;
     }
-    Map<Integer, Range> byPlace = new HashMap<>();
-    placesByZone.forEach(
-        (number, placeByPosition) -> {
-          BitSet inZone = new BitSet();
-          placeByPosition.keySet().forEach(inZone::set);
-          Positions sources = Positions.of(inZone);
-          IntFunction<Range> ranges = assumed.of(term, roster.zones().get(number), sources);
-          for (int index = 0; index < sources.size(); index++) {
-            byPlace.put(placeByPosition.get(sources.get(index)), ranges.apply(index));
-          }
-        });
-    return byPlace;
+    List<Range> ranges = new ArrayList<>();
+    for (int place = 0; place < sources.size(); place++) {
+      List<UndescribedRun> runs = undescribed.runsBehind(zone.member(sources.get(place)).id());
+      ranges.add(runs.isEmpty() ? assumed.apply(place) : assumed.apply(place).hull(rangeOf(term, runs)));
+    }
+    return ranges::get;
   }
+
+  /** Returns where the value of a server that has these runs is taken to be. */
+  private Range rangeOf(ResolvedTerm term, List<UndescribedRun> runs) {
+    List<Metric> metrics = term.declaredIn(roster);
+    return runs.stream()
+        .map(run -> term.assumedRange(
+            metrics,
+            metrics.stream().map(metric -> run.assumedRange(metric, roster.metricIndex(metric.name()))).toList(),
+            run.member()))
+        .reduce(Range::hull)
+        .orElseThrow();
+  }
+
+
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */
   private MissingMembers addSilentZones(

@@ -153,8 +153,31 @@ public final class ZoneEvidence {
     return latest.instantUs();
   }
 
-  List<Newcomer> newcomers() {
-    return latest.newcomers();
+  /** Between beats the session may have the next roster, whose new records then belong on the list too. */
+  UndescribedRuns undescribedIn(Zone inRoster) {
+    Zone inSession = relaySession.zone();
+    if (inSession.version() == inRoster.version()) {
+      return latest.undescribed();
+    }
+    List<UndescribedRun> recordedSince = new ArrayList<>();
+    for (Member member : inSession.members()) {
+      int position = inRoster.positionOf(member.id());
+      if (position < 0 || !inRoster.member(position).equals(member)) {
+        recordedSince.add(asCompared(member, inSession.positionOf(member.id())));
+      }
+    }
+    return latest.undescribed().and(UndescribedRuns.of(recordedSince));
+  }
+
+  /** Returns a member of the session as an undescribed run, with the sides on which it is outside. */
+  private UndescribedRun asCompared(Member member, int position) {
+    UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
+    for (RangeCheck check : latest.ranges()) {
+      Outliers outliers = check.outliers().and(check.inMoves());
+      run.above().set(outliers.metric(), outliers.above().get(position));
+      run.below().set(outliers.metric(), outliers.below().get(position));
+    }
+    return run;
   }
 
   /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */
@@ -268,7 +291,7 @@ public final class ZoneEvidence {
         new ArrayList<>(
             List.of(
                 new Absence(zone, silent, Reason.SOURCE_SILENT, awaited),
-                new Absence(zone, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
+                
                 new Absence(
                     zone, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
@@ -276,17 +299,14 @@ public final class ZoneEvidence {
   }
 
   private boolean isSilent(int absent) {
-    return !isDuplicate(absent) && !hasRefusedLabels(absent);
+    return !isDuplicate(absent) ;
   }
 
-  private boolean hasRefusedLabels(int source) {
-    Cause cause = relaySession.zone().causeOfRefusal(source);
-    return !isDuplicate(source) && (cause == Cause.LABELS || cause == Cause.NEW_LABELS);
-  }
+
 
   private boolean isDuplicate(int source) {
     return latest.presence().twins().get(source)
-        || relaySession.zone().causeOfRefusal(source) == Cause.DUPLICATE;
+        ;
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {

@@ -16,7 +16,7 @@ public final class CoordinatorFrames {
           .with(25, StatisticsRequest.class, StatisticsRequest::read)
           .with(26, StatisticsReply.class, StatisticsReply::read)
           .with(31, DarkZones.class, DarkZones::read)
-          .with(32, Applications.class, Applications::read)
+          .with(32, UnservedZones.class, UnservedZones::read)
           .with(60, Subscription.class, Subscription::read)
           .with(61, Feedback.class, Feedback::read)
           .with(62, AnswerCounts.class, AnswerCounts::read)

@@ -48,7 +48,8 @@ final class Round {
   private final PartialMerger merger = new PartialMerger();
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
-  private LocalAggregator own;
+  private final Set<RelaySession> polled = new HashSet<>();
+ private LocalAggregator own;
   private final AnswerTimes times;
   private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
@@ -111,7 +112,7 @@ final class Round {
   void want(String id, long nowUs) {
     LiveQuery query = registry.query(id);
     if (query != null && queries.add(id) && begun) {
-      poll(query.terms(), context.relaySessions(), nowUs);
+      poll(List.of(query), context.relaySessions(), nowUs);
       onQueryChanged(query, nowUs);
     }
   }
@@ -130,7 +131,7 @@ final class Round {
       context.sendToRelay(relaySession, new Poll(all, new Probe(instantUs, List.of())));
       await(relaySession, nowUs, nowUs);
     } else {
-      poll(queries.terms(), Map.of(zone, relaySession), nowUs);
+      poll(queries.asking(), Map.of(zone, relaySession), nowUs);
     }
   }
 
@@ -153,6 +154,11 @@ final class Round {
     if (merger.counts(sender) && partial.rosterVersion() == roster().version()) {
       context.outliers().learn(partial, roster());
     }
+    for (Partial.Covered covered : partial.zones()) {
+      if (merger.counts(sender) || !merger.covers(covered.zone())) {
+        context.zoneLists().learn(covered.zone(), instantUs, covered.undescribed(), timetable());
+      }
+    }
     evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
@@ -165,6 +171,10 @@ final class Round {
     if (begun) {
       evaluator.onSubscribed(queries);
     }
+  }
+
+  void onUnserved(BitSet zones) {
+    evaluator.onUnserved(zones);
   }
 
   void onDark(BitSet zones) {
@@ -238,6 +248,17 @@ final class Round {
     }
   }
 
+  private void reportUnservedZones() {
+    BitSet unserved = new BitSet();
+    for (Zone zone : roster().zones()) {
+      unserved.set(zone.number(), !zone.isOfUnenrolled() && owns(zone.number()) && !context.relaySessions().containsKey(zone.number()));
+    }
+    if (!unserved.isEmpty()) {
+      context.sendToPeers(new UnservedZones(instantUs, unserved));
+      onUnserved(unserved);
+    }
+  }
+
   private boolean owns(int zone) {
     return context.catalog().placement().owns(context.self(), zone);
   }
@@ -276,11 +297,12 @@ final class Round {
     if (context.trustsClock()) {
       evaluator.confirm(now, this::onConfirmed);
     }
-    if (isBeat()) {
-      evaluator.favourWatched();
+    reportUnservedZones();
+ if (isBeat()) {
+ evaluator.favourWatched();
       awaitOwnZones(now);
     } else {
-      poll(queries.terms(), context.relaySessions(), nowUs);
+      poll(queries.asking(), context.relaySessions(), nowUs);
     }
   }
 
@@ -308,11 +330,11 @@ final class Round {
   }
 
   private void poll(
-      Collection<LiveTerm> terms, Map<Integer, RelaySession> relaySessions, long nowUs) {
+      Collection<LiveQuery> asking, Map<Integer, RelaySession> relaySessions, long nowUs) {
     Map<RelaySession, Poll> polls = new LinkedHashMap<>();
     BitSet zones = new BitSet();
     relaySessions.keySet().forEach(zones::set);
-    for (LiveTerm term : terms) {
+    for (LiveTerm term : asking.stream().flatMap(query -> query.terms().stream()).distinct().toList()) {
       for (Slice slice : term.resolveMembers(roster()).slicesIn(zones)) {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
@@ -326,18 +348,25 @@ final class Round {
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
       }
-      // A zone whose selected servers are all excluded is asked whether any has gained series.
-      MemberSet candidates = term.resolveCandidates(roster());
-      if (candidates != term.resolveMembers(roster())) {
-        candidates.slicesIn(zones).stream()
-            .map(slice -> relaySessions.get(slice.zone().number()))
-            .filter(relaySession -> relaySession != null && accepts(relaySession))
-            .forEach(relaySession -> polls.computeIfAbsent(relaySession, absent -> emptyPoll()));
+      }
+    for (RelaySession relaySession : relaySessions.values()) {
+      if (needsListOf(relaySession, asking)) {
+        polls.computeIfAbsent(relaySession, absent -> emptyPoll());
+        own.await(relaySession.zone().number(), context.roundTripUs(relaySession), nowUs);
       }
     }
+    polled.addAll(polls.keySet());
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));
     context.subjectNumbers().send();
     polls.forEach(context::sendToRelay);
+  }
+
+  /** Returns whether a zone has yet to be asked for its list, which may have a member of some queries. */
+  private boolean needsListOf(RelaySession relaySession, Collection<LiveQuery> asking) {
+    int zone = relaySession.zone().number();
+    return !polled.contains(relaySession)
+        && accepts(relaySession)
+        && asking.stream().anyMatch(query -> !query.pinnedOut().in(context.catalog()).get(zone));
   }
 
   private Poll emptyPoll() {

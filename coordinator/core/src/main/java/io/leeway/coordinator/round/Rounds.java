@@ -99,6 +99,17 @@ public final class Rounds {
     rounds.values().forEach(round -> round.onSubscribed(queries));
   }
 
+  public void onUnservedZones(UnservedZones unserved, TimeFix now) {
+    Round round = open(unserved.instantUs(), now);
+    if (round != null) {
+      round.onUnserved(unserved.zones());
+    }
+  }
+
+  public ZoneLists zoneLists() {
+    return context.zoneLists();
+  }
+
   public void onDarkZones(DarkZones dark) {
     Round round = rounds.get(dark.beatUs());
     if (round != null) {

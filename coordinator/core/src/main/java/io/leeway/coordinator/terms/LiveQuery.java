@@ -25,6 +25,7 @@ public final class LiveQuery {
 
   private final TermRegistry registry;
   private final int number;
+ private final PinnedOutZones pinnedOut;
   private Grouping grouping;
   private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
 
@@ -41,6 +42,7 @@ public final class LiveQuery {
     this.number = number;
     this.standing = standing;
     this.registry = registry;
+ this.pinnedOut = new PinnedOutZones(standing.query().expression());
     this.grouping = registry.newGrouping(expression());
   }
 
@@ -49,7 +51,11 @@ public final class LiveQuery {
     return number;
   }
 
-  public StandingQuery standing() {
+  public PinnedOutZones pinnedOut() {
+ return pinnedOut;
+ }
+
+ public StandingQuery standing() {
     return standing;
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * The members of one zone whose servers a standby hears. The active relay may find them silent, but
- * they have not gone, so neither they nor their stand-ins are retired for that.
+ * they have not gone, so they are not retired for that.
  */
 final class OverheardSources {
   private final Map<String, Long> heardAtUs = new HashMap<>();
@@ -25,15 +25,12 @@ final class OverheardSources {
     this.prunedAtUs = nowUs;
   }
 
-  void add(RosterRequests ofStandby, Zone zone, Timetable timetable, long nowUs) {
+  void add(OverheardRuns ofStandby, Zone zone, Timetable timetable, long nowUs) {
     if (nowUs - prunedAtUs > keptForUs(timetable)) {
       heardAtUs.values().removeIf(atUs -> nowUs - atUs > keptForUs(timetable));
       prunedAtUs = nowUs;
     }
-    Stream.of(ofStandby.joining(), ofStandby.refused(), ofStandby.twins())
-        .flatMap(List::stream)
-        .map(Member::id)
-        .flatMap(id -> Stream.concat(Stream.of(id), StandIns.idsOf(id, zone.name()).stream()))
+    ofStandby.runs().stream().filter(run -> run.number() != RunId.UNKNOWN).map(run -> run.member().id())
         .filter(id -> zone.positionOf(id) >= 0)
         .forEach(id -> heardAtUs.put(id, nowUs));
   }

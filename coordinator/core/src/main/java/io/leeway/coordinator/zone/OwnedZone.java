@@ -70,9 +70,13 @@ public final class OwnedZone {
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final DoubtedDigests doubted = new DoubtedDigests();
-  private final OverdueApplications overdue = new OverdueApplications();
+  
   private final OverheardSources overheard;
   private final Set<RelayConnection> assigned = new HashSet<>();
+  
+  /** The relays that have been sent all the zone's records, and every change since. */
+  private final Set<RelayConnection> withRecords = new HashSet<>();
+
   private final Map<String, Listing> directory = new TreeMap<>();
 
   private @Nullable RelayConnection active;
@@ -80,10 +84,7 @@ public final class OwnedZone {
   private Timetable timetable = Timetable.DEFAULT;
   private boolean recordsSalts;
 
-  /** The id of the relay that was last made active. No other has been active since the time. */
-  private String servingRelay = "";
-
-  private long servingSinceUs;
+  
 
   private long sessionBeganAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
@@ -142,33 +143,45 @@ public final class OwnedZone {
     }
   }
 
-  OverdueApplications overdue() {
-    return overdue;
+
+
+  /** Notes whom a standby hears, and tells the active relay. */
+  void onOverheard(OverheardRuns runs, Zone zone, long nowUs) {
+    overheard.add(runs, zone, timetable, nowUs);
+    send(runs);
   }
 
-  /** Notes whom a standby hears, and takes their stand-ins out of the active relay's requests. */
-  RosterRequests reconcile(RelayConnection from, RosterRequests requests, Zone zone, long nowUs) {
-    if (from != active) {
-      overheard.add(requests, zone, timetable, nowUs);
-    }
-    return requests.withoutLeaving(id -> StandIns.isStandIn(id) && mayStandbyHear(id, nowUs));
+  /** Returns the pins of the active relay, or null if there is none or it has no certificate. */
+  @Nullable Pins pins() {
+    return active == null ? null : active.link().pins();
+  }
+
+  /** Returns whether its relays may know of a source. */
+  boolean mayKnow(String source) {
+    return directory.containsKey(source) || (relaySession != null && relaySession.zone().positionOf(source) >= 0);
+  }
+
+  void sendToAll(RunRecords news) {
+    relays().forEach(relay -> relay.link().send(news));
   }
 
   /**
-   * Turns into twins the relabellings that a relay heard before its present turn. Another relay may
-   * since have heard the server as the roster has it, which leaves no trace. So the server is
-   * missing under both descriptions until it is heard again.
+   * Sends all the records to the relays that lack them. One that holds a roster has those of its last
+   * owner, and is left until the beat is over, so that a failover's first frames stay small.
    */
-  RosterRequests doubtRelabellings(RosterRequests requests, Zone zone, TimeFix now) {
-    long sinceUs = now.at(servingSinceUs).earliestUs();
-    return requests.withTwins(
-        applicant -> {
-          int position = zone.positionOf(applicant.id());
-          return position >= 0
-              && requests.heardByUs().getOrDefault(applicant.id(), Long.MAX_VALUE) < sinceUs
-              && zone.member(position).fingerprint() != applicant.fingerprint();
-        });
+  void shareRecords(Supplier<RunRecords> all, boolean isBeatOver) {
+    for (RelayConnection relay : relays()) {
+      if ((isBeatOver || relay.status().rosterHash().isEmpty()) && withRecords.add(relay)) {
+        relay.link().send(all.get());
+      }
+    }
   }
+
+  void onRecordsReplaced() {
+    withRecords.clear();
+  }
+
+
 
   boolean mayStandbyHear(String source, long nowUs) {
     return relays().size() > 1 && overheard.mayInclude(source, timetable, nowUs);
@@ -196,6 +209,7 @@ public final class OwnedZone {
   void remove(RelayConnection relay) {
     choice.remove(relay);
     assigned.remove(relay);
+ withRecords.remove(relay);
     if (relay == active) {
       active = null;
       relaySession = null;
@@ -247,7 +261,7 @@ public final class OwnedZone {
   void onDirectory(RelayConnection from, AgentAddresses news, long nowUs) {
     if (!news.listings().isEmpty()) {
       agentsFoundAtUs = nowUs;
-      if (from == active && relaySession != null && !hasAgents(relaySession.zone())) {
+      if (from == active && relaySession != null && relaySession.zone().size() == 0) {
         enrollingSinceUs = nowUs;
         choice.excuseSilence();
       }
@@ -264,7 +278,7 @@ public final class OwnedZone {
   void onDeadline(long beatAtUs, long nowUs) {
     if (relaySession != null
         && sessionBeganAtUs < beatAtUs
-        && (hasAgents(relaySession.zone()) || doesOnlyAStandbyHearAgents(nowUs))) {
+        && (relaySession.zone().size() > 0 || doesOnlyAStandbyHearAgents(nowUs))) {
       choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
     }
   }
@@ -286,10 +300,7 @@ public final class OwnedZone {
     return nowUs - sinceUs < BEATS_TO_ENROL * timetable.beatUs();
   }
 
-  /** No agent reports for a stand-in, so its silence says nothing against the relay. */
-  private static boolean hasAgents(Zone zone) {
-    return zone.members().stream().anyMatch(member -> !StandIns.isStandIn(member.id()));
-  }
+
 
   /**
    * Makes sure that a relay is active and that each has the roster.
@@ -306,10 +317,7 @@ public final class OwnedZone {
     if (active == null) {
       return false;
     }
-    if (!active.hello().relay().equals(servingRelay)) {
-      servingRelay = active.hello().relay();
-      servingSinceUs = nowUs;
-    }
+    
     boolean begins =
         relaySession == null
             || relaySession.zone().version() != zone.version()

@@ -76,7 +76,10 @@ public final class RelayManager {
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final RelayConnections connections = new RelayConnections();
-  private final PendingApplications pendingApplications = new PendingApplications();
+  
+  /** What the relays are to be told of the commands that have been applied since the last poll. */
+  private final List<Consumer<TimeFix>> untold = new ArrayList<>();
+
   private final ZoneMover mover;
   private final SortedMap<String, OwnedZone> ownedZones = new TreeMap<>();
   private final SortedMap<Integer, RelaySession> relaySessions = new TreeMap<>();
@@ -113,10 +116,7 @@ public final class RelayManager {
     return ownedZones.values();
   }
 
-  /** Of every zone, whoever owns it. */
-  public PendingApplications pendingApplications() {
-    return pendingApplications;
-  }
+
 
   /** Of a zone that it owns. */
   public List<RelayReport> describeRelays(Zone zone, long nowUs) {
@@ -212,19 +212,45 @@ public final class RelayManager {
     unsettled = true;
   }
 
+  /** A command to retire these sources has been applied. */
   public void onRetired(List<String> sources) {
-    ownedZones.values().forEach(ownedZone -> ownedZone.forget(sources));
+    for (OwnedZone ownedZone : ownedZones.values()) {
+      List<String> gone = sources.stream().filter(ownedZone::mayKnow)
+          .filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
+      if (!gone.isEmpty()) {
+        ownedZone.forget(gone);
+        untold.add(now -> ownedZone.sendToAll(rosterUpdater.describeRetirements(latest(ownedZone), gone, now)));
+      }
+    }
+  }
+
+  /** Some claims have been applied. */
+  public void onRecorded(FleetChange.RecordRuns command) {
+    OwnedZone ownedZone = ownedZones.get(command.zone());
+    if (ownedZone != null) {
+      ownedZone.forget(command.claims().stream().filter(RunClaim::leaving).map(claim -> claim.member().id())
+          .filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList());
+      untold.add(now -> ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
+    }
+  }
+
+  /** Any record may have changed, as it does in a restore. */
+  public void onRecordsReplaced() {
+    ownedZones.values().forEach(OwnedZone::onRecordsReplaced);
   }
 
   public void afterDeadline(long beatAtUs, TimeFix now) {
     ownedZones.values().forEach(ownedZone -> ownedZone.onDeadline(beatAtUs, now.monotonicUs()));
-    mover.onQuiet(beatAtUs, now);
+    ownedZones.values().forEach(ownedZone -> shareRecords(ownedZone, true));
+ ownedZones.values().stream().filter(this::mayPropose).forEach(this::recordPins);
+ mover.onQuiet(beatAtUs, now);
     unsettled = true;
   }
 
   /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
-    ownedZones.forEach((name, owned) -> owned.overdue().poll(name, replica.catalog(), now));
+    untold.forEach(news -> news.accept(now));
+ untold.clear();
     long nowUs = now.monotonicUs();
     if (nowUs >= heartbeatAtUs) {
       heartbeatAtUs = nowUs + OWNER_HEARTBEAT_US;
@@ -311,49 +337,38 @@ public final class RelayManager {
     }
   }
 
-  /** Those that a new owner is sent at first may have waited for as long as the zone had none. */
-  private void onApplications(
-      OwnedZone ownedZone, RelayConnection connection, RosterRequests requests, TimeFix now) {
-    String zone = connection.hello().zone();
-    Catalog catalog = replica.catalog();
-    Zone roster = catalog.rosters().latest().zones().get(ownedZone.number());
-    RosterRequests applications = requests.admitting(member -> keepsItsLabels(member, roster));
-    RosterRequests toRecord =
-        catalog.version() >= Versions.V6
-            ? ownedZone.doubtRelabellings(applications, roster, now)
-            : applications;
-    Applications news =
-        pendingApplications.addCrowd(
-            pendingApplications.add(rosterUpdater.newsIn(zone, toRecord, now), now.monotonicUs()),
-            rosterUpdater.unrecordableIn(zone, toRecord, now),
-            toRecord.pins().keySet(),
-            now.monotonicUs());
-    if (!news.all().isEmpty() || news.crowd() != null) {
-      peers.broadcast(news);
-    }
-    List<String> outdated = rosterUpdater.outdatedIn(zone, applications, now);
-    if (!outdated.isEmpty()) {
-      connection.link().send(new OutdatedApplications(outdated));
-    }
-    long servedForUs =
-        now.monotonicUs() - Math.max(ownedZone.ownedSinceUs(), connection.arrivedAtUs());
-    if (!health.isHealthy() || servedForUs < catalog.settings().timetable().beatUs()) {
-      List<Member> standing =
-          applications.joining().stream()
-              .filter(member -> rosterUpdater.canRecord(member, zone, applications, now))
-              .toList();
-      ownedZone.overdue().add(standing, zone, catalog, now.monotonicUs());
-    }
-    if (health.isHealthy() && catalog.placement().owns(self, ownedZone.number())) {
-      rosterUpdater.onApplications(zone, toRecord, now);
+  private void onClaims(OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
+    if (mayPropose(ownedZone) && recordPins(ownedZone)) {
+      from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
+      rosterUpdater.propose(latest(ownedZone), claims, now);
     }
   }
 
-  /** Pins that came after a server's enrolment do not take it out of its queries. */
-  private static boolean keepsItsLabels(Member applicant, Zone roster) {
-    int position = roster.positionOf(applicant.id());
-    return position >= 0 && roster.member(position).labels().equals(applicant.labels());
+  private boolean mayPropose(OwnedZone ownedZone) {
+    return health.isHealthy() && replica.catalog().placement().owns(self, ownedZone.number());
   }
+
+  /** Returns whether the catalog has the pins of the active relay, and proposes them if not. */
+  private boolean recordPins(OwnedZone ownedZone) {
+    Pins pins = ownedZone.pins();
+    return pins == null || rosterUpdater.recordPins(latest(ownedZone), pins);
+  }
+
+  private void shareRecords(OwnedZone ownedZone, boolean isBeatOver) {
+    ownedZone.shareRecords(() -> rosterUpdater.describeAll(latest(ownedZone)), isBeatOver);
+  }
+
+  /** Returns a digest whose list has only the labels that its relay's certificate allows. */
+  private Digest confined(Digest digest, RelayConnection from, OwnedZone ownedZone) {
+    Pins pins = digest.undescribed().isEmpty() ? null : from.link().pins();
+    return pins == null ? digest : digest.withUndescribed(digest.undescribed().confinedTo(pins, latest(ownedZone)));
+  }
+
+  private Zone latest(OwnedZone ownedZone) {
+    return replica.catalog().rosters().latest().zones().get(ownedZone.number());
+  }
+
+
 
   private void onOwnedZoneFrame(
       OwnedZone ownedZone, RelayConnection connection, Frame frame, TimeFix now) {
@@ -362,18 +377,18 @@ public final class RelayManager {
       connection.onStamp(digest.sentAtUs(), nowUs);
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
-        Claims claims = ownedZone.read(relaySession, digest, nowUs);
-        if (!ownedZone.overdue().mayBeLackingAt(digest.instantUs(), now)) {
+        Claims claims = ownedZone.read(relaySession, confined(digest, connection, ownedZone), nowUs);
+        if (digest.undescribed().extent() != UndescribedRuns.Extent.UNGREETED) {
           (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
               .forEach(listener::onDigest);
         }
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
-    } else if (frame instanceof RosterRequests applications) {
-      Zone zone = replica.catalog().rosters().latest().zones().get(ownedZone.number());
-      onApplications(
-          ownedZone, connection, ownedZone.reconcile(connection, applications, zone, nowUs), now);
+    } else if (frame instanceof RunClaims claims) {
+      onClaims(ownedZone, connection, claims.claims(), now);
+    } else if (frame instanceof OverheardRuns runs) {
+      ownedZone.onOverheard(runs, latest(ownedZone), nowUs);
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());
       if (relaySession != null) {
@@ -450,8 +465,9 @@ public final class RelayManager {
       boolean began =
           ownedZone.assign(
               zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
-      RelaySession relaySession = ownedZone.relaySession();
-      if (relaySession == null) {
+      shareRecords(ownedZone, false);
+ RelaySession relaySession = ownedZone.relaySession();
+ if (relaySession == null) {
         relaySessions.remove(ownedZone.number());
       } else if (began) {
         relaySessions.put(ownedZone.number(), relaySession);

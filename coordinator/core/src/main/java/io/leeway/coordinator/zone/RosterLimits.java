@@ -47,13 +47,12 @@ final class RosterLimits {
     this.catalog = catalog;
   }
 
-  /** Whether an agent's hello could have led to this application. */
-  static boolean fitsAHello(Member applicant) {
+  /** Returns whether an agent's hello could have described this member. */
+  static boolean fitsAHello(Member member) {
     WireWriter encoded = new WireWriter();
-    applicant.withSeries(List.of()).write(encoded);
-    return !applicant.hasLongId()
-        && applicant.metrics().declared().size() <= Datagram.MAX_GAUGES
-        && applicant.metrics().former().isEmpty()
+    member.withSeries(List.of()).write(encoded);
+    return member.metrics().declared().size() <= Datagram.MAX_GAUGES
+        && member.metrics().former().isEmpty()
         && encoded.toBytes().length <= Datagram.MAX_BYTES;
   }
 
@@ -68,22 +67,7 @@ final class RosterLimits {
             && bytesOf(roster) > crowdedBytes);
   }
 
-  /**
-   * Returns the first of some stand-ins that fit a zone's annex. Annexes have equal shares of a
-   * further quarter.
-   */
-  List<Member> fittingAnnexOf(String zone, List<Member> standIns) {
-    RosterHistory rosters = catalog.get().rosters();
-    Zone annex = rosters.zoneNamed(StandIns.annexOf(zone));
-    long leftBytes =
-        crowdedBytes() / 4 / Math.max(1, rosters.latest().zones().size())
-            - (annex == null ? 0 : bytesOf(annex));
-    int fitting = 0;
-    while (fitting < standIns.size() && leftBytes > 0) {
-      leftBytes -= measure(List.of(standIns.get(fitting++)));
-    }
-    return standIns.subList(0, fitting);
-  }
+
 
   private long crowdedBytes() {
     return catalog.get().placement().heapBytes().values().stream().reduce(Long.MAX_VALUE, Math::min)

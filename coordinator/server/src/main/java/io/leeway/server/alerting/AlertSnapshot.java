@@ -88,10 +88,7 @@ public record AlertSnapshot(
     return roster.zones().stream()
         .anyMatch(
             zone ->
-                (zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server))
-                    || zone.positionOf(
-                            StandIns.idOf(server, zone.name(), StandIns.Cause.NEW_LABELS))
-                        >= 0);
+                zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server));
   }
 
   /** Alertmanager gives times back in whole milliseconds. */

@@ -142,7 +142,7 @@ public final class ClusterEndpoints {
 
   private Future<Reply> retire(ApiRequest request) {
     String id = request.pathPart("id");
-    StandIns.checkId(id);
+    Names.checkText("source id", id);
     return gateway
         .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));

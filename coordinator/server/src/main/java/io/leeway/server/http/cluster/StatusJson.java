@@ -95,7 +95,7 @@ record StatusJson(
     }
   }
 
-  private static final int MAX_STAND_INS = 10;
+  private static final int MAX_REFUSED_RUNS = 10;
   private static final int MAX_SLOWED_QUERIES = 10;
 
   static StatusJson of(ClusterOverview overview, Redundancy redundancy, long nowUs) {
@@ -111,7 +111,7 @@ record StatusJson(
         overview.problem() == null,
         overview.problem(),
         redundancy.problems(),
-        Stream.of(standIns(overview), slowedQueries(overview), redundancy.warnings().stream())
+        Stream.of(refusedRuns(overview), slowedQueries(overview), redundancy.warnings().stream())
             .flatMap(warnings -> warnings)
             .toList(),
         nowUs,
@@ -134,29 +134,32 @@ record StatusJson(
         overview.outOfRange().stream().map(OutOfRangeJson::of).toList());
   }
 
-  private static Stream<String> standIns(ClusterOverview overview) {
-    return Stream.concat(
-            overview.zones().stream().map(ZoneState::zone),
-            overview.latestRoster().zones().stream())
-        .flatMap(zone -> zone.members().stream())
-        .map(Member::id)
-        .filter(StandIns::isStandIn)
-        .distinct()
-        .limit(MAX_STAND_INS)
-        .map(id -> id + " is missing, since " + whyRefused(id));
+  private static Stream<String> refusedRuns(ClusterOverview overview) {
+    return overview.undescribed().entrySet().stream()
+        .flatMap(ofZone -> refusedIn(ofZone.getKey(), ofZone.getValue()).stream())
+        .limit(MAX_REFUSED_RUNS);
   }
 
-  private static String whyRefused(String standIn) {
-    return switch (requireNonNull(StandIns.causeOf(standIn))) {
-      case LABELS -> "its zone's pins rule out its server's labels: correct the labels or the pins";
-      case NEW_LABELS ->
-          "its zone's pins rule out its server's new labels: correct the labels or the pins, or retire this one if its server has gone";
-      case DUPLICATE ->
-          "its server has the id of one in another zone: rename the server, or retire the other if the server has moved";
-      case FULL ->
-          "its server's zone is full: retire some sources or split the zone, and retire this one if its server has gone";
-    };
+  /** Returns a warning for each state that needs an operator, which names the first run in it. */
+  private static List<String> refusedIn(String zone, UndescribedRuns list) {
+    Map<RunState, List<String>> idsByState = new EnumMap<>(RunState.class);
+    list.named().stream().filter(run -> run.state().isRefused() || run.state() == RunState.TWIN)
+        .forEach(run -> idsByState.computeIfAbsent(run.state(), first -> new ArrayList<>()).add(run.member().id()));
+    List<String> warnings = new ArrayList<>();
+    idsByState.forEach((state, ids) -> {
+      String others = ids.size() == 1 ? "" : ", with " + (ids.size() - 1) + " more";
+      warnings.add("%s is missing in zone %s%s, since %s".formatted(ids.get(0), zone, others, state.explanation()));
+    });
+    if (list.unnamed() > 0) {
+      warnings.add("zone %s has too many servers that are not enrolled to name them all, so the queries that may select them are unavailable".formatted(zone));
+    }
+    if (list.hasWrongTokens()) {
+      warnings.add("zone %s has refused a join token that is revoked or not its own, and no answer misses that server".formatted(zone));
+    }
+    return warnings;
   }
+
+
 
   private static Stream<String> slowedQueries(ClusterOverview overview) {
     return overview.slowedQueries().entrySet().stream()

@@ -1,0 +1,168 @@
+package io.leeway.catalog.state;
+
+/**
+ * The run that each enrolled source's record names, the runs that have lately ended, and each zone's
+ * pins. They are kept beside the roster, so a restart with the same description makes no new version
+ * of it.
+ */
+public final class RecordedRuns {
+  /** A claim that outlasts so many endings can make a dead server a missing member again. */
+  private static final int ENDINGS_KEPT = 20_000;
+
+  private final RosterHistory rosters;
+  private final Map<String, Member> inventory;
+  private final Map<String, Long> bySource = new LinkedHashMap<>();
+
+  /** Oldest first. */
+  private final Map<RunId, Long> endedAtUs = new LinkedHashMap<>();
+
+  /** By the zone's name. It is replaced whenever it changes. */
+  private SortedMap<String, Pins> pins = Collections.emptySortedMap();
+
+  RecordedRuns(RosterHistory rosters, Map<String, Member> inventory) {
+    this.rosters = rosters;
+    this.inventory = inventory;
+  }
+
+  /** Returns the run that a source's record names, which is unknown if it has no record. */
+  public RunId of(String source) {
+    return new RunId(source, bySource.getOrDefault(source, RunId.UNKNOWN));
+  }
+
+  /** Returns the pins by the name of their zone. It is the same object until they change. */
+  public SortedMap<String, Pins> pins() {
+    return pins;
+  }
+
+  public Pins pinsOf(String zone) {
+    return pins.getOrDefault(zone, Pins.NONE);
+  }
+
+  /**
+   * Returns when a run ended or its source was retired, or the least long if neither is known.
+   *
+   * @param soundUntilUs any later time is a wrong clock's, and shows nothing
+   */
+  public long endedAtUs(RunId run, long soundUntilUs) {
+    return Stream.of(run, RunId.anyOf(run.source()))
+        .mapToLong(one -> endedAtUs.getOrDefault(one, Long.MIN_VALUE))
+        .filter(atUs -> atUs <= soundUntilUs)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  /**
+   * Returns the state that a zone's claim gives its run if there is room. The zone's owner asks before
+   * it proposes the claim, and the catalog again when it applies it.
+   */
+  public RunState judge(String zone, RunClaim claim, long soundUntilUs) {
+    Member member = claim.member();
+    if (claim.leaving()) {
+      return RunState.ENDED;
+    } else if (isRecorded(zone, claim.run())) {
+      return RunState.RECORDED;
+    } else if (claim.heardUs() < endedAtUs(claim.run(), soundUntilUs)) {
+      return RunState.ENDED;
+    } else if (belongsElsewhere(member.id(), zone)) {
+      return RunState.ID_TAKEN;
+    }
+    Member record = recordIn(zone, member.id());
+    boolean keepsLabels = record != null && record.labels().equals(member.labels());
+    if (!keepsLabels && !pinsOf(zone).allows(member)) {
+      return RunState.LABELS_REFUSED;
+    }
+    return record == null || namesRecord(zone, claim) ? RunState.RECORDED : RunState.TWIN;
+  }
+
+  /** Returns whether the record of a source in this zone names the run. */
+  public boolean isRecorded(String zone, RunId run) {
+    return run.number() != RunId.UNKNOWN && of(run.source()).equals(run) && recordIn(zone, run.source()) != null;
+  }
+
+  /** Returns whether a goodbye has had all its effect. */
+  public boolean hasHonoured(String zone, RunClaim goodbye) {
+    return endedAtUs.containsKey(goodbye.run()) && !namesRecord(zone, goodbye);
+  }
+
+  /**
+   * Returns whether a claim may replace or end the record of its id. A record that names no run goes
+   * to the first that it describes.
+   */
+  boolean namesRecord(String zone, RunClaim claim) {
+    Member record = recordIn(zone, claim.member().id());
+    if (record == null || !SourceStatus.admits(record.salt(), claim.member().salt())) {
+      return false;
+    }
+    long recorded = of(record.id()).number();
+    return recorded == claim.number()
+        || recorded == claim.replaces()
+        || (recorded == RunId.UNKNOWN && record.fingerprint() == claim.member().fingerprint());
+  }
+
+  /** Makes a source's record name a run, or none, and ends the run that it named. */
+  void record(RunId run, long nowUs) {
+    Long before = bySource.remove(run.source());
+    if (before != null) {
+      end(new RunId(run.source(), before), nowUs);
+    }
+    if (run.number() != RunId.UNKNOWN) {
+      bySource.put(run.source(), run.number());
+    }
+  }
+
+  /** Voids the claims of a run, or of any run of a source, that was last heard before a time. */
+  void end(RunId run, long atUs) {
+    endedAtUs.remove(run);
+    endedAtUs.put(run, atUs);
+    if (endedAtUs.size() > ENDINGS_KEPT) {
+      endedAtUs.remove(endedAtUs.keySet().iterator().next());
+    }
+  }
+
+  /** Drops a source's record, and ends each of its runs that was last heard before a time. */
+  void retire(String source, long atUs) {
+    bySource.remove(source);
+    end(RunId.anyOf(source), atUs);
+  }
+
+  void pin(String zone, Pins ofZone) {
+    SortedMap<String, Pins> changed = new TreeMap<>(pins);
+    changed.put(zone, ofZone);
+    pins = Collections.unmodifiableSortedMap(changed);
+  }
+
+  private @Nullable Member recordIn(String zone, String source) {
+    Zone home = rosters.zoneOf(source);
+    return home != null && home.name().equals(zone) ? rosters.member(source) : null;
+  }
+
+  /** An id belongs to the zone that has enrolled it, or else wherever the inventory expects it. */
+  private boolean belongsElsewhere(String source, String zone) {
+    if (rosters.isEnrolled(source)) {
+      return recordIn(zone, source) == null;
+    }
+    Member expected = inventory.get(source);
+    return expected != null && !pinsOf(zone).allowsSomeoneLike(expected);
+  }
+
+  void write(WireWriter out) {
+    out.list(bySource.keySet(), (source, to) -> of(source).write(to));
+    out.list(endedAtUs.entrySet(), (ending, to) -> {
+      ending.getKey().write(to);
+      to.signed(ending.getValue());
+    });
+    out.list(pins.entrySet(), (ofZone, to) -> ofZone.getValue().write(to.text(ofZone.getKey())));
+  }
+
+  void read(WireReader in) {
+    in.list(RunId::read).forEach(run -> bySource.put(run.source(), run.number()));
+    for (int left = in.length(); left > 0; left--) {
+      endedAtUs.put(RunId.read(in), in.signed());
+    }
+    SortedMap<String, Pins> read = new TreeMap<>();
+    for (int left = in.length(); left > 0; left--) {
+      read.put(in.text(), Pins.read(in));
+    }
+    pins = Collections.unmodifiableSortedMap(read);
+  }
+}

@@ -1,0 +1,35 @@
+package io.leeway.link;
+
+/**
+ * The runs that a standby has heard. The zone's owner passes them on to the active relay, which may
+ * be out of their reach.
+ */
+public record OverheardRuns(List<Overheard> runs) implements Frame {
+  /**
+   * One run, which was surely alive between two times unless the first is the later.
+   *
+   * @param number {@link RunId#UNKNOWN} for an agent that has no key yet
+   * @param state why such an agent has no key
+   */
+  public record Overheard(
+      Member member, long number, RunState state, long firstHeardUs, long heardUs, boolean leaving) {
+    private void write(WireWriter out) {
+      member.write(out);
+      out.fixed64(number).choice(state).signed(firstHeardUs).signed(heardUs).flag(leaving);
+    }
+
+    private static Overheard read(WireReader in) {
+      return new Overheard(
+          Member.read(in), in.fixed64(), in.choice(RunState.values()), in.signed(), in.signed(), in.flag());
+    }
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.list(runs, Overheard::write);
+  }
+
+  static OverheardRuns read(WireReader in) {
+    return new OverheardRuns(in.list(RunClaims.MAX_CLAIMS, Overheard::read));
+  }
+}

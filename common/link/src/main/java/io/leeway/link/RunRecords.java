@@ -1,0 +1,44 @@
+package io.leeway.link;
+
+/**
+ * A zone's owner tells a relay what the catalog has of some runs.
+ *
+ * @param whole whether the records are all that the zone has
+ * @param records the run that each id's record names, which is unknown if there is no record
+ */
+public record RunRecords(boolean whole, List<RunId> records, List<Ending> endings, List<Refusal> refusals)
+    implements Frame {
+  /** A run, or {@linkplain RunId#anyOf any run} of a source, has ended unless it was heard after a time. */
+  public record Ending(RunId run, long atUs) {
+    private void write(WireWriter out) {
+      run.write(out);
+      out.signed(atUs);
+    }
+
+    private static Ending read(WireReader in) {
+      return new Ending(RunId.read(in), in.signed());
+    }
+  }
+
+  /** The catalog does not record a run, for the reason that a state gives. */
+  public record Refusal(RunId run, RunState state) {
+    private void write(WireWriter out) {
+      run.write(out);
+      out.choice(state);
+    }
+
+    private static Refusal read(WireReader in) {
+      return new Refusal(RunId.read(in), in.choice(RunState.values()));
+    }
+  }
+
+  @Override
+  public void write(WireWriter out) {
+    out.flag(whole).list(records, RunId::write);
+    out.list(endings, Ending::write).list(refusals, Refusal::write);
+  }
+
+  static RunRecords read(WireReader in) {
+    return new RunRecords(in.flag(), in.list(RunId::read), in.list(Ending::read), in.list(Refusal::read));
+  }
+}

@@ -1,0 +1,85 @@
+package io.leeway.model.membership;
+
+/**
+ * The values that some servers may have of some labels. A label that is not pinned may have any, and
+ * an absent label is empty.
+ */
+public record Pins(SortedMap<String, List<String>> byLabel) {
+  public static final Pins NONE = new Pins(Collections.emptySortedMap());
+
+  /** Returns the pins of the labels on which some members all agree. There must be at least one. */
+  static Pins sharedBy(List<Member> members) {
+    SortedMap<String, List<String>> shared = new TreeMap<>();
+    members.get(0).labels().forEach((label, value) -> {
+      if (members.stream().allMatch(member -> value.equals(member.labels().get(label)))) {
+        shared.put(label, List.of(value));
+      }
+    });
+    return new Pins(shared);
+  }
+
+  /** Returns the pins that these and some others have in common. */
+  Pins sharedWith(Pins others) {
+    SortedMap<String, List<String>> shared = new TreeMap<>(byLabel);
+    shared.entrySet().retainAll(others.byLabel.entrySet());
+    return new Pins(shared);
+  }
+
+  /** Returns these pins, with those of some others for the labels that these leave open. */
+  Pins over(Pins others) {
+    SortedMap<String, List<String>> both = new TreeMap<>(others.byLabel);
+    both.putAll(byLabel);
+    return new Pins(both);
+  }
+
+  public boolean allows(Member member) {
+    return byLabel.keySet().stream().allMatch(label -> allowsValue(label, member));
+  }
+
+  /** Returns whether a server could be allowed that has a member's labels, and perhaps more. */
+  public boolean allowsSomeoneLike(Member member) {
+    return byLabel.keySet().stream()
+        .allMatch(label -> valueOf(label, member).isEmpty() || allowsValue(label, member));
+  }
+
+  /** Returns the member with the first allowed value in place of each that is ruled out. */
+  Member confine(Member member) {
+    Map<String, String> allowed = new HashMap<>();
+    byLabel.forEach((label, values) ->
+        allowed.put(label, allowsValue(label, member) ? valueOf(label, member) : values.get(0)));
+    return member.withLabels(allowed);
+  }
+
+  /** Returns whether a selector can pick an allowed server, whose series may have a label that it lacks. */
+  public boolean allowsMemberOf(Selector selector) {
+    return selector.matchers().stream().allMatch(this::mayPass);
+  }
+
+  private boolean mayPass(Matcher matcher) {
+    String label = matcher.label();
+    List<String> values = byLabel.get(label);
+    return values == null
+        || Member.isIdLabel(label)
+        || values.stream().anyMatch(value -> value.isEmpty() || matcher.accepts(value));
+  }
+
+  private boolean allowsValue(String label, Member member) {
+    return byLabel.getOrDefault(label, List.of()).contains(valueOf(label, member));
+  }
+
+  private static String valueOf(String label, Member member) {
+    return member.labels().getOrDefault(label, "");
+  }
+
+  public void write(WireWriter out) {
+    out.list(byLabel.entrySet(), (pin, to) -> to.text(pin.getKey()).texts(pin.getValue()));
+  }
+
+  public static Pins read(WireReader in) {
+    SortedMap<String, List<String>> byLabel = new TreeMap<>();
+    for (int left = in.length(); left > 0; left--) {
+      byLabel.put(in.text(), in.texts());
+    }
+    return new Pins(byLabel);
+  }
+}

@@ -1,0 +1,104 @@
+package io.leeway.model.membership;
+
+/**
+ * One zone's undescribed runs at an instant. The list travels in the zone's digest, and then in its
+ * owner's partial, so no answer has the zone's evidence without it.
+ *
+ * @param unnamed how many more there are, for which the list has no room
+ * @param labelsOfUnnamed what is known of the labels of those
+ * @param hasWrongTokens whether the relay has lately had join tokens that are not its zone's
+ */
+public record UndescribedRuns(
+    List<UndescribedRun> named, int unnamed, Pins labelsOfUnnamed, Extent extent, boolean hasWrongTokens) {
+  public static final int MAX_NAMED = 500;
+
+  public static final UndescribedRuns NONE = of(List.of());
+
+  /** How many of the zone's agents have had time to greet the relay. */
+  public enum Extent {
+    /** The relay has only just started, so its digest is no evidence. */
+    UNGREETED,
+    /** The relay has lately taken over, so the zone's last list stays in force beside this one. */
+    SINCE_TAKEOVER,
+    WHOLE
+  }
+
+  public static UndescribedRuns of(List<UndescribedRun> runs) {
+ return new UndescribedRuns(runs, 0, Pins.NONE, Extent.WHOLE, false).namingAtMost(MAX_NAMED);
+  }
+
+  public boolean isEmpty() {
+    return named.isEmpty() && unnamed == 0;
+  }
+
+  /** Returns the same runs, of which those beyond a number are only counted. */
+  public UndescribedRuns namingAtMost(int most) {
+    if (named.size() <= most) {
+      return this;
+    }
+    List<Member> rest = named.stream().skip(most).map(UndescribedRun::member).toList();
+    return naming(List.copyOf(named.subList(0, most))).withUnnamed(rest.size(), Pins.sharedBy(rest));
+  }
+
+  /** Returns these runs, and those of another list that have other descriptions. */
+  public UndescribedRuns and(UndescribedRuns others) {
+    if (others.isEmpty()) {
+      return this;
+    }
+    Map<Member, UndescribedRun> both = new LinkedHashMap<>();
+    Stream.concat(named.stream(), others.named.stream())
+        .forEach(run -> both.putIfAbsent(run.member(), run));
+    return naming(List.copyOf(both.values()))
+        .withUnnamed(others.unnamed, others.labelsOfUnnamed)
+        .namingAtMost(MAX_NAMED);
+  }
+
+  /**
+   * Returns the list as far as its zone may speak for it. A run with a label that the pins rule out is
+   * missed under an allowed value, unless its record had that label before the pins came.
+   */
+  public UndescribedRuns confinedTo(Pins pins, Zone zone) {
+    if (isEmpty() || pins.equals(Pins.NONE)) {
+      return this;
+    }
+    List<UndescribedRun> confined = new ArrayList<>();
+    for (UndescribedRun run : named) {
+      Member member = run.member();
+      int position = zone.positionOf(member.id());
+      boolean keepsLabels = position >= 0 && zone.member(position).labels().equals(member.labels());
+      confined.add(keepsLabels || pins.allows(member) ? run : run.describedAs(pins.confine(member)));
+    }
+    return new UndescribedRuns(confined, unnamed, pins.over(labelsOfUnnamed), extent, hasWrongTokens);
+  }
+
+  private UndescribedRuns naming(List<UndescribedRun> runs) {
+    return new UndescribedRuns(runs, unnamed, labelsOfUnnamed, extent, hasWrongTokens);
+  }
+
+  private UndescribedRuns withUnnamed(int more, Pins labels) {
+    if (more == 0) {
+      return this;
+    }
+    Pins ofAll = unnamed == 0 ? labels : labels.sharedWith(labelsOfUnnamed);
+    int count = (int) Math.min(Roster.MAX_SOURCES, (long) unnamed + more);
+    return new UndescribedRuns(named, count, ofAll, extent, hasWrongTokens);
+  }
+
+  public void write(WireWriter out) {
+    out.optional(equals(NONE) ? null : this, UndescribedRuns::writeFields);
+  }
+
+  private void writeFields(WireWriter out) {
+    labelsOfUnnamed.write(out.list(named, UndescribedRun::write).unsigned(unnamed));
+    out.choice(extent).flag(hasWrongTokens);
+  }
+
+  public static UndescribedRuns read(WireReader in) {
+    return Objects.requireNonNullElse(in.optional(UndescribedRuns::readFields), NONE);
+  }
+
+  private static UndescribedRuns readFields(WireReader in) {
+    return new UndescribedRuns(
+        in.list(MAX_NAMED, UndescribedRun::read), in.index(), Pins.read(in), in.choice(Extent.values()), in.flag());
+  }
+}

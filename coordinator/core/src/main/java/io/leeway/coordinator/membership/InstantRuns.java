@@ -1,0 +1,34 @@
+package io.leeway.coordinator.membership;
+
+/**
+ * The undescribed runs that one instant's answers must allow for. Members change only at a beat, so an
+ * instant between beats has the members of the beat before it.
+ *
+ * @param members the runs that are missing members
+ * @param sinceBeat those of them that no list of the last beat had
+ */
+public record InstantRuns(UndescribedMembers members, UndescribedMembers sinceBeat, boolean isBeat) {
+  public static final InstantRuns NONE = new InstantRuns(UndescribedMembers.NONE, UndescribedMembers.NONE, true);
+
+  public static InstantRuns at(long instantUs, Roster roster, ZoneLists lists, Catalog catalog) {
+    long beatUs = catalog.settings().timetable().beatAtOrBefore(instantUs);
+    Predicate<String> isResting = id -> catalog.fleet().maintenance().holds(id, instantUs);
+    SortedMap<Integer, UndescribedRuns> ofBeat = lists.at(beatUs);
+    UndescribedMembers atBeat = UndescribedMembers.of(ofBeat, roster, isResting);
+    if (instantUs == beatUs) {
+      return new InstantRuns(atBeat, UndescribedMembers.NONE, true);
+    }
+    SortedMap<Integer, UndescribedRuns> both = lists.at(instantUs);
+    ofBeat.forEach((zone, list) -> both.merge(zone, list, UndescribedRuns::and));
+    UndescribedMembers members = UndescribedMembers.of(both, roster, isResting);
+    return new InstantRuns(members, members.since(atBeat), false);
+  }
+
+  /**
+   * Returns whether an expression's members are changing between two beats. It has gained a run, or has
+   * a server by a label that the roster which the relay may already hold no longer gives it.
+   */
+  public boolean changeMembersOf(Expression expression) {
+    return !isBeat && (sinceBeat.areMissedBy(expression) || members.areRelabelledIn(expression));
+  }
+}

@@ -1,0 +1,262 @@
+package io.leeway.coordinator.membership;
+
+/**
+ * The runs that the zones list for an instant. Each is a missing member of the terms that select it.
+ * A server counts once in a term: by its record if the term selects that, and else by one of its runs.
+ */
+public final class UndescribedMembers {
+  public static final UndescribedMembers NONE = new UndescribedMembers(Roster.EMPTY, List.of(), List.of());
+
+  private static final Positions NOBODY = Positions.of(new BitSet());
+
+  /** One server, which may have several runs. A run whose id is taken is a server of its own. */
+  private record Server(String id, int zone, boolean hasTakenId) {}
+
+  /** A run, and the record that the instant's roster has of its server. */
+  private record Listed(Server server, UndescribedRun run, @Nullable Member record, boolean isEnrolled) {
+    Member described() {
+      return record == null ? run.member() : record;
+    }
+
+    boolean changes(String label) {
+      return !run.member().label(label).equals(described().label(label));
+    }
+
+    boolean isRelabelled() {
+      return isEnrolled && run.state() == RunState.JOINING && !run.member().labels().equals(described().labels());
+    }
+  }
+
+  private final Roster roster;
+
+  /** By position in the two zones. */
+  private final List<Listed> listed;
+
+  /** What is known of the labels of the runs that are only counted, for each zone that has any. */
+  private final List<Pins> unnamed;
+
+  private final Zone runs;
+
+  /** The same servers in the same positions, as their records describe them. */
+  private final Zone records;
+
+  private final BitSet recorded = new BitSet();
+
+  /** The positions of the runs that no term misses. */
+  private final BitSet overlooked = new BitSet();
+
+  private final Map<String, List<Listed>> byId;
+
+  private UndescribedMembers(Roster roster, List<Listed> listed, List<Pins> unnamed) {
+    this.roster = roster;
+    this.listed = listed;
+    this.unnamed = unnamed;
+    this.runs = Zone.ofUndescribed(roster, listed.stream().map(one -> one.run().member()).toList());
+    this.records = Zone.ofUndescribed(roster, listed.stream().map(Listed::described).toList());
+    this.byId = listed.stream().collect(Collectors.groupingBy(one -> one.server().id()));
+    IntStream.range(0, listed.size()).filter(at -> listed.get(at).record() != null).forEach(recorded::set);
+  }
+
+  private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
+    this.roster = all.roster;
+    this.listed = all.listed;
+    this.unnamed = all.unnamed;
+    this.runs = all.runs;
+    this.records = all.records;
+    this.byId = all.byId;
+    this.recorded.or(all.recorded);
+    this.overlooked.or(overlooked);
+  }
+
+  /**
+   * Takes the lists by their zones' numbers.
+   *
+   * @param isResting whether an id that has no record is in maintenance
+   */
+  public static UndescribedMembers of(Map<Integer, UndescribedRuns> lists, Roster roster, Predicate<String> isResting) {
+    if (lists.isEmpty()) {
+      return NONE;
+    }
+    List<Zone> ofInventory = roster.zones().stream().filter(Zone::isOfUnenrolled).toList();
+    List<Listed> listed = new ArrayList<>();
+    List<Pins> unnamed = new ArrayList<>();
+    lists.forEach((zone, list) -> {
+      List<Zone> homes = Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
+      list.named().forEach(run -> find(run, zone, homes, isResting).ifPresent(listed::add));
+      if (list.unnamed() > 0) {
+        unnamed.add(list.labelsOfUnnamed());
+      }
+    });
+    listed.sort(Comparator.comparing(one -> one.server().id()));
+    return listed.isEmpty() && unnamed.isEmpty() ? NONE : new UndescribedMembers(roster, listed, unnamed);
+  }
+
+  /** Returns nothing if the run's server is in maintenance, or its record describes it after all. */
+  private static Optional<Listed> find(UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
+    String id = run.member().id();
+    Server server = new Server(id, zone, run.state() == RunState.ID_TAKEN);
+    for (Zone home : server.hasTakenId() ? List.<Zone>of() : homes) {
+      int position = home.positionOf(id);
+      if (position >= 0) {
+        Member record = home.member(position);
+        return home.maintenance().containsKey(id) || record.fingerprint() == run.member().fingerprint()
+            ? Optional.empty()
+            : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
+      }
+    }
+    return !server.hasTakenId() && isResting.test(id) ? Optional.empty() : Optional.of(new Listed(server, run, null, false));
+  }
+
+  /** Returns the zone that holds the runs. No zone of the roster has its number. */
+  public Zone zone() {
+    return runs;
+  }
+
+  /** Returns the positions of the runs that a term misses. */
+  public Positions missedBy(Term term) {
+    return listed.isEmpty() ? NOBODY : Positions.of(oneOfEachServer(newTo(List.of(term))));
+  }
+
+  /** Returns whether one of an expression's terms misses a run. */
+  public boolean areMissedBy(Expression expression) {
+    return !listed.isEmpty() && !missedByAny(expression.terms()).isEmpty();
+  }
+
+  /** Returns whether an expression may select one of the runs that are only counted. */
+  public boolean mayHaveUnnamedIn(Expression expression) {
+    return !unnamed.isEmpty() && unnamed.stream()
+        .anyMatch(labels -> expression.terms().stream().anyMatch(term -> labels.allowsMemberOf(term.selector())));
+  }
+
+  /** Returns whether the run at a position shares its id with another server's. */
+  public boolean isDuplicate(int position) {
+    RunState state = listed.get(position).run().state();
+    return state == RunState.TWIN || state == RunState.ID_TAKEN;
+  }
+
+  /** Returns the runs of the server at a position. */
+  public List<UndescribedRun> runsAt(int position) {
+    Server server = listed.get(position).server();
+    return runsOf(server.id(), one -> one.server().equals(server));
+  }
+
+  /** Returns the runs that a source's record stands for, and does not describe. */
+  public List<UndescribedRun> runsBehind(String id) {
+    return runsOf(id, one -> one.record() != null);
+  }
+
+  /** Returns whether any record stands for a run. */
+  public boolean hasRecords() {
+    return !recorded.isEmpty();
+  }
+
+  /** Returns how many members they add to these terms together. */
+  public int countInAny(List<Term> terms) {
+    return listed.isEmpty() ? 0 : oneOfEachServer(newTo(terms)).cardinality();
+  }
+
+  /** Returns whether one of these terms misses a server that another counts by its record. */
+  public boolean divide(List<Term> terms) {
+    return hasRecords() && missedByAny(terms).intersects(countedBy(terms));
+  }
+
+  /** Returns the positions of the lone runs that have other labels than their records. */
+  public BitSet relabelled() {
+    BitSet relabelled = new BitSet();
+    recorded.stream().filter(position -> listed.get(position).isRelabelled()).forEach(relabelled::set);
+    return relabelled;
+  }
+
+  /** Returns whether a term of a gauge counts a server by a label that is changing. */
+  public boolean areRelabelledIn(Expression expression) {
+    return hasRecords() && expression.terms().stream().filter(Term::isOfGauge)
+        .anyMatch(term -> isRelabelledIn(term, expression));
+  }
+
+  private boolean isRelabelledIn(Term term, Expression expression) {
+    List<String> labels = new ArrayList<>(expression.by());
+    term.selector().matchers().forEach(matcher -> labels.add(matcher.label()));
+    return countedBy(List.of(term)).stream().mapToObj(listed::get)
+        .anyMatch(one -> one.isRelabelled() && labels.stream().anyMatch(one::changes));
+  }
+
+  /** Returns the positions of the runs whose records are in other groups of an expression than they. */
+  public BitSet movingBetweenGroupsOf(Expression expression) {
+    return expression.isGrouped() && hasRecords()
+        ? changingGroups(countedBy(expression.terms()), expression)
+        : new BitSet();
+  }
+
+  /** Returns the runs that are new to one of the groups that an expression's {@code by} makes. */
+  public MemberSet.Slice joiningGroupsOf(Expression expression) {
+    BitSet joining = missedByAny(expression.terms());
+    joining.or(changingGroups(selectedBy(expression.terms()), expression));
+    return new MemberSet.Slice(runs, Positions.of(joining));
+  }
+
+  /** Returns the same runs in the same positions, of which no term misses these. */
+  public UndescribedMembers besides(BitSet positions) {
+    return new UndescribedMembers(this, positions);
+  }
+
+  /** Returns the same runs in the same positions, of which no term misses those of an earlier instant. */
+  public UndescribedMembers since(UndescribedMembers earlier) {
+    BitSet known = new BitSet();
+    for (int position = 0; position < listed.size(); position++) {
+      Member member = listed.get(position).run().member();
+      known.set(position, !earlier.runsOf(member.id(), one -> one.run().member().fingerprint() == member.fingerprint()).isEmpty());
+    }
+    return known.cardinality() == listed.size() ? NONE : besides(known);
+  }
+
+  private List<UndescribedRun> runsOf(String id, Predicate<Listed> test) {
+    return byId.getOrDefault(id, List.of()).stream().filter(test).map(Listed::run).toList();
+  }
+
+  private BitSet changingGroups(BitSet positions, Expression expression) {
+    BitSet changing = new BitSet();
+    positions.stream().filter(position -> expression.by().stream().anyMatch(listed.get(position)::changes))
+        .forEach(changing::set);
+    return changing;
+  }
+
+  private BitSet oneOfEachServer(BitSet positions) {
+    Set<Server> seen = new HashSet<>();
+    BitSet first = new BitSet();
+    positions.stream().filter(position -> seen.add(listed.get(position).server())).forEach(first::set);
+    return first;
+  }
+
+  private BitSet missedByAny(List<Term> terms) {
+    BitSet missed = new BitSet();
+    terms.forEach(term -> missed.or(newTo(List.of(term))));
+    return missed;
+  }
+
+  private BitSet newTo(List<Term> terms) {
+    BitSet added = selectedBy(terms);
+    added.andNot(countedBy(terms));
+    return added;
+  }
+
+  private BitSet selectedBy(List<Term> terms) {
+    BitSet selected = membersOf(terms, runs);
+    selected.andNot(overlooked);
+    return selected;
+  }
+
+  private BitSet countedBy(List<Term> terms) {
+    BitSet counted = hasRecords() ? membersOf(terms, records) : new BitSet();
+    counted.and(recorded);
+    return counted;
+  }
+
+  /** An empty zone is not searched, because {@link #NONE} is shared by all threads. */
+  private static BitSet membersOf(List<Term> terms, Zone among) {
+    BitSet all = new BitSet();
+    if (among.size() > 0) {
+      terms.forEach(term -> all.or(among.findMembers(term)));
+    }
+    return all;
+  }
+}

@@ -1,0 +1,305 @@
+package io.leeway.relay.membership;
+
+/**
+ * Every run of an agent that this relay has heard, or has been told of by a standby. The active relay
+ * lists those that its roster does not describe in each digest. {@link RunReporter} tells the zone's
+ * owner of them.
+ */
+public final class HeardRuns {
+  private static final int MAX_IDS = 2 * Zone.MAX_SOURCES;
+
+  private final Map<String, RunsOfId> byId = new LinkedHashMap<>();
+
+  /** The few ids that have something to list, claim or forget. */
+  private final Set<RunsOfId> unsettled = new LinkedHashSet<>();
+
+  private final BiPredicate<String, Long> rosterDescribes;
+  private final long startedAtUs;
+  private Timetable timetable = Timetable.DEFAULT;
+
+  /** When this relay was made active by its present owner. Another may have served until then. */
+  private long servingSinceUs = Long.MAX_VALUE;
+
+  private long tookOverAtUs = Run.NEVER;
+  private long fullAtUs = Run.NEVER;
+  private long wrongTokenAtUs = Run.NEVER;
+  private boolean hasNews;
+
+  /** Takes a test of whether the roster has an id with a {@link Member#fingerprint}. */
+  public HeardRuns(BiPredicate<String, Long> rosterDescribes, long nowUs) {
+    this.rosterDescribes = rosterDescribes;
+    this.startedAtUs = nowUs;
+  }
+
+  /** Takes a hello, and the member that it describes. */
+  public void onHello(Hello hello, Member member, long nowUs) {
+    RunsOfId ofId = admit(member.id(), nowUs);
+    if (ofId == null || hello.incarnation() == RunId.UNKNOWN) {
+      return;
+    }
+    Run run = ofId.find(hello.incarnation());
+    if (run == null) {
+      run = add(ofId, new Run(hello.incarnation(), member, nowUs));
+    }
+    if (hello.predecessor() != RunId.UNKNOWN && run.predecessor != hello.predecessor()) {
+      Run earlier = ofId.find(hello.predecessor());
+      run.predecessor = hello.predecessor();
+      run.inheritsReadiness =
+          earlier != null && ofId.isReady(earlier, nowUs) && earlier.member.labels().equals(member.labels());
+    }
+    onHeard(ofId, run, hello.leaving(), hello.sentAtUs(), nowUs);
+    unsettled.add(ofId);
+  }
+
+  /** Takes a report, and returns false if its run must say hello first. */
+  public boolean onReport(Report report, long salt, long nowUs) {
+    RunsOfId ofId = byId.get(report.source());
+    Run run = ofId == null ? null : ofId.find(report.incarnation());
+    if (ofId == null || run == null || run.member.salt() != salt) {
+      return false;
+    }
+    onHeard(ofId, run, report.leaving(), report.sentAtUs(), nowUs);
+    return true;
+  }
+
+  /**
+   * Keeps the values of a run that may be listed, and returns whether the run has a twin that only a
+   * standby hears.
+   */
+  public boolean onValues(SourceReport said, long nowUs) {
+    RunsOfId ofId = unsettled.isEmpty() ? null : byId.get(said.report().source());
+    Run run = ofId == null ? null : ofId.find(said.report().incarnation());
+    if (ofId == null || run == null || !unsettled.contains(ofId)) {
+      return false;
+    }
+    run.values.onReport(said);
+    return ofId.hasUnservedTwin(run, nowUs, timetable);
+  }
+
+  private void onHeard(RunsOfId ofId, Run run, boolean leaving, long sentAtUs, long nowUs) {
+    hasNews |= run.hasEnded();
+    run.onHeard(nowUs, timetable);
+    run.noteLeaving(leaving, sentAtUs);
+    run.isServed = isServing();
+    if (!ofId.isSettled(nowUs, timetable)) {
+      unsettled.add(ofId);
+    }
+  }
+
+  /** Takes the authentic request of an agent that has no key, and the state that this leaves it in. */
+  public void onKeyRequest(Member member, RunState state, long nowUs) {
+    RunsOfId ofId = admit(member.id(), nowUs);
+    if (ofId == null) {
+      return;
+    }
+    Run run = ofId.find(RunId.UNKNOWN);
+    if (run == null || !run.member.equals(member)) {
+      // The request may be the one that the newest run made, and have taken longer than its hello.
+      if (ofId.runs().stream().anyMatch(one -> one.hasKey() && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
+        return;
+      }
+      run = add(ofId, new Run(RunId.UNKNOWN, member, nowUs));
+    }
+    run.onHeard(nowUs, timetable);
+    run.obstacle = state;
+  }
+
+  /** Notes a join token that is not this zone's. Anyone can send one, so nobody is missed for it. */
+  public void onWrongToken(long nowUs) {
+    wrongTokenAtUs = nowUs;
+  }
+
+  /** Takes what a standby has heard. */
+  public void onOverheard(OverheardRuns overheard, TimeFix now) {
+    for (OverheardRuns.Overheard told : overheard.runs()) {
+      long heardAtUs = Math.min(now.monotonicUs(), now.monotonicBefore(told.heardUs()));
+      if (told.number() == RunId.UNKNOWN) {
+        onKeyRequest(told.member(), told.state(), heardAtUs);
+        continue;
+      }
+      RunsOfId ofId = admit(told.member().id(), now.monotonicUs());
+      if (ofId == null) {
+        continue;
+      }
+      Run run = ofId.find(told.number());
+      if (run == null) {
+        run = new Run(told.number(), told.member(), heardAtUs);
+        run.firstHeardAtUs = Math.min(now.monotonicUs(), now.monotonicAfter(told.firstHeardUs()));
+        run.knownSinceUs = run.firstHeardAtUs;
+        add(ofId, run);
+      }
+      run.onHeard(heardAtUs, timetable);
+      run.setLeaving(run.leaving || told.leaving());
+      unsettled.add(ofId);
+    }
+  }
+
+  /** Takes what the catalog has of some runs. */
+  public void onRecords(RunRecords news, @Nullable TimeFix now, long nowUs) {
+    Map<String, Long> numbers = new LinkedHashMap<>();
+    if (news.whole()) {
+      byId.keySet().forEach(id -> numbers.put(id, RunId.UNKNOWN));
+    }
+    news.records().forEach(record -> numbers.put(record.source(), record.number()));
+    Set<Run> unrecorded = new HashSet<>();
+    numbers.forEach((id, number) -> {
+      RunsOfId ofId = byId.computeIfAbsent(id, RunsOfId::new);
+      Optional.ofNullable(ofId.onRecord(number, nowUs)).ifPresent(unrecorded::add);
+      unsettled.add(ofId);
+    });
+    for (RunRecords.Refusal refusal : news.refusals()) {
+      named(refusal.run()).forEach(run -> run.obstacle = refusal.state());
+    }
+    if (now != null) {
+      news.endings().forEach(ending -> end(ending, unrecorded, now));
+    }
+  }
+
+  /** A living run that had no record stays on the list, since it will claim one when it is next heard. */
+  private void end(RunRecords.Ending ending, Set<Run> unrecorded, TimeFix now) {
+    named(ending.run())
+        .filter(run -> unrecorded.contains(run) || run.leaving || !run.isAlive(now.monotonicUs(), timetable))
+        .forEach(run -> run.end(now.monotonicAfter(ending.atUs())));
+  }
+
+  private Stream<Run> named(RunId name) {
+    RunsOfId ofId = byId.get(name.source());
+    return ofId == null
+        ? Stream.empty()
+        : ofId.runs().stream()
+            .filter(run -> run.hasKey() && !ofId.isRecorded(run))
+            .filter(run -> name.number() == RunId.UNKNOWN || name.number() == run.number);
+  }
+
+  /**
+   * Follows a new assignment.
+   *
+   * @param countsFromUs when the first beat may have come that is sure to go by its roster
+   */
+  public void onAssignment(Assignment assignment, boolean takesOver, long countsFromUs, long nowUs) {
+    timetable = assignment.timetable();
+    tookOverAtUs = takesOver ? nowUs : tookOverAtUs;
+    if (isServing() != assignment.active()) {
+      onOwnerLost();
+      servingSinceUs = assignment.active() ? nowUs : Long.MAX_VALUE;
+    }
+    for (RunsOfId ofId : byId.values()) {
+      for (Run run : ofId.runs()) {
+        boolean isDescribed = run.hasKey() && rosterDescribes.test(ofId.id(), run.fingerprint);
+        run.describedFromUs = isDescribed ? Math.min(run.describedFromUs, countsFromUs) : Long.MAX_VALUE;
+      }
+      if (!ofId.isSettled(nowUs, timetable)) {
+        unsettled.add(ofId);
+      }
+    }
+  }
+
+  /** Another relay may serve the zone from now on, and the next owner has been told of nothing. */
+  public void onOwnerLost() {
+    servingSinceUs = Long.MAX_VALUE;
+    unsettled.forEach(ofId -> ofId.runs().forEach(run -> run.toldAtUs = Run.NEVER));
+    hasNews = true;
+  }
+
+  /** Returns whether every answer from now on counts the run, or misses it. */
+  public boolean isReady(String id, long number, long nowUs) {
+    RunsOfId ofId = byId.get(id);
+    Run run = ofId == null ? null : ofId.find(number);
+    return ofId != null && run != null && ofId.isReady(run, nowUs);
+  }
+
+  /** Returns whether a living run that is not described has yet to be heard since a time. */
+  public boolean awaitsAny(long sinceUs, long nowUs) {
+    return unsettled.stream()
+        .flatMap(ofId -> ofId.runs().stream())
+        .filter(run -> run.isServed && !run.leaving && run.describedFromUs == Long.MAX_VALUE)
+        .anyMatch(run -> run.heardAtUs < sinceUs && run.isAlive(nowUs, timetable));
+  }
+
+  /** Returns the list for the digests of the instant that had surely passed at a time. */
+  public UndescribedRuns listAt(long atUs, List<Metric> metrics, long nowUs) {
+    List<UndescribedRun> listed = new ArrayList<>();
+    boolean isCrowded = nowUs - fullAtUs < RunTimes.successionUs(timetable);
+    for (RunsOfId ofId : unsettled) {
+      isCrowded |= ofId.isCrowded(nowUs, timetable);
+      for (Run run : ofId.runs()) {
+        if (run.knownSinceUs <= atUs && run.describedFromUs == Long.MAX_VALUE && !run.leaving && !run.hasEnded()) {
+          RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
+          listed.add(run.values.compare(run.member, state, metrics));
+        }
+      }
+    }
+    boolean hasWrongTokens = nowUs - wrongTokenAtUs < RunTimes.WRONG_TOKEN_SHOWN_US;
+    return new UndescribedRuns(listed, isCrowded ? 1 : 0, Pins.NONE, extentAt(atUs), hasWrongTokens)
+        .namingAtMost(UndescribedRuns.MAX_NAMED);
+  }
+
+  private UndescribedRuns.Extent extentAt(long atUs) {
+    if (atUs - startedAtUs < RunTimes.GREETING_US) {
+      return UndescribedRuns.Extent.UNGREETED;
+    }
+    return atUs - tookOverAtUs < RunTimes.successionUs(timetable)
+        ? UndescribedRuns.Extent.SINCE_TAKEOVER
+        : UndescribedRuns.Extent.WHOLE;
+  }
+
+  /** Ends the runs whose time has come, and returns the ids that still have something to settle. */
+  Collection<RunsOfId> review(long nowUs) {
+    hasNews = false;
+    List<RunsOfId> reviewed = List.copyOf(unsettled);
+    for (RunsOfId ofId : reviewed) {
+      if (isServing()) {
+        ofId.findSuccessors(servingSinceUs, nowUs, timetable);
+      } else {
+        // The active relay has been told of these, and only that one can tell what becomes of them.
+        ofId.runs().removeIf(run ->
+            !ofId.isRecorded(run) && run.toldAtUs >= run.heardAtUs && nowUs - run.toldAtUs >= RunTimes.keptUs(timetable));
+      }
+      ofId.dropEnded(nowUs, timetable);
+      if (ofId.isSettled(nowUs, timetable)) {
+        unsettled.remove(ofId);
+      }
+      if (ofId.isUnused()) {
+        byId.remove(ofId.id());
+      }
+    }
+    return reviewed;
+  }
+
+  boolean isServing() {
+    return servingSinceUs != Long.MAX_VALUE;
+  }
+
+  boolean isSettled() {
+    return unsettled.isEmpty();
+  }
+
+  /** Returns whether a run has been heard since the last review that should be told of at once. */
+  boolean hasNews() {
+    return hasNews;
+  }
+
+  Timetable timetable() {
+    return timetable;
+  }
+
+  private @Nullable RunsOfId admit(String id, long nowUs) {
+    RunsOfId ofId = byId.size() < MAX_IDS ? byId.computeIfAbsent(id, RunsOfId::new) : byId.get(id);
+    fullAtUs = ofId == null ? nowUs : fullAtUs;
+    return ofId;
+  }
+
+  private Run add(RunsOfId ofId, Run run) {
+    if (run.hasKey() && rosterDescribes.test(ofId.id(), run.fingerprint)) {
+      run.describedFromUs = Run.NEVER;
+    }
+    if (ofId.isRecorded(run)) {
+      // The run was recorded through another relay, so it began before any that is known here.
+      run.firstHeardAtUs = Run.NEVER;
+    }
+    ofId.add(run, timetable);
+    unsettled.add(ofId);
+    hasNews = true;
+    return run;
+  }
+}

@@ -1,0 +1,185 @@
+package io.leeway.relay.membership;
+
+/** The runs that have one id, and which of them its record names. It decides which succeeds which. */
+final class RunsOfId {
+  /** So many agents with one id are told apart, so that no one key can fill a zone's list. */
+  private static final int MAX_RUNS = 64;
+
+  private final String id;
+
+  /** In the order in which they became known. */
+  private final List<Run> runs = new ArrayList<>(1);
+
+  private long recorded = RunId.UNKNOWN;
+
+  /** When there was last no room for a living run whose description no other has. */
+  private long crowdedAtUs = Run.NEVER;
+
+  RunsOfId(String id) {
+    this.id = id;
+  }
+
+  String id() {
+    return id;
+  }
+
+  List<Run> runs() {
+    return runs;
+  }
+
+  @Nullable Run find(long number) {
+    for (int index = 0; index < runs.size(); index++) {
+      if (runs.get(index).number == number) {
+        return runs.get(index);
+      }
+    }
+    return null;
+  }
+
+  /** Adds a run. One with a key takes the place of the agent that was waiting for that. */
+  void add(Run run, Timetable timetable) {
+    Run keyless = find(RunId.UNKNOWN);
+    if (keyless != null) {
+      run.knownSinceUs = Math.min(run.knownSinceUs, keyless.knownSinceUs);
+      runs.remove(keyless);
+    }
+    runs.add(run);
+    if (runs.size() > MAX_RUNS) {
+      Run quietest =
+          runs.stream().filter(one -> one != run && !isRecorded(one))
+              .min(Comparator.comparingLong(one -> one.heardAtUs)).orElseThrow();
+      runs.remove(quietest);
+      if (quietest.isAlive(run.heardAtUs, timetable)
+          && runs.stream().noneMatch(one -> one.fingerprint == quietest.fingerprint)) {
+        crowdedAtUs = run.heardAtUs;
+      }
+    }
+  }
+
+  boolean isCrowded(long nowUs, Timetable timetable) {
+    return nowUs - crowdedAtUs < RunTimes.successionUs(timetable);
+  }
+
+  boolean isRecorded(Run run) {
+    return run.hasKey() && run.number == recorded;
+  }
+
+  /** A run is ready once its record names it, and a beat has passed whose roster describes it. */
+  boolean isReady(Run run, long nowUs) {
+    return run.inheritsReadiness
+        ? isRecorded(run) || run.predecessor == recorded
+        : isRecorded(run) && nowUs >= run.describedFromUs;
+  }
+
+  /** Takes the run that the record names now, and returns the one that this ends, if it is known. */
+  @Nullable Run onRecord(long number, long nowUs) {
+    if (number == recorded) {
+      return null;
+    }
+    Run ended = recorded == RunId.UNKNOWN ? null : find(recorded);
+    if (ended != null) {
+      ended.end(nowUs + 1);
+      ended.inheritsReadiness = false;
+    }
+    recorded = number;
+    runs.stream().filter(this::isRecorded).forEach(Run::onRecorded);
+    return ended;
+  }
+
+  /** Returns whether a run has a living twin that only a standby hears. */
+  boolean hasUnservedTwin(Run run, long nowUs, Timetable timetable) {
+    return runs.size() > 1
+        && others(run).anyMatch(other ->
+            !other.isServed && !other.leaving && other.isAlive(nowUs, timetable) && other.overlaps(run));
+  }
+
+  /** Returns the state of a run that the roster does not describe. */
+  RunState stateOf(Run run, long servingSinceUs, long nowUs, Timetable timetable) {
+    if (run.obstacle == RunState.TOKEN_REFUSED && others(run).anyMatch(one -> one.isAlive(nowUs, timetable))) {
+      return RunState.ID_TAKEN;
+    } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
+      return run.obstacle;
+    }
+    boolean cannotSucceed = run.obstacle == RunState.TWIN && run.heardAtUs < servingSinceUs;
+    return cannotSucceed || others(run).anyMatch(run::overlaps) ? RunState.TWIN : RunState.JOINING;
+  }
+
+  /** Forgets the runs that are not recorded, and have ended in one of the ways that they can. */
+  void dropEnded(long nowUs, Timetable timetable) {
+    List<Run> ended = runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
+    runs.removeAll(ended);
+  }
+
+  private boolean isOver(Run run, long nowUs, Timetable timetable) {
+    long silentUs = nowUs - run.heardAtUs;
+    if (run.hasEnded()) {
+      return silentUs >= RunTimes.keptUs(timetable);
+    }
+    return ((run.isRefused() || !run.hasKey()) && silentUs >= RunTimes.successionUs(timetable))
+        || others(run).anyMatch(other -> succeeds(other, run, nowUs, timetable));
+  }
+
+  private boolean succeeds(Run next, Run run, long nowUs, Timetable timetable) {
+    return (isRecorded(next) || SourceStatus.admits(run.member.salt(), next.member.salt()))
+        && (next.predecessor == run.number || next.outlasts(run.heardAtUs, nowUs, timetable));
+  }
+
+  /**
+   * Finds the runs that have succeeded the recorded one. Only the active relay can tell, and only by
+   * what it has heard since it began to serve.
+   */
+  void findSuccessors(long servingSinceUs, long nowUs, Timetable timetable) {
+    Run holder = recorded == RunId.UNKNOWN ? null : find(recorded);
+    for (Run run : runs) {
+      if (run == holder || !run.hasKey()) {
+        continue;
+      }
+      // A record that names no run may be that of any other.
+      long rivalHeardAtUs = others(run)
+          .filter(other -> other == holder || recorded == RunId.UNKNOWN)
+          .mapToLong(other -> other.heardAtUs).max().orElse(Run.NEVER);
+      boolean isHandedOver = run.predecessor == recorded || (holder != null && holder.leaving);
+      boolean hasOutlasted =
+          run.heardAtUs >= servingSinceUs
+              && nowUs - servingSinceUs >= RunTimes.successionUs(timetable)
+              && run.outlasts(rivalHeardAtUs, nowUs, timetable);
+      if ((isHandedOver || hasOutlasted) && run.replaces != recorded) {
+        run.replaces = recorded;
+        run.toldAtUs = Run.NEVER;
+      } else if (!isHandedOver && !hasOutlasted && nowUs - rivalHeardAtUs <= timetable.leaseUs()) {
+        run.replaces = run.number;
+      }
+    }
+  }
+
+  /**
+   * Returns whether the catalog has yet to record or end a run. A goodbye waits while the run may turn
+   * out to have succeeded another, whose record it then ends too.
+   */
+  boolean hasClaim(Run run) {
+    if (!run.hasKey() || run.hasEnded()) {
+      return false;
+    } else if (!run.leaving) {
+      return !isRecorded(run);
+    }
+    return others(run).noneMatch(other ->
+        !other.leaving && other.heardAtUs <= run.firstHeardAtUs && other.number != run.replaces);
+  }
+
+  /** Returns whether there is nothing to list, claim or forget. */
+  boolean isSettled(long nowUs, Timetable timetable) {
+    if (runs.size() != 1) {
+      return runs.isEmpty();
+    }
+    Run only = runs.get(0);
+    return isRecorded(only) && !only.leaving && only.describedFromUs <= nowUs - timetable.leaseUs();
+  }
+
+  boolean isUnused() {
+    return runs.isEmpty() && recorded == RunId.UNKNOWN;
+  }
+
+  private Stream<Run> others(Run run) {
+    return runs.stream().filter(other -> other != run && other.hasKey() && !other.hasEnded());
+  }
+}
