@@ -29,6 +29,7 @@ public final class SourceHost extends Host {
   private final Gauge[] gauges;
   private @Nullable Source source;
 
+  private @Nullable AgentRun run;
   private boolean hasInput;
   private @Nullable Feed feed;
 
@@ -55,6 +56,11 @@ public final class SourceHost extends Host {
   /** The agent in its latest life. */
   public Source source() {
     return requireNonNull(source);
+  }
+
+  /** Returns the latest life of its agent, or null if none has been started. */
+  public @Nullable AgentRun run() {
+    return run;
   }
 
   public void set(int gauge, double value) {
@@ -98,6 +104,7 @@ public final class SourceHost extends Host {
   @Override
   StateMachine boot(SimulatedProcess life, RandomGenerator random) {
     source = new Source(config, clock(), random, world.network().port(this, address), life::wake);
+    run = new AgentRun(config, source, life, timeline.nowUs());
     for (int i = 0; i < gauges.length; i++) {
       gauges[i] = source.gauge(config.gauges().get(i));
       gauges[i].set(values[i]);
