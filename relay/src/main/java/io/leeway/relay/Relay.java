@@ -1,5 +1,15 @@
 package io.leeway.relay;
 
+import io.leeway.relay.membership.HeardRuns;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.link.OverheardRuns;
+import io.leeway.link.RunRecords;
+import io.leeway.relay.membership.RunReporter;
+import io.leeway.model.membership.RunState;
+import java.util.SortedMap;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.join.Verdict;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -8,10 +18,8 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
-import io.leeway.link.OutdatedApplications;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Plan;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;

@@ -1,11 +1,11 @@
 package io.leeway.relay;
 
+import io.leeway.model.membership.UndescribedRuns;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;

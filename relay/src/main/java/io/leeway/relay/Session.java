@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.relay.membership.HeardRuns;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.NewSeries;
 import io.leeway.relay.evidence.DigestChecker;

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
@@ -27,9 +25,7 @@ import io.leeway.relay.expression.Reassembler;
 import io.leeway.relay.expression.RunningAgent;
 import java.net.InetSocketAddress;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,17 +1,16 @@
 package io.leeway.relay;
 
+import java.util.function.Consumer;
+import io.leeway.link.Frame;
+import io.leeway.protocol.time.RunTimes;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment.Enrolled;
-import io.leeway.link.RosterRequests;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.relay.SourceState.Incarnation;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every source that a relay knows of: those on the zone's roster, and those asking to be. */

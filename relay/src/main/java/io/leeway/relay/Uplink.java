@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.link.RunRecords;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -123,7 +124,7 @@ final class Uplink {
       onAssignment(link, whole);
     } else if (frame instanceof ShortAssignment brief) {
       onShortAssignment(link, brief);
-    } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
+    } else if (link == assignedBy || (mayPrecedeAssignment(frame) && links.isToOwner(link))) {
       listener.onOwnerFrame(frame);
     }
   }
@@ -315,5 +316,9 @@ final class Uplink {
       assignedBy = null;
       listener.onOwnerLost();
     }
+  }
+
+  private static boolean mayPrecedeAssignment(Frame frame) {
+    return frame instanceof AgentAddresses || frame instanceof RunRecords;
   }
 }

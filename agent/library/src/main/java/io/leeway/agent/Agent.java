@@ -148,6 +148,14 @@ public final class Agent implements AutoCloseable {
     return source.isEnrolled();
   }
 
+  /**
+   * Returns whether the server may be given work. From then on every answer counts it or says that it is
+   * missing, whatever fails. It is false again once the agent begins to {@link #retire}.
+   */
+  public boolean isReady() {
+    return source.isReady();
+  }
+
   public Statistics statistics() {
     return new Statistics(
         source.isConnected() && loop.isWorking(), loop.sent(), loop.bytesSent(), loop.refused());

@@ -27,6 +27,9 @@ final class ConnectionMonitor implements Runnable {
 
   private static final int LONGEST_RETRY_TICKS = 16;
 
+  /** A source without a key asks about this often, since only its requests show a relay that it is missing. */
+  private static final long KEYLESS_RETRY_MS = 500;
+
   /** Enrolment and failover take a few seconds, so only a refusal is logged any sooner. */
   private static final long WARN_AFTER_US = 5_000_000;
 
@@ -51,6 +54,10 @@ final class ConnectionMonitor implements Runnable {
   private void check() throws InterruptedException {
     long refused = loop.refused();
     boolean healthy = askRelays();
+    if (config.keys() instanceof KeyFile file && file.isEmpty()) {
+      Thread.sleep(ThreadLocalRandom.current().nextLong(KEYLESS_RETRY_MS / 2, KEYLESS_RETRY_MS * 3 / 2));
+      return;
+    }
     Thread.sleep(retryTicks * TICK_MS);
     retryTicks = Math.min(2 * retryTicks, LONGEST_RETRY_TICKS);
     if (healthy) {

@@ -56,6 +56,10 @@ public final class Source implements StateMachine {
   private final GaugeSeries gaugeSeries;
   private final DeclaredSeries declaredSeries;
   private final long incarnation;
+
+  /** The incarnation that this process has stopped for the present one, or 0. */
+  private long earlierIncarnation;
+
   private final long lookAheadUs;
 
   private final Runnable wakeUp;
@@ -146,6 +150,8 @@ public final class Source implements StateMachine {
     this.expressions = new ExpressionReporter(series, gaugeSeries);
     if (predecessor != null) {
       expressions.takeOver(predecessor.expressions);
+      earlierIncarnation = predecessor.incarnation;
+      enrolled = predecessor.isReady() && config.labels().equals(predecessor.config.labels());
     }
   }
 
@@ -168,9 +174,14 @@ public final class Source implements StateMachine {
     return series;
   }
 
-  /** Whether the relay last said that this source is on the roster. Any thread may ask. */
+  /** Returns whether the relay last said that this run counts. Any thread may ask. */
   public boolean isEnrolled() {
     return enrolled;
+  }
+
+  /** Returns whether the catalog's record names this run, and it has not said goodbye. Any thread may ask. */
+  public boolean isReady() {
+    return enrolled && !leaving;
   }
 
   /** Whether it is enrolled, and its latest requests for the time were answered. Any thread. */
@@ -340,6 +351,9 @@ public final class Source implements StateMachine {
       if (wantsTime && ++unansweredBeats > (twinned ? 1 : UNANSWERED_BEATS_LIMIT)) {
         answered = false;
         sendHello(relays);
+      } else if (!isReady()) {
+        // A standby that takes over must know of this run, or of its goodbye.
+        sendHello(relays.stream().filter(other -> !other.equals(relay)).toList());
       }
     }
     long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
@@ -456,6 +470,6 @@ public final class Source implements StateMachine {
         leaving,
         config.labels(),
         config.gauges(),
-        config.limits());
+        config.limits(), earlierIncarnation);
   }
 }

@@ -1,5 +1,10 @@
 package io.leeway.link;
 
+import java.util.List;
+import io.leeway.model.roster.Member;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 /**
  * The runs that a standby has heard. The zone's owner passes them on to the active relay, which may
  * be out of their reach.

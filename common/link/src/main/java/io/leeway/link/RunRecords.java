@@ -1,5 +1,10 @@
 package io.leeway.link;
 
+import java.util.List;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 /**
  * A zone's owner tells a relay what the catalog has of some runs.
  *

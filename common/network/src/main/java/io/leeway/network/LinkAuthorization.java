@@ -1,18 +1,18 @@
 package io.leeway.network;
 
+import java.util.stream.Collectors;
+import io.leeway.model.membership.Pins;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toSet;
 
 import io.leeway.link.Frame;
 import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
-import io.leeway.link.RosterRequests;
-import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.security.Identity;
 import io.leeway.security.Identity.Pin;
@@ -22,12 +22,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

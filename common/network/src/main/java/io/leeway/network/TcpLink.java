@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import io.leeway.model.membership.Pins;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 

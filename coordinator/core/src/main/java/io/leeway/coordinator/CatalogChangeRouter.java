@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.model.roster.Zone;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
@@ -11,7 +12,6 @@ import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RecordRead;
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.admission.Capacity;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -27,7 +28,6 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
-import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;

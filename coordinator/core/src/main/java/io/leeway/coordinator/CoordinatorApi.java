@@ -1,5 +1,7 @@
 package io.leeway.coordinator;
 
+import java.util.TreeMap;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;

@@ -1,11 +1,10 @@
 package io.leeway.coordinator;
 
+import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
-import io.leeway.coordinator.evidence.Applications;
 import io.leeway.coordinator.evidence.Partial;
-import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.frame.AnswerCounts;
 import io.leeway.coordinator.frame.DarkZones;

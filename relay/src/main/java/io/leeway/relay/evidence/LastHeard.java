@@ -1,6 +1,7 @@
 package io.leeway.relay.evidence;
 
-import io.leeway.link.evidence.Newcomer;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Move;

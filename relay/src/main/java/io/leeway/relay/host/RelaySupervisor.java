@@ -1,5 +1,7 @@
 package io.leeway.relay.host;
 
+import java.util.SortedMap;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;

@@ -1,5 +1,34 @@
 package io.leeway.relay.membership;
 
+import java.util.ArrayList;
+import io.leeway.link.Assignment;
+import java.util.function.BiPredicate;
+import java.util.Collection;
+import java.util.HashSet;
+import io.leeway.protocol.datagram.Hello;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import io.leeway.model.roster.Member;
+import io.opentelemetry.proto.metrics.v1.Metric;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.leeway.link.OverheardRuns;
+import io.leeway.model.membership.Pins;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.model.membership.RunId;
+import io.leeway.link.RunRecords;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.time.RunTimes;
+import java.util.Set;
+import io.leeway.relay.evidence.SourceReport;
+import java.util.stream.Stream;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Zone;
 /**
  * Every run of an agent that this relay has heard, or has been told of by a standby. The active relay
  * lists those that its roster does not describe in each digest. {@link RunReporter} tells the zone's

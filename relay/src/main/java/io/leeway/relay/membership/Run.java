@@ -1,5 +1,12 @@
 package io.leeway.relay.membership;
 
+import io.leeway.relay.evidence.LastHeard;
+import io.leeway.model.roster.Member;
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.time.RunTimes;
+import io.leeway.protocol.time.Timetable;
 /** One run of an agent, as far as this relay knows it. Its times are on the monotonic clock. */
 final class Run {
   static final long NEVER = Long.MIN_VALUE / 2;

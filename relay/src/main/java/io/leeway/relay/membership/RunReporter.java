@@ -1,5 +1,19 @@
 package io.leeway.relay.membership;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import io.leeway.link.Frame;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Objects;
+import io.leeway.link.OverheardRuns;
+import io.leeway.protocol.time.ReportTimes;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.time.TimeFix;
 /**
  * Tells the zone's owner of the runs that need something. The active relay sends claims, and repeats
  * each twice a beat until it is answered. A standby passes on what it hears.

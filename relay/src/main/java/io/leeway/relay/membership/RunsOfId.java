@@ -1,5 +1,15 @@
 package io.leeway.relay.membership;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.time.RunTimes;
+import io.leeway.protocol.join.SourceStatus;
+import java.util.stream.Stream;
+import io.leeway.protocol.time.Timetable;
 /** The runs that have one id, and which of them its record names. It decides which succeeds which. */
 final class RunsOfId {
   /** So many agents with one id are told apart, so that no one key can fill a zone's list. */

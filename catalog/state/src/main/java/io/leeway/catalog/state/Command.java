@@ -1,5 +1,6 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.membership.RunId;
 import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
@@ -12,7 +13,6 @@ import io.leeway.catalog.state.FleetChange.RestoreSources;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
-import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.TimeChange.RescheduleQueries;
 import io.leeway.catalog.state.TimeChange.RescheduleRoster;
 import io.leeway.catalog.state.TimeChange.SettleRoster;

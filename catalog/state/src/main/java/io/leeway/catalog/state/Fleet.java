@@ -1,5 +1,10 @@
 package io.leeway.catalog.state;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -10,24 +15,17 @@ import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.StandIns;
-import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,8 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;

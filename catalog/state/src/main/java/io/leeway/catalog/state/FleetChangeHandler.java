@@ -12,7 +12,6 @@ import io.leeway.catalog.state.FleetChange.RestoreSources;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
-import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.query.Selector;

@@ -1,5 +1,21 @@
 package io.leeway.catalog.state;
 
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.leeway.model.roster.Member;
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
+import java.util.SortedMap;
+import io.leeway.protocol.join.SourceStatus;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.model.roster.Zone;
 /**
  * The run that each enrolled source's record names, the runs that have lately ended, and each zone's
  * pins. They are kept beside the roster, so a restart with the same description makes no new version

@@ -1,5 +1,6 @@
 package io.leeway.link.evidence;
 
+import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.Frame;

@@ -1,5 +1,16 @@
 package io.leeway.model.membership;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import io.leeway.model.roster.Member;
+import java.nio.channels.Selector;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 /**
  * The values that some servers may have of some labels. A label that is not pinned may have any, and
  * an absent label is empty.

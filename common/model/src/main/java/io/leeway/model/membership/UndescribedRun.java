@@ -1,5 +1,12 @@
 package io.leeway.model.membership;
 
+import java.util.BitSet;
+import io.leeway.model.roster.Member;
+import io.opentelemetry.proto.metrics.v1.Metric;
+import io.leeway.protocol.number.Range;
+import io.leeway.model.roster.Roster;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 /**
  * A run that a relay has heard and its roster does not describe. It is a missing member of the
  * queries that select it.

@@ -1,5 +1,16 @@
 package io.leeway.model.membership;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.leeway.model.roster.Member;
+import java.util.Objects;
+import io.leeway.model.roster.Roster;
+import java.util.stream.Stream;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import io.leeway.model.roster.Zone;
 /**
  * One zone's undescribed runs at an instant. The list travels in the zone's digest, and then in its
  * owner's partial, so no answer has the zone's evidence without it.

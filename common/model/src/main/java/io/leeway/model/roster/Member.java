@@ -8,7 +8,6 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

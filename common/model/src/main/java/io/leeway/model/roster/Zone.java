@@ -1,5 +1,6 @@
 package io.leeway.model.roster;
 
+import io.leeway.model.query.Term;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;

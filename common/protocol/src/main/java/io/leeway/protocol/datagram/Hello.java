@@ -12,6 +12,7 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
+ * @param predecessor the incarnation that its own process has stopped for this one, or 0
  */
 public record Hello(
     String source,
@@ -20,8 +21,13 @@ public record Hello(
     boolean leaving,
     SortedMap<String, String> labels,
     List<String> gauges,
-    Limits limits)
-    implements Datagram {
+    Limits limits,
+    long predecessor) implements Datagram {
+  /** Creates that of an agent which has taken over from no other. */
+  public Hello(String source, long incarnation, long sentAtUs, boolean leaving, SortedMap<String, String> labels, List<String> gauges, Limits limits) {
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, 0);
+  }
+
   /** Of a source that declares no limits. */
   public Hello(
       String source,
@@ -46,10 +52,13 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
+ if (predecessor != 0) {
+ out.fixed64(predecessor);
+ }
   }
 
   static Hello read(WireReader in) {
     return new Hello(
-        in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts(), Limits.read(in));
+        in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts(), Limits.read(in), in.hasRemaining() ? in.fixed64() : 0);
   }
 }

@@ -13,7 +13,8 @@ import java.util.List;
  *
  * @param id names its terms; reports repeat it, so the relay sees an order lost or overtaken
  * @param offsetUs how long after each beat the source is to report
- * @param enrolled whether the source is on the roster; one that is leaving may go once it is not
+ * @param enrolled whether the source's record names this run. A run that is leaving is told whether
+ *     the source is still on the roster, and may go once it is not
  * @param rules one for each gauge, or none to leave the agent's rules as they are
  * @param twinned whether other agents have its id. A relay that takes over contacts only one of
  *     them, so each asks the time at every beat, and so notices that it must look for that relay

@@ -1,5 +1,7 @@
 package io.leeway.protocol.join;
 
+
+import java.util.SortedMap;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.seal.KeyRing;

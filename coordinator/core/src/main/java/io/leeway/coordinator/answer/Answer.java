@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import java.util.BitSet;
+import io.leeway.model.roster.Zone;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import java.util.BitSet;
+import io.leeway.model.roster.Zone;
 import io.leeway.model.query.Tolerance;
 import java.util.List;
 
@@ -43,11 +45,14 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
     return new Coverage(inAny, missing, tolerated, 0);
   }
 
-  /** Leaves some missing members of one zone out of the counts. What is tolerated stays as it is. */
+  /** Marks some missing members of one zone as counted elsewhere. What is tolerated stays as it is. */
   Coverage notCounting(Zone zone, BitSet positions) {
-    MissingMembers rest = missing.without(zone, positions);
-    int dropped = rest == missing ? 0 : missing.sources().size() - rest.sources().size();
-    return new Coverage(members - dropped, rest, tolerated, excluded);
+    return new Coverage(members, missing.notCounting(zone, positions), tolerated, excluded);
+  }
+
+  /** Returns how many members it has, but for the missing ones that are counted elsewhere. */
+  int counted() {
+    return members - missing.countedElsewhere();
   }
 
   boolean isComplete() {

@@ -4,7 +4,6 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.Collections;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +58,7 @@ public final class MissingMembers {
   private final int count;
   private final @Nullable Reason gravest;
   private final Supplier<Stream<Part>> parts;
+ private final @Nullable MissingMembers counted;
 
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
@@ -77,6 +76,11 @@ public final class MissingMembers {
   }
 
   private MissingMembers(int count, @Nullable Reason gravest, Supplier<Stream<Part>> parts) {
+    this(count, gravest, parts, null);
+  }
+
+  private MissingMembers(int count, @Nullable Reason gravest, Supplier<Stream<Part>> parts, @Nullable MissingMembers counted) {
+    this.counted = counted;
     this.count = count;
     this.gravest = gravest;
     this.parts = parts;
@@ -204,8 +208,8 @@ public final class MissingMembers {
     return count + " of " + parts();
   }
 
-  /** Returns these members but for some of one zone, or this same object if it has none of those. */
-  MissingMembers without(Zone zone, BitSet positions) {
+  /** Returns the same members, of which some in one zone are left out of {@link #counted}. */
+ MissingMembers notCounting(Zone zone, BitSet positions) {
     List<Part> all = parts();
     if (all.stream().noneMatch(part -> part.zone() == zone && part.sources().anyIn(positions))) {
       return this;
@@ -215,7 +219,17 @@ public final class MissingMembers {
             .filter(part -> part.sources().size() > 0).toList();
     Map<Zone, BitSet> distinct = new IdentityHashMap<>();
     rest.forEach(part -> part.sources().addTo(distinct.computeIfAbsent(part.zone(), first -> new BitSet())));
-    return new MissingMembers(distinct.values().stream().mapToInt(BitSet::cardinality).sum(), rest);
+    int left = distinct.values().stream().mapToInt(BitSet::cardinality).sum();
+    return new MissingMembers(count, gravest, parts, new MissingMembers(left, rest));
+  }
+
+  /** Returns those that the answer counts and names: all but the servers that its labels are new to. */
+  MissingMembers counted() {
+    return counted == null ? this : counted;
+  }
+
+  int countedElsewhere() {
+    return counted == null ? 0 : sources().size() - counted.sources().size();
   }
 
   /** The gravest reason. There must be some missing. */

@@ -1,5 +1,7 @@
 package io.leeway.coordinator.answer;
 
+import java.util.BitSet;
+import io.leeway.model.roster.Zone;
 import io.leeway.model.formula.Truth;
 import io.leeway.protocol.number.Range;
 import java.util.Comparator;
@@ -124,16 +126,16 @@ public record Result(
   }
 
   public int members() {
-    return coverage.members();
+    return coverage.counted();
   }
 
   public int missing() {
-    return coverage.missing().count();
+    return coverage.missing().counted().count();
   }
 
   /** The ids of the first {@link MissingMembers#MAX_NAMES} missing members. */
   public List<String> missingSources() {
-    return coverage.missing().names();
+    return coverage.missing().counted().names();
   }
 
   public @Nullable AlertState alert() {

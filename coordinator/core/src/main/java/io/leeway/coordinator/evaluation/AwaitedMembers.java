@@ -4,7 +4,6 @@ import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;
 import java.util.BitSet;
 

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evaluation;
 
+import java.util.List;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.membership.InstantRuns;
+import io.leeway.coordinator.membership.UndescribedMembers;
+import io.leeway.coordinator.membership.ZoneLists;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -17,7 +20,6 @@ import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.Roster;

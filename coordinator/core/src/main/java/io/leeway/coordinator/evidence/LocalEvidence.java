@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.membership.UndescribedRuns;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.NewSeries;
-import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;

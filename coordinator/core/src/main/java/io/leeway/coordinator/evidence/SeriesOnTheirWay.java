@@ -7,7 +7,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.SchemaChecker;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
 import java.util.BitSet;

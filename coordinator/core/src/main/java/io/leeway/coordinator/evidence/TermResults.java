@@ -1,5 +1,7 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.membership.UndescribedMembers;
+import io.leeway.model.membership.UndescribedRun;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -10,7 +12,6 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
@@ -20,7 +21,6 @@ import io.leeway.protocol.number.Range;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

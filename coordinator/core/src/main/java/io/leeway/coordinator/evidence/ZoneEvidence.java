@@ -1,5 +1,10 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.model.roster.Member;
+import io.leeway.link.evidence.Outliers;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -9,13 +14,11 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.NewSeries;
-import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
 import io.leeway.model.roster.Positions;
-import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;

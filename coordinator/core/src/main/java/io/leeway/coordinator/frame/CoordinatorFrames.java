@@ -1,6 +1,5 @@
 package io.leeway.coordinator.frame;
 
-import io.leeway.coordinator.evidence.Applications;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.Frame;
 import io.leeway.protocol.wire.MessageCodec;

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.frame;
 
+import java.util.BitSet;
+import io.leeway.link.Frame;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 /**
  * The sender owns these zones, and has no session with a relay of theirs as an instant begins. So no
  * query waits for their lists of undescribed runs, and their last ones stay in force.

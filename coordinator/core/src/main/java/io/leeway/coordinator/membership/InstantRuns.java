@@ -1,5 +1,11 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.catalog.state.Catalog;
+import io.leeway.model.query.Expression;
+import java.util.function.Predicate;
+import io.leeway.model.roster.Roster;
+import java.util.SortedMap;
+import io.leeway.model.membership.UndescribedRuns;
 /**
  * The undescribed runs that one instant's answers must allow for. Members change only at a beat, so an
  * instant between beats has the members of the beat before it.

@@ -1,5 +1,12 @@
 package io.leeway.coordinator.membership;
 
+import java.util.BitSet;
+import io.leeway.catalog.state.Catalog;
+import io.leeway.model.query.Expression;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.roster.Zone;
 /** The zones whose pins rule out every member of one query, which therefore need not wait for them. */
 public final class PinnedOutZones {
   private final Expression expression;

@@ -1,5 +1,29 @@
 package io.leeway.coordinator.membership;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.leeway.model.query.Expression;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.roster.Positions;
+import java.util.function.Predicate;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.membership.RunState;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.leeway.model.query.Term;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Zone;
 /**
  * The runs that the zones list for an instant. Each is a missing member of the terms that select it.
  * A server counts once in a term: by its record if the term selects that, and else by one of its runs.

@@ -1,5 +1,11 @@
 package io.leeway.coordinator.membership;
 
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import io.leeway.protocol.time.Timetable;
+import java.util.TreeMap;
+import io.leeway.model.membership.UndescribedRuns;
 /**
  * The lists of undescribed runs that the zones have lately given. Every coordinator learns them from
  * the partials. A zone's last list stays in force for as long as it gives no other.

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.round;
 
+import java.util.HashSet;
+import java.util.Set;
+import io.leeway.coordinator.frame.UnservedZones;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -18,7 +21,6 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;

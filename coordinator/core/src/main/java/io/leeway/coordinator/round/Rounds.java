@@ -1,5 +1,7 @@
 package io.leeway.coordinator.round;
 
+import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.terms;
 
+import io.leeway.coordinator.membership.PinnedOutZones;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;

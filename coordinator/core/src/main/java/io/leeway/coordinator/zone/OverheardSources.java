@@ -1,15 +1,12 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.RosterRequests;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
+import io.leeway.link.OverheardRuns;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The members of one zone whose servers a standby hears. The active relay may find them silent, but

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.link.OverheardRuns;
+import io.leeway.model.membership.Pins;
+import io.leeway.link.RunRecords;
+import java.util.function.Supplier;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -16,12 +20,10 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
 import io.leeway.link.RelayHeartbeat.Hearing;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;

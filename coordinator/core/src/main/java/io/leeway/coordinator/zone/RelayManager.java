@@ -1,5 +1,13 @@
 package io.leeway.coordinator.zone;
 
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.link.OverheardRuns;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -9,9 +17,7 @@ import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
-import io.leeway.coordinator.evidence.Applications;
 import io.leeway.coordinator.evidence.Claims;
-import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
@@ -20,15 +26,12 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
-import io.leeway.link.OutdatedApplications;
 import io.leeway.link.Poll;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
 import io.leeway.link.evidence.Digest;
-import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -36,7 +39,6 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
-import io.leeway.protocol.wire.Versions;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -462,10 +464,11 @@ public final class RelayManager {
     assignedRoster = roster;
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
-      boolean began =
+      shareRecords(ownedZone, false);
+ boolean began =
           ownedZone.assign(
               zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
-      shareRecords(ownedZone, false);
+      
  RelaySession relaySession = ownedZone.relaySession();
  if (relaySession == null) {
         relaySessions.remove(ownedZone.number());

@@ -1,10 +1,8 @@
 package io.leeway.coordinator.zone;
 
 import io.leeway.catalog.state.Catalog;
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;

@@ -6,7 +6,6 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.StandIns;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

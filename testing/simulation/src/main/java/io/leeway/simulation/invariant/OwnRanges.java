@@ -3,7 +3,6 @@ package io.leeway.simulation.invariant;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
@@ -60,31 +59,12 @@ final class OwnRanges implements Invariant {
         && IntStream.range(0, part.sources().size())
             .allMatch(
                 member ->
-                    isUnchecked(part, member, instantUs)
-                        ? part.assumed().rangeOf(member).equals(Range.ALL)
-                        : assumesNoMore(part, member, sum, instantUs));
+                     assumesNoMore(part, member, sum, instantUs));
   }
 
-  /**
-   * Nothing may be assumed of a stand-in, whose values nobody compares with a range. An applicant
-   * has its own range like any member, or none if its zone's evidence has not named it (bug 915).
-   */
-  private boolean isUnchecked(Part part, int member, long instantUs) {
-    return StandIns.isStandIn(part.id(member))
-        || (part.zone().isOfUnenrolled()
-            && part.assumed().rangeOf(member).equals(Range.ALL)
-            && (truth.catalogHistory().rostersAt(instantUs).stream()
-                    .anyMatch(roster -> roster.zone(part.zone().number()) == null)
-                || isAboutToCount(part.id(member), instantUs)));
-  }
 
-  /** Whether a server that the inventory expects is enrolled in a roster that counts later. */
-  private boolean isAboutToCount(String id, long instantUs) {
-    return truth.catalogHistory().enrolments().stream()
-        .filter(enrolment -> Math.max(enrolment.proposedUs(), enrolment.startUs()) > instantUs)
-        .flatMap(enrolment -> enrolment.roster().zones().stream())
-        .anyMatch(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0);
-  }
+
+
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */
   private double limitOf(String id, MemberValues sum, long instantUs) {

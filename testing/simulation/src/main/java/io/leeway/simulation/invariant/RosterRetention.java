@@ -1,15 +1,13 @@
 package io.leeway.simulation.invariant;
 
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.simulation.truth.CatalogHistory;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * A source stays on the roster, however long it is silent, until somebody asks otherwise. A
- * stand-in is no source, and goes when its claimant does.
+ * A source stays on the roster, however long it is silent, until somebody asks otherwise. 
  */
 public final class RosterRetention {
   private final CatalogHistory catalogHistory;
@@ -35,7 +33,7 @@ public final class RosterRetention {
             .filter(zone -> !zone.isOfUnenrolled())
             .flatMap(zone -> zone.members().stream())
             .map(Member::id)
-            .filter(id -> !StandIns.isStandIn(id))
+            
             .collect(Collectors.toSet());
     for (String source : before) {
       if (!enrolled.contains(source) && !dismissed.contains(source) && !retiringWasAutomatic) {

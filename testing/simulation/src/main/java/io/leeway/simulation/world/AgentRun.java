@@ -32,6 +32,6 @@ public final class AgentRun {
 
   /** Returns what the agent would tell a load balancer. */
   public boolean saysItIsReady() {
-    return source.isEnrolled();
+    return source.isReady();
   }
 }

@@ -1,5 +1,6 @@
 package io.leeway.server.http.cluster;
 
+import io.leeway.protocol.datagram.Names;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -11,7 +12,6 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;

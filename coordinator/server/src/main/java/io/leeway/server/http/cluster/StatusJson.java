@@ -1,6 +1,9 @@
 package io.leeway.server.http.cluster;
 
-import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRuns;
 
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.ClusterOverview;
@@ -9,8 +12,6 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.server.redundancy.ProcessStatus;
 import io.leeway.server.redundancy.Redundancy;

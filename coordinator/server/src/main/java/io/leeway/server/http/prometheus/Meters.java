@@ -7,7 +7,6 @@ import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Estimate;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.roster.Roster;
 import io.leeway.server.http.request.ApiClock;
 import io.leeway.server.redundancy.Redundancy;
 import io.micrometer.core.instrument.Counter;
@@ -60,7 +59,7 @@ public final class Meters implements AnswerListener {
           List.of(),
           List.of(),
           Map.of(),
-          Roster.EMPTY);
+          Map.of());
 
   private int openStreams;
 
