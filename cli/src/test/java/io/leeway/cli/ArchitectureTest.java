@@ -36,7 +36,7 @@ class ArchitectureTest {
     "io.leeway.relay.evidence",
     "io.leeway.relay.estimate",
     "io.leeway.relay.expression",
-"io.leeway.relay.membership",
+    "io.leeway.relay.membership",
     "io.leeway.catalog.state..",
     "io.leeway.coordinator.."
   };

@@ -1,15 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.relay.membership.HeardRuns;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.link.OverheardRuns;
-import io.leeway.link.RunRecords;
-import io.leeway.relay.membership.RunReporter;
-import io.leeway.model.membership.RunState;
-import java.util.SortedMap;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.join.Verdict;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -18,9 +8,14 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
+import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Plan;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Fragment;
@@ -33,6 +28,7 @@ import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
@@ -42,14 +38,18 @@ import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
 import io.leeway.relay.evidence.ZoneBudget;
 import io.leeway.relay.expression.ExpressionOrderer;
+import io.leeway.relay.membership.HeardRuns;
+import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ReportMemory memory;
   private final KeyPool keys = new KeyPool();
   private final HeardRuns runs;
- private final RunReporter runReporter;
+  private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
   private final DeclaredMetrics declared;
   private final StallWatch stalls;
@@ -103,7 +103,7 @@ public final class Relay implements StateMachine, Link.Listener {
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.runs = new HeardRuns(sourceTable::describes, clock.monotonicUs());
- this.runReporter = new RunReporter(runs, uplink::send);
+    this.runReporter = new RunReporter(runs, uplink::send);
   }
 
   /** Takes a datagram whose key has no salt, or that is not sealed. */
@@ -157,7 +157,6 @@ public final class Relay implements StateMachine, Link.Listener {
       onMove(move, assignment, now);
     } else if (datagram instanceof SeriesNotice notice && sender != null) {
       declared.onNotice(sender, notice, now.monotonicUs());
-      
     }
   }
 
@@ -188,8 +187,7 @@ public final class Relay implements StateMachine, Link.Listener {
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
-      nextUs =
-          Math.min(nextUs, collectors.poll(now, uplink::send));
+      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
@@ -260,7 +258,8 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private static Member memberOf(Hello hello, long salt) {
-    return new Member(hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()), salt);
+    return new Member(
+        hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()), salt);
   }
 
   /** A standby keeps the address of an agent that greets it, to contact it on taking over. */
@@ -280,27 +279,30 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
     if (!source.isCurrent(hello.incarnation()) || source.saidHelloWithOtherKey(salt)) {
-      Incarnation newcomer = Incarnation.of(hello, memberOf(hello, salt), sourceTable.intern(hello.gauges()));
+      Incarnation newcomer =
+          Incarnation.of(hello, memberOf(hello, salt), sourceTable.intern(hello.gauges()));
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
     source.noteReady(runs.isReady(source.id(), hello.incarnation(), nowUs));
- source.await(nowUs, assigned.timetable());
+    source.await(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
-    
   }
 
-  private void onReport(InetSocketAddress from, Report report, long salt, Assignment assigned, TimeFix now) {
+  private void onReport(
+      InetSocketAddress from, Report report, long salt, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(report.source());
     if (source != null) {
       source.detectDuplicate(report.incarnation(), from, nowUs, assigned.timetable());
     }
-    if (!runs.onReport(report, salt, nowUs) || source == null || !source.isCurrent(report.incarnation())) {
+    if (!runs.onReport(report, salt, nowUs)
+        || source == null
+        || !source.isCurrent(report.incarnation())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -360,7 +362,6 @@ public final class Relay implements StateMachine, Link.Listener {
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }
-    
   }
 
   private void onFragment(
@@ -431,12 +432,16 @@ public final class Relay implements StateMachine, Link.Listener {
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
-      
     }
     runs.onAssignment(next, takingOver, nextBeatAtUs(next.timetable(), nowUs), nowUs);
     session =
         next.active()
-            ? Session.of(next, sourceTable, slots(next), new DigestChecker(next, keys, budget))
+            ? new Session(
+                next,
+                sourceTable.roster(),
+                slots(next),
+                new DigestChecker(next, keys, budget),
+                runs)
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
@@ -511,7 +516,7 @@ public final class Relay implements StateMachine, Link.Listener {
     assignedOnThisLink = false;
     sourceTable.onOwnerChanged(clock.monotonicUs());
     runs.onOwnerLost();
- collectors.attach(null);
+    collectors.attach(null);
     moves = null;
   }
 
@@ -542,7 +547,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onOwnerFrame(Frame frame) {
- TimeFix now = time.read();
+      TimeFix now = time.read();
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof RunRecords records) {

@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.model.membership.UndescribedRuns;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Poll;
@@ -8,6 +7,7 @@ import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantReports;
@@ -405,7 +405,8 @@ final class ReportCollector {
         .forEach(likely::set);
     Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
     Digest digest = digests().next(presence, likely, nowUs);
-    UndescribedRuns undescribed = session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
+    UndescribedRuns undescribed =
+        session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
     uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;

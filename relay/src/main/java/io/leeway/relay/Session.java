@@ -1,9 +1,9 @@
 package io.leeway.relay;
 
-import io.leeway.relay.membership.HeardRuns;
 import io.leeway.link.Assignment;
 import io.leeway.link.evidence.NewSeries;
 import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.membership.HeardRuns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -26,10 +26,13 @@ record Session(
       List<SourceState> roster,
       ReportSchedule slots,
       DigestChecker checker) {
-    this(assignment, roster, slots, checker, new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2));
+    this(
+        assignment,
+        roster,
+        slots,
+        checker,
+        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2));
   }
-
-
 
   /** Finds the sources that have told of series which the assignment does not list. */
   List<NewSeries> newSeries() {

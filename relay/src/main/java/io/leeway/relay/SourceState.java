@@ -49,8 +49,6 @@ final class SourceState {
       return new Incarnation(id, member.withSeries(series), fingerprint, gauges, expressions);
     }
 
-
-
     Incarnation withoutExpressions() {
       return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
     }
@@ -61,9 +59,9 @@ final class SourceState {
   private final Reassembler reassembler = new Reassembler();
   private final TrackedSource tracked = new TrackedSource();
   private final TwinDetector twins = new TwinDetector();
-  
+
   private final LastHeard lastHeard = new LastHeard();
-  
+
   private final SourceLimits limits;
   private @Nullable InetSocketAddress address;
   private @Nullable Incarnation current;
@@ -78,10 +76,8 @@ final class SourceState {
   private int lateReports;
   private boolean canEcho;
   private boolean leaving;
- private boolean ready;
-  
-  
-  
+  private boolean ready;
+
   private int position = -1;
   private long enrolledSalt;
   private long enrolledFingerprint;
@@ -104,14 +100,7 @@ final class SourceState {
 
   void place(int newPosition) {
     position = newPosition;
-    
   }
-
-
-
-
-
-
 
   long enrolledSalt() {
     return enrolledSalt;
@@ -134,14 +123,10 @@ final class SourceState {
     return position >= 0 && enrolledFingerprint == fingerprint;
   }
 
-
-
   /** Returns whether a key with this salt may speak for the source. */
   boolean admits(long salt) {
     return position < 0 || SourceStatus.admits(enrolledSalt, salt);
   }
-
-
 
   /** An incarnation's number is no secret, so only the key that said its hello may use it. */
   boolean saidHelloWithOtherKey(long salt) {
@@ -195,13 +180,13 @@ final class SourceState {
   }
 
   void replaceIncarnation(Incarnation newcomer, long nowUs, Timetable timetable) {
-    
+
     twins.onCurrent(newcomer.id());
     if (current != null && current.id() != newcomer.id()) {
       twins.onReplaced(current.id(), nowUs, timetable);
     }
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
-    
+
     current = newcomer;
     held = null;
     leaving = false;
@@ -228,12 +213,6 @@ final class SourceState {
   boolean isTwinned(long nowUs) {
     return twins.isTwinned(nowUs);
   }
-
-
-
-
-
-
 
   /** Whether the source is enrolled, and this incarnation alone speaks for it. */
   boolean isTrusted(long incarnation, long nowUs) {
@@ -279,14 +258,7 @@ final class SourceState {
     agentClockUs = sentAtUs;
     heardAtUs = nowUs;
     canEcho = true;
-    
   }
-
-
-
-
-
-
 
   long heardAtUs() {
     return heardAtUs;
@@ -323,8 +295,6 @@ final class SourceState {
     awaitedUntilUs = nowUs + timetable.leaseUs();
   }
 
-
-
   boolean isAwaited(long nowUs) {
     return nowUs < awaitedUntilUs;
   }
@@ -334,28 +304,16 @@ final class SourceState {
     leaving |= flagged;
   }
 
-
-
-
-
   /** Returns the declared metrics that it has as series, and is applying to be listed with. */
   List<String> seriesBeyond(Assignment.Enrolled enrolled) {
-    if (current == null
-        || leaving
-        
-        || current.fingerprint() != enrolled.fingerprint()) {
+    if (current == null || leaving || current.fingerprint() != enrolled.fingerprint()) {
+
       return List.of();
     }
     return current.member().metrics().series().stream()
         .filter(name -> !enrolled.series().contains(name))
         .toList();
   }
-
-
-
-
-
-
 
   /** Takes whether the run that is being served is ready. */
   void noteReady(boolean isReady) {
@@ -377,7 +335,8 @@ final class SourceState {
         Objects.hash(
             tracked.rulesHash(),
             assignment.timetable().leaseUs(),
-            assignment.spreadUs(), counts(),
+            assignment.spreadUs(),
+            counts(),
             twins.isTwinned(heardAtUs)));
   }
 
@@ -400,7 +359,8 @@ final class SourceState {
         incarnation.id(),
         echo,
         assignment.timetable(),
-        slots.offsetUs(id), counts(),
+        slots.offsetUs(id),
+        counts(),
         orderId(assignment),
         rules,
         twins.isTwinned(heardAtUs));

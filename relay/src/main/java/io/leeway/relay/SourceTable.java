@@ -1,15 +1,14 @@
 package io.leeway.relay;
 
-import java.util.function.Consumer;
-import io.leeway.link.Frame;
-import io.leeway.protocol.time.RunTimes;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.link.Frame;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.ReportTimes;
+import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.Timetable;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -19,20 +18,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Every source that a relay knows of: those on the zone's roster, and those asking to be. */
 final class SourceTable {
   private static final int MAX_SOURCES = 2 * Zone.MAX_SOURCES;
 
-
-
   private final Map<String, SourceState> byId = new LinkedHashMap<>();
   private final Set<SourceState> unsentAddresses = new LinkedHashSet<>();
-  
+
   private List<SourceState> roster = List.of();
   private long tidyAtUs = Long.MAX_VALUE;
- private List<String> lastGauges = List.of();
+  private List<String> lastGauges = List.of();
   private long ownerChangedAtUs = Long.MIN_VALUE / 2;
 
   /** Null if the relay is full. */
@@ -59,8 +57,6 @@ final class SourceTable {
     return byId.values();
   }
 
-
-
   /** By position. */
   List<SourceState> roster() {
     return roster;
@@ -82,18 +78,15 @@ final class SourceTable {
   }
 
   /** Takes a new roster. */
- void assign(List<Enrolled> sources, long nowUs) {
-    
+  void assign(List<Enrolled> sources, long nowUs) {
+
     roster.forEach(source -> source.place(-1));
     roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
       roster.get(position).bind(sources.get(position));
     }
-    
   }
-
-
 
   void locate(SourceState source, InetSocketAddress address, long nowUs) {
     if (source.locate(address)) {
@@ -114,8 +107,6 @@ final class SourceTable {
     }
   }
 
-
-
   /** Returns whether the roster has an id with this {@link Member#fingerprint}. */
   boolean describes(String id, long fingerprint) {
     SourceState source = byId.get(id);
@@ -129,8 +120,8 @@ final class SourceTable {
   }
 
   /**
-   * Tells the owner of new addresses in batches, forgets the silent sources that are not enrolled, and
-   * returns when to be called again.
+   * Tells the owner of new addresses in batches, forgets the silent sources that are not enrolled,
+   * and returns when to be called again.
    */
   long poll(Timetable timetable, long nowUs, Consumer<Frame> owner) {
     if (!unsentAddresses.isEmpty()) {
@@ -160,22 +151,6 @@ final class SourceTable {
     unsentAddresses.clear();
     return listings;
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   private SourceState findOrAdd(String id, long nowUs) {
     return byId.computeIfAbsent(id, absent -> new SourceState(id, nowUs));

@@ -27,7 +27,6 @@ final class TwinDetector {
 
   private @Nullable Speaker reporter;
   private long twinnedUntilUs = NEVER;
-  
 
   boolean isTwinned(long nowUs) {
     return nowUs < twinnedUntilUs;
@@ -88,8 +87,4 @@ final class TwinDetector {
   void markTwinned(long nowUs, Timetable timetable) {
     twinnedUntilUs = nowUs + 2 * timetable.leaseUs();
   }
-
-
-
-
 }

@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.link.RunRecords;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
@@ -9,6 +8,7 @@ import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
+import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;

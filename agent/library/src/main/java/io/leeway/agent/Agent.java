@@ -149,8 +149,8 @@ public final class Agent implements AutoCloseable {
   }
 
   /**
-   * Returns whether the server may be given work. From then on every answer counts it or says that it is
-   * missing, whatever fails. It is false again once the agent begins to {@link #retire}.
+   * Returns whether the server may be given work. From then on every answer counts it or says that
+   * it is missing, whatever fails. It is false again once the agent begins to {@link #retire}.
    */
   public boolean isReady() {
     return source.isReady();

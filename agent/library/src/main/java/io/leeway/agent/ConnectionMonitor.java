@@ -27,7 +27,10 @@ final class ConnectionMonitor implements Runnable {
 
   private static final int LONGEST_RETRY_TICKS = 16;
 
-  /** A source without a key asks about this often, since only its requests show a relay that it is missing. */
+  /**
+   * A source without a key asks about this often, since only its requests show a relay that it is
+   * missing.
+   */
   private static final long KEYLESS_RETRY_MS = 500;
 
   /** Enrolment and failover take a few seconds, so only a refusal is logged any sooner. */
@@ -55,7 +58,8 @@ final class ConnectionMonitor implements Runnable {
     long refused = loop.refused();
     boolean healthy = askRelays();
     if (config.keys() instanceof KeyFile file && file.isEmpty()) {
-      Thread.sleep(ThreadLocalRandom.current().nextLong(KEYLESS_RETRY_MS / 2, KEYLESS_RETRY_MS * 3 / 2));
+      Thread.sleep(
+          ThreadLocalRandom.current().nextLong(KEYLESS_RETRY_MS / 2, KEYLESS_RETRY_MS * 3 / 2));
       return;
     }
     Thread.sleep(retryTicks * TICK_MS);

@@ -1,10 +1,5 @@
 package io.leeway.agent;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Optional;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.Credential;
 import io.leeway.protocol.join.JoinExchange;
@@ -20,8 +15,13 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -64,7 +64,10 @@ public final class JoinClient {
       outcomes.putAll(askAll(exchanges));
     }
     return relays.stream()
-        .map(relay -> new RelayReply(relay, outcomes.getOrDefault(relay, Outcome.of(Verdict.UNKNOWN_HOST))))
+        .map(
+            relay ->
+                new RelayReply(
+                    relay, outcomes.getOrDefault(relay, Outcome.of(Verdict.UNKNOWN_HOST))))
         .sorted(Comparator.comparing(reply -> reply.outcome().verdict()))
         .toList();
   }
@@ -77,8 +80,12 @@ public final class JoinClient {
     return keys == null ? List.of(Credential.NONE) : Credential.of(keys.get());
   }
 
-  /** Asks all the relays at once, so that one which is down keeps no other from hearing of the server. */
-  private static Map<InetSocketAddress, Outcome> askAll(Map<InetSocketAddress, JoinExchange> exchanges) {
+  /**
+   * Asks all the relays at once, so that one which is down keeps no other from hearing of the
+   * server.
+   */
+  private static Map<InetSocketAddress, Outcome> askAll(
+      Map<InetSocketAddress, JoinExchange> exchanges) {
     Map<InetSocketAddress, Outcome> outcomes = new HashMap<>();
     try (DatagramSocket socket = new DatagramSocket()) {
       socket.setSoTimeout(REPLY_TIMEOUT_MS);
@@ -96,7 +103,8 @@ public final class JoinClient {
 
   /** Returns whether a relay has given a verdict that no other relay could better. */
   private static boolean isDecided(Collection<Outcome> outcomes) {
-    return outcomes.stream().anyMatch(outcome -> outcome.keys() != null || outcome.verdict() == Verdict.BUSY);
+    return outcomes.stream()
+        .anyMatch(outcome -> outcome.keys() != null || outcome.verdict() == Verdict.BUSY);
   }
 
   private static void send(JoinExchange exchange, InetSocketAddress relay, DatagramSocket socket) {
@@ -109,13 +117,16 @@ public final class JoinClient {
   }
 
   /** Reads as many packets as there are open exchanges, or until none comes in time. */
-  private static Map<InetSocketAddress, Outcome> receive(Map<InetSocketAddress, JoinExchange> open, DatagramSocket socket) throws IOException {
+  private static Map<InetSocketAddress, Outcome> receive(
+      Map<InetSocketAddress, JoinExchange> open, DatagramSocket socket) throws IOException {
     Map<InetSocketAddress, Outcome> outcomes = new HashMap<>();
     try {
       for (int left = open.size(); left > 0; left--) {
         DatagramPacket reply = new DatagramPacket(new byte[Datagram.MAX_BYTES], Datagram.MAX_BYTES);
         socket.receive(reply);
-        open.forEach((relay, exchange) -> read(reply, exchange).ifPresent(outcome -> outcomes.put(relay, outcome)));
+        open.forEach(
+            (relay, exchange) ->
+                read(reply, exchange).ifPresent(outcome -> outcomes.put(relay, outcome)));
       }
     } catch (SocketTimeoutException e) {
       LOG.log(Level.DEBUG, "not all of {0} replied", open.keySet());
@@ -123,7 +134,10 @@ public final class JoinClient {
     return outcomes;
   }
 
-  /** Returns nothing unless the packet is the reply in this exchange. A relay may reply from another address. */
+  /**
+   * Returns nothing unless the packet is the reply in this exchange. A relay may reply from another
+   * address.
+   */
   private static Optional<Outcome> read(DatagramPacket reply, JoinExchange exchange) {
     try {
       return Optional.of(exchange.read(ByteBuffer.wrap(reply.getData(), 0, reply.getLength())));

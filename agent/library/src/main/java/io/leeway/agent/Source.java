@@ -179,7 +179,10 @@ public final class Source implements StateMachine {
     return enrolled;
   }
 
-  /** Returns whether the catalog's record names this run, and it has not said goodbye. Any thread may ask. */
+  /**
+   * Returns whether the catalog's record names this run, and it has not said goodbye. Any thread
+   * may ask.
+   */
   public boolean isReady() {
     return enrolled && !leaving;
   }
@@ -470,6 +473,7 @@ public final class Source implements StateMachine {
         leaving,
         config.labels(),
         config.gauges(),
-        config.limits(), earlierIncarnation);
+        config.limits(),
+        earlierIncarnation);
   }
 }

@@ -1,7 +1,8 @@
 package io.leeway.link;
 
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.membership.Pins;
+import org.jspecify.annotations.Nullable;
+
 /** One end of a connection. Frames arrive in order, until it breaks. */
 public interface Link {
   /** Never blocks. A link that cannot keep up is broken rather than left to drop a frame. */

@@ -1,10 +1,11 @@
 package io.leeway.link;
 
-import java.util.List;
-import io.leeway.model.roster.Member;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
 /**
  * The runs that a standby has heard. The zone's owner passes them on to the active relay, which may
  * be out of their reach.
@@ -17,7 +18,12 @@ public record OverheardRuns(List<Overheard> runs) implements Frame {
    * @param state why such an agent has no key
    */
   public record Overheard(
-      Member member, long number, RunState state, long firstHeardUs, long heardUs, boolean leaving) {
+      Member member,
+      long number,
+      RunState state,
+      long firstHeardUs,
+      long heardUs,
+      boolean leaving) {
     private void write(WireWriter out) {
       member.write(out);
       out.fixed64(number).choice(state).signed(firstHeardUs).signed(heardUs).flag(leaving);
@@ -25,7 +31,12 @@ public record OverheardRuns(List<Overheard> runs) implements Frame {
 
     private static Overheard read(WireReader in) {
       return new Overheard(
-          Member.read(in), in.fixed64(), in.choice(RunState.values()), in.signed(), in.signed(), in.flag());
+          Member.read(in),
+          in.fixed64(),
+          in.choice(RunState.values()),
+          in.signed(),
+          in.signed(),
+          in.flag());
     }
   }
 

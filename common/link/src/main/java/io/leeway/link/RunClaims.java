@@ -1,10 +1,14 @@
 package io.leeway.link;
 
-import java.util.List;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-/** The active relay asks for runs to be recorded or ended. It repeats each claim until it is answered. */
+import java.util.List;
+
+/**
+ * The active relay asks for runs to be recorded or ended. It repeats each claim until it is
+ * answered.
+ */
 public record RunClaims(List<RunClaim> claims) implements Frame {
   /** The most claims in one frame, so that reading it holds the coordinator only briefly. */
   public static final int MAX_CLAIMS = 600;

@@ -1,19 +1,24 @@
 package io.leeway.link;
 
-import java.util.List;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.List;
+
 /**
  * A zone's owner tells a relay what the catalog has of some runs.
  *
  * @param whole whether the records are all that the zone has
  * @param records the run that each id's record names, which is unknown if there is no record
  */
-public record RunRecords(boolean whole, List<RunId> records, List<Ending> endings, List<Refusal> refusals)
+public record RunRecords(
+    boolean whole, List<RunId> records, List<Ending> endings, List<Refusal> refusals)
     implements Frame {
-  /** A run, or {@linkplain RunId#anyOf any run} of a source, has ended unless it was heard after a time. */
+  /**
+   * A run, or {@linkplain RunId#anyOf any run} of a source, has ended unless it was heard after a
+   * time.
+   */
   public record Ending(RunId run, long atUs) {
     private void write(WireWriter out) {
       run.write(out);
@@ -44,6 +49,7 @@ public record RunRecords(boolean whole, List<RunId> records, List<Ending> ending
   }
 
   static RunRecords read(WireReader in) {
-    return new RunRecords(in.flag(), in.list(RunId::read), in.list(Ending::read), in.list(Refusal::read));
+    return new RunRecords(
+        in.flag(), in.list(RunId::read), in.list(Ending::read), in.list(Refusal::read));
   }
 }

@@ -1,9 +1,5 @@
 package io.leeway.network;
 
-import java.util.stream.Collectors;
-import io.leeway.model.membership.Pins;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
@@ -12,6 +8,7 @@ import static java.util.stream.Collectors.mapping;
 import io.leeway.link.Frame;
 import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
+import io.leeway.model.membership.Pins;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MessageCodec;
 import io.leeway.security.Identity;
@@ -23,6 +20,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,15 +118,8 @@ final class LinkAuthorization {
     }
     SortedMap<String, List<String>> byLabel =
         sender.pins().stream()
-            .collect(groupingBy(Pin::label, TreeMap::new, mapping(Pin::value, Collectors.toList())));
+            .collect(
+                groupingBy(Pin::label, TreeMap::new, mapping(Pin::value, Collectors.toList())));
     return new Pins(byLabel);
   }
-
-
-
-
-
-
-
-
 }

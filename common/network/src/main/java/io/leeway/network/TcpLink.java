@@ -1,6 +1,5 @@
 package io.leeway.network;
 
-import io.leeway.model.membership.Pins;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -12,6 +11,7 @@ import io.leeway.link.transport.LinkAccepted;
 import io.leeway.link.transport.LinkEndpoint;
 import io.leeway.link.transport.LinkEndpoint.Role;
 import io.leeway.link.transport.LinkSockets;
+import io.leeway.model.membership.Pins;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.wire.MessageCodec;
 import io.netty.channel.ChannelHandler;

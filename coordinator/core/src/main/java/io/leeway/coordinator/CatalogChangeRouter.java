@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.model.roster.Zone;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Announce;
@@ -25,6 +24,7 @@ import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
 import java.util.Comparator;
 import java.util.List;
@@ -83,7 +83,7 @@ record CatalogChangeRouter(
 
   /** The whole catalog has been replaced, as by a snapshot. */
   void onReplaced() {
- relayManager.onRecordsReplaced();
+    relayManager.onRecordsReplaced();
     budget.setCapacity(capacity.get());
     registry.admit(replica.catalog().rosters().latest());
     List.copyOf(registry.queryIds()).forEach(this::syncQuery);

@@ -1,10 +1,10 @@
 package io.leeway.coordinator;
 
-import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
@@ -32,6 +31,7 @@ import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.probe.SubjectNumbers;
@@ -93,7 +93,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
- private final ZoneLists zoneLists = new ZoneLists();
+  private final ZoneLists zoneLists = new ZoneLists();
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
@@ -184,7 +184,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
             replica,
             peers,
             rounds,
-            
             sharing,
             estimator,
             spikeGate,
@@ -260,7 +259,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
-    
+
     nextUs = Math.min(nextUs, rounds.poll(now));
     nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
@@ -425,8 +424,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
 
     @Override
     public ZoneLists zoneLists() {
- return zoneLists;
- }
+      return zoneLists;
+    }
 
     @Override
     public RosterScanner scanner() {

@@ -1,7 +1,5 @@
 package io.leeway.coordinator;
 
-import java.util.TreeMap;
-import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
@@ -35,6 +33,7 @@ import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.SilenceRetirer;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -51,6 +50,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -377,7 +377,8 @@ public final class CoordinatorApi {
         coordinatorStatuses,
         zones,
         rounds.outliers().breaches(silentSources.roster()),
-        catalog().slowedQueries(), latestLists());
+        catalog().slowedQueries(),
+        latestLists());
   }
 
   /** Empty if there is no such query. It draws on the same budget as an explanation. */
@@ -397,12 +398,16 @@ public final class CoordinatorApi {
 
   private Map<String, UndescribedRuns> latestLists() {
     Map<String, UndescribedRuns> byName = new TreeMap<>();
-    rounds.zoneLists().at(Long.MAX_VALUE).forEach((number, list) -> {
-      Zone zone = catalog().rosters().latest().zone(number);
-      if (zone != null) {
-        byName.put(zone.name(), list);
-      }
-    });
+    rounds
+        .zoneLists()
+        .at(Long.MAX_VALUE)
+        .forEach(
+            (number, list) -> {
+              Zone zone = catalog().rosters().latest().zone(number);
+              if (zone != null) {
+                byName.put(zone.name(), list);
+              }
+            });
     return byName;
   }
 }

@@ -1,6 +1,5 @@
 package io.leeway.coordinator;
 
-import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.estimate.Estimator;
@@ -17,6 +16,7 @@ import io.leeway.coordinator.frame.StatisticsRequest;
 import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyRequest;
+import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;
@@ -30,7 +30,6 @@ record PeerFrameRouter(
     CatalogReplica replica,
     Peers peers,
     Rounds rounds,
-    
     Sharing sharing,
     Estimator estimator,
     SpikeGate spikeGate,
@@ -47,7 +46,7 @@ record PeerFrameRouter(
       boolean comparable = replica.sharesHistory(peers.historyOf(peer));
       rounds.onPartial(peer, comparable ? partial : partial.withdrawn(), now);
     } else if (frame instanceof UnservedZones unserved) {
- rounds.onUnservedZones(unserved, now);
+      rounds.onUnservedZones(unserved, now);
     } else if (frame instanceof Feedback feedback) {
       rounds.onFeedback(feedback);
     } else if (frame instanceof Subscription subscription) {

@@ -50,7 +50,10 @@ public final class LastHeard {
     byGauge.clear();
   }
 
-  /** Compares the values with the ranges that are assumed of a run that the roster does not describe. */
+  /**
+   * Compares the values with the ranges that are assumed of a run that the roster does not
+   * describe.
+   */
   public UndescribedRun compare(Member member, RunState state, List<Metric> metrics) {
     BitSet above = new BitSet();
     BitSet below = new BitSet();

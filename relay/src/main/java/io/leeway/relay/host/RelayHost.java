@@ -1,7 +1,5 @@
 package io.leeway.relay.host;
 
-import java.util.SortedMap;
-import io.leeway.protocol.join.Verdict;
 import io.leeway.link.Frame;
 import io.leeway.network.EventLoops;
 import io.leeway.network.MachineRunner;
@@ -11,6 +9,7 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.network.UdpPort;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.text.Notation;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

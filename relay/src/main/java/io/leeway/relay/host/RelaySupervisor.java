@@ -1,11 +1,10 @@
 package io.leeway.relay.host;
 
-import java.util.SortedMap;
-import io.leeway.protocol.join.Verdict;
 import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -13,6 +12,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.Relay;
 import io.leeway.relay.RelayState;
 import java.net.InetSocketAddress;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,38 +1,39 @@
 package io.leeway.relay.membership;
 
-import java.util.ArrayList;
 import io.leeway.link.Assignment;
-import java.util.function.BiPredicate;
+import io.leeway.link.OverheardRuns;
+import io.leeway.link.RunRecords;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.time.RunTimes;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.SourceReport;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
-import io.leeway.protocol.datagram.Hello;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.leeway.model.roster.Member;
-import io.opentelemetry.proto.metrics.v1.Metric;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.leeway.link.OverheardRuns;
-import io.leeway.model.membership.Pins;
-import io.leeway.protocol.datagram.Report;
-import io.leeway.model.membership.RunId;
-import io.leeway.link.RunRecords;
-import io.leeway.model.membership.RunState;
-import io.leeway.protocol.time.RunTimes;
 import java.util.Set;
-import io.leeway.relay.evidence.SourceReport;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import io.leeway.protocol.time.TimeFix;
-import io.leeway.protocol.time.Timetable;
-import io.leeway.model.membership.UndescribedRun;
-import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.model.roster.Zone;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Every run of an agent that this relay has heard, or has been told of by a standby. The active relay
- * lists those that its roster does not describe in each digest. {@link RunReporter} tells the zone's
- * owner of them.
+ * Every run of an agent that this relay has heard, or has been told of by a standby. The active
+ * relay lists those that its roster does not describe in each digest. {@link RunReporter} tells the
+ * zone's owner of them.
  */
 public final class HeardRuns {
   private static final int MAX_IDS = 2 * Zone.MAX_SOURCES;
@@ -74,7 +75,9 @@ public final class HeardRuns {
       Run earlier = ofId.find(hello.predecessor());
       run.predecessor = hello.predecessor();
       run.inheritsReadiness =
-          earlier != null && ofId.isReady(earlier, nowUs) && earlier.member.labels().equals(member.labels());
+          earlier != null
+              && ofId.isReady(earlier, nowUs)
+              && earlier.member.labels().equals(member.labels());
     }
     onHeard(ofId, run, hello.leaving(), hello.sentAtUs(), nowUs);
     unsettled.add(ofId);
@@ -92,8 +95,8 @@ public final class HeardRuns {
   }
 
   /**
-   * Keeps the values of a run that may be listed, and returns whether the run has a twin that only a
-   * standby hears.
+   * Keeps the values of a run that may be listed, and returns whether the run has a twin that only
+   * a standby hears.
    */
   public boolean onValues(SourceReport said, long nowUs) {
     RunsOfId ofId = unsettled.isEmpty() ? null : byId.get(said.report().source());
@@ -115,7 +118,9 @@ public final class HeardRuns {
     }
   }
 
-  /** Takes the authentic request of an agent that has no key, and the state that this leaves it in. */
+  /**
+   * Takes the authentic request of an agent that has no key, and the state that this leaves it in.
+   */
   public void onKeyRequest(Member member, RunState state, long nowUs) {
     RunsOfId ofId = admit(member.id(), nowUs);
     if (ofId == null) {
@@ -124,7 +129,8 @@ public final class HeardRuns {
     Run run = ofId.find(RunId.UNKNOWN);
     if (run == null || !run.member.equals(member)) {
       // The request may be the one that the newest run made, and have taken longer than its hello.
-      if (ofId.runs().stream().anyMatch(one -> one.hasKey() && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
+      if (ofId.runs().stream()
+          .anyMatch(one -> one.hasKey() && nowUs - one.firstHeardAtUs < timetable.leaseUs())) {
         return;
       }
       run = add(ofId, new Run(RunId.UNKNOWN, member, nowUs));
@@ -133,7 +139,9 @@ public final class HeardRuns {
     run.obstacle = state;
   }
 
-  /** Notes a join token that is not this zone's. Anyone can send one, so nobody is missed for it. */
+  /**
+   * Notes a join token that is not this zone's. Anyone can send one, so nobody is missed for it.
+   */
   public void onWrongToken(long nowUs) {
     wrongTokenAtUs = nowUs;
   }
@@ -171,11 +179,12 @@ public final class HeardRuns {
     }
     news.records().forEach(record -> numbers.put(record.source(), record.number()));
     Set<Run> unrecorded = new HashSet<>();
-    numbers.forEach((id, number) -> {
-      RunsOfId ofId = byId.computeIfAbsent(id, RunsOfId::new);
-      Optional.ofNullable(ofId.onRecord(number, nowUs)).ifPresent(unrecorded::add);
-      unsettled.add(ofId);
-    });
+    numbers.forEach(
+        (id, number) -> {
+          RunsOfId ofId = byId.computeIfAbsent(id, RunsOfId::new);
+          Optional.ofNullable(ofId.onRecord(number, nowUs)).ifPresent(unrecorded::add);
+          unsettled.add(ofId);
+        });
     for (RunRecords.Refusal refusal : news.refusals()) {
       named(refusal.run()).forEach(run -> run.obstacle = refusal.state());
     }
@@ -184,10 +193,17 @@ public final class HeardRuns {
     }
   }
 
-  /** A living run that had no record stays on the list, since it will claim one when it is next heard. */
+  /**
+   * A living run that had no record stays on the list, since it will claim one when it is next
+   * heard.
+   */
   private void end(RunRecords.Ending ending, Set<Run> unrecorded, TimeFix now) {
     named(ending.run())
-        .filter(run -> unrecorded.contains(run) || run.leaving || !run.isAlive(now.monotonicUs(), timetable))
+        .filter(
+            run ->
+                unrecorded.contains(run)
+                    || run.leaving
+                    || !run.isAlive(now.monotonicUs(), timetable))
         .forEach(run -> run.end(now.monotonicAfter(ending.atUs())));
   }
 
@@ -205,7 +221,8 @@ public final class HeardRuns {
    *
    * @param countsFromUs when the first beat may have come that is sure to go by its roster
    */
-  public void onAssignment(Assignment assignment, boolean takesOver, long countsFromUs, long nowUs) {
+  public void onAssignment(
+      Assignment assignment, boolean takesOver, long countsFromUs, long nowUs) {
     timetable = assignment.timetable();
     tookOverAtUs = takesOver ? nowUs : tookOverAtUs;
     if (isServing() != assignment.active()) {
@@ -215,7 +232,8 @@ public final class HeardRuns {
     for (RunsOfId ofId : byId.values()) {
       for (Run run : ofId.runs()) {
         boolean isDescribed = run.hasKey() && rosterDescribes.test(ofId.id(), run.fingerprint);
-        run.describedFromUs = isDescribed ? Math.min(run.describedFromUs, countsFromUs) : Long.MAX_VALUE;
+        run.describedFromUs =
+            isDescribed ? Math.min(run.describedFromUs, countsFromUs) : Long.MAX_VALUE;
       }
       if (!ofId.isSettled(nowUs, timetable)) {
         unsettled.add(ofId);
@@ -252,7 +270,10 @@ public final class HeardRuns {
     for (RunsOfId ofId : unsettled) {
       isCrowded |= ofId.isCrowded(nowUs, timetable);
       for (Run run : ofId.runs()) {
-        if (run.knownSinceUs <= atUs && run.describedFromUs == Long.MAX_VALUE && !run.leaving && !run.hasEnded()) {
+        if (run.knownSinceUs <= atUs
+            && run.describedFromUs == Long.MAX_VALUE
+            && !run.leaving
+            && !run.hasEnded()) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
           listed.add(run.values.compare(run.member, state, metrics));
         }
@@ -281,8 +302,12 @@ public final class HeardRuns {
         ofId.findSuccessors(servingSinceUs, nowUs, timetable);
       } else {
         // The active relay has been told of these, and only that one can tell what becomes of them.
-        ofId.runs().removeIf(run ->
-            !ofId.isRecorded(run) && run.toldAtUs >= run.heardAtUs && nowUs - run.toldAtUs >= RunTimes.keptUs(timetable));
+        ofId.runs()
+            .removeIf(
+                run ->
+                    !ofId.isRecorded(run)
+                        && run.toldAtUs >= run.heardAtUs
+                        && nowUs - run.toldAtUs >= RunTimes.keptUs(timetable));
       }
       ofId.dropEnded(nowUs, timetable);
       if (ofId.isSettled(nowUs, timetable)) {

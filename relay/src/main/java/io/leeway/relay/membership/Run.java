@@ -1,12 +1,13 @@
 package io.leeway.relay.membership;
 
-import io.leeway.relay.evidence.LastHeard;
-import io.leeway.model.roster.Member;
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.relay.evidence.LastHeard;
+import org.jspecify.annotations.Nullable;
+
 /** One run of an agent, as far as this relay knows it. Its times are on the monotonic clock. */
 final class Run {
   static final long NEVER = Long.MIN_VALUE / 2;
@@ -41,7 +42,9 @@ final class Run {
   /** Whether it has taken over from a ready run with the same labels. */
   boolean inheritsReadiness;
 
-  /** When the first beat passes whose roster describes it, or the end of time if none is known to. */
+  /**
+   * When the first beat passes whose roster describes it, or the end of time if none is known to.
+   */
   long describedFromUs = Long.MAX_VALUE;
 
   /** Why it has no key, or why the catalog does not record it. */
@@ -75,7 +78,9 @@ final class Run {
     heardAtUs = Math.max(heardAtUs, atUs);
   }
 
-  /** Notes whether a message says goodbye. Messages may be reordered, so the last one sent decides. */
+  /**
+   * Notes whether a message says goodbye. Messages may be reordered, so the last one sent decides.
+   */
   void noteLeaving(boolean saysGoodbye, long sentAtUs) {
     if (sentAtUs >= agentClockUs) {
       agentClockUs = sentAtUs;

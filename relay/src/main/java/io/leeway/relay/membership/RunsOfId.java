@@ -1,16 +1,19 @@
 package io.leeway.relay.membership;
 
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
+import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.time.RunTimes;
+import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.leeway.model.membership.RunId;
-import io.leeway.model.membership.RunState;
-import io.leeway.protocol.time.RunTimes;
-import io.leeway.protocol.join.SourceStatus;
 import java.util.stream.Stream;
-import io.leeway.protocol.time.Timetable;
-/** The runs that have one id, and which of them its record names. It decides which succeeds which. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The runs that have one id, and which of them its record names. It decides which succeeds which.
+ */
 final class RunsOfId {
   /** So many agents with one id are told apart, so that no one key can fill a zone's list. */
   private static final int MAX_RUNS = 64;
@@ -56,8 +59,10 @@ final class RunsOfId {
     runs.add(run);
     if (runs.size() > MAX_RUNS) {
       Run quietest =
-          runs.stream().filter(one -> one != run && !isRecorded(one))
-              .min(Comparator.comparingLong(one -> one.heardAtUs)).orElseThrow();
+          runs.stream()
+              .filter(one -> one != run && !isRecorded(one))
+              .min(Comparator.comparingLong(one -> one.heardAtUs))
+              .orElseThrow();
       runs.remove(quietest);
       if (quietest.isAlive(run.heardAtUs, timetable)
           && runs.stream().noneMatch(one -> one.fingerprint == quietest.fingerprint)) {
@@ -81,7 +86,9 @@ final class RunsOfId {
         : isRecorded(run) && nowUs >= run.describedFromUs;
   }
 
-  /** Takes the run that the record names now, and returns the one that this ends, if it is known. */
+  /**
+   * Takes the run that the record names now, and returns the one that this ends, if it is known.
+   */
   @Nullable Run onRecord(long number, long nowUs) {
     if (number == recorded) {
       return null;
@@ -99,13 +106,19 @@ final class RunsOfId {
   /** Returns whether a run has a living twin that only a standby hears. */
   boolean hasUnservedTwin(Run run, long nowUs, Timetable timetable) {
     return runs.size() > 1
-        && others(run).anyMatch(other ->
-            !other.isServed && !other.leaving && other.isAlive(nowUs, timetable) && other.overlaps(run));
+        && others(run)
+            .anyMatch(
+                other ->
+                    !other.isServed
+                        && !other.leaving
+                        && other.isAlive(nowUs, timetable)
+                        && other.overlaps(run));
   }
 
   /** Returns the state of a run that the roster does not describe. */
   RunState stateOf(Run run, long servingSinceUs, long nowUs, Timetable timetable) {
-    if (run.obstacle == RunState.TOKEN_REFUSED && others(run).anyMatch(one -> one.isAlive(nowUs, timetable))) {
+    if (run.obstacle == RunState.TOKEN_REFUSED
+        && others(run).anyMatch(one -> one.isAlive(nowUs, timetable))) {
       return RunState.ID_TAKEN;
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
@@ -116,7 +129,8 @@ final class RunsOfId {
 
   /** Forgets the runs that are not recorded, and have ended in one of the ways that they can. */
   void dropEnded(long nowUs, Timetable timetable) {
-    List<Run> ended = runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
+    List<Run> ended =
+        runs.stream().filter(run -> !isRecorded(run) && isOver(run, nowUs, timetable)).toList();
     runs.removeAll(ended);
   }
 
@@ -135,8 +149,8 @@ final class RunsOfId {
   }
 
   /**
-   * Finds the runs that have succeeded the recorded one. Only the active relay can tell, and only by
-   * what it has heard since it began to serve.
+   * Finds the runs that have succeeded the recorded one. Only the active relay can tell, and only
+   * by what it has heard since it began to serve.
    */
   void findSuccessors(long servingSinceUs, long nowUs, Timetable timetable) {
     Run holder = recorded == RunId.UNKNOWN ? null : find(recorded);
@@ -145,9 +159,12 @@ final class RunsOfId {
         continue;
       }
       // A record that names no run may be that of any other.
-      long rivalHeardAtUs = others(run)
-          .filter(other -> other == holder || recorded == RunId.UNKNOWN)
-          .mapToLong(other -> other.heardAtUs).max().orElse(Run.NEVER);
+      long rivalHeardAtUs =
+          others(run)
+              .filter(other -> other == holder || recorded == RunId.UNKNOWN)
+              .mapToLong(other -> other.heardAtUs)
+              .max()
+              .orElse(Run.NEVER);
       boolean isHandedOver = run.predecessor == recorded || (holder != null && holder.leaving);
       boolean hasOutlasted =
           run.heardAtUs >= servingSinceUs
@@ -163,8 +180,8 @@ final class RunsOfId {
   }
 
   /**
-   * Returns whether the catalog has yet to record or end a run. A goodbye waits while the run may turn
-   * out to have succeeded another, whose record it then ends too.
+   * Returns whether the catalog has yet to record or end a run. A goodbye waits while the run may
+   * turn out to have succeeded another, whose record it then ends too.
    */
   boolean hasClaim(Run run) {
     if (!run.hasKey() || run.hasEnded()) {
@@ -172,8 +189,12 @@ final class RunsOfId {
     } else if (!run.leaving) {
       return !isRecorded(run);
     }
-    return others(run).noneMatch(other ->
-        !other.leaving && other.heardAtUs <= run.firstHeardAtUs && other.number != run.replaces);
+    return others(run)
+        .noneMatch(
+            other ->
+                !other.leaving
+                    && other.heardAtUs <= run.firstHeardAtUs
+                    && other.number != run.replaces);
   }
 
   /** Returns whether there is nothing to list, claim or forget. */

@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.membership.RunId;
 import io.leeway.catalog.state.FleetChange.ConfirmRetirements;
 import io.leeway.catalog.state.FleetChange.EndMaintenance;
 import io.leeway.catalog.state.FleetChange.Expect;
@@ -16,6 +15,7 @@ import io.leeway.catalog.state.FleetChange.StopExpecting;
 import io.leeway.catalog.state.TimeChange.RescheduleQueries;
 import io.leeway.catalog.state.TimeChange.RescheduleRoster;
 import io.leeway.catalog.state.TimeChange.SettleRoster;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
@@ -85,7 +85,7 @@ public interface Command extends MessageCodec.Message {
           .with(100, MarkOutliers.class, in -> new MarkOutliers(in.list(OutlierMarks.Change::read)))
           .with(102, AsOwner.class, AsOwner::read)
           .with(103, FleetChange.RecordRuns.class, FleetChange.RecordRuns::read)
-.with(104, FleetChange.PinZone.class, FleetChange.PinZone::read)
+          .with(104, FleetChange.PinZone.class, FleetChange.PinZone::read)
           .with(36, Expect.class, in -> new Expect(in.list(Member::read)))
           .with(37, StopExpecting.class, in -> new StopExpecting(in.texts()));
 

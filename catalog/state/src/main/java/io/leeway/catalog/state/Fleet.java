@@ -1,16 +1,14 @@
 package io.leeway.catalog.state;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.model.membership.RunId;
-import io.leeway.model.membership.RunState;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command.Enrol;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.catalog.state.RosterHistory.Effect;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
@@ -20,8 +18,10 @@ import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -46,7 +46,7 @@ public final class Fleet {
 
   Fleet(RosterHistory rosters) {
     this.rosters = rosters;
- this.runs = new RecordedRuns(rosters, inventory);
+    this.runs = new RecordedRuns(rosters, inventory);
   }
 
   public Maintenance maintenance() {
@@ -58,10 +58,8 @@ public final class Fleet {
   }
 
   public RecordedRuns runs() {
- return runs;
- }
-
-
+    return runs;
+  }
 
   public AutomaticRetirements retirements() {
     return retirements;
@@ -84,16 +82,6 @@ public final class Fleet {
     return retirements.permitted(
         silent.stream().distinct().filter(this::mayRetireForSilence).toList(), rosters);
   }
-
-
-
-
-
-
-
-
-
-
 
   Outcome declare(Metric metric, Effect effect) {
     int known = rosters.latest().metricIndex(metric.name());
@@ -206,7 +194,8 @@ public final class Fleet {
 
   /** Returns whether a member's id is enrolled, and its record would not change for the member. */
   public boolean describes(Member member) {
-    return rosters.isEnrolled(member.id()) && inheriting(member).equals(rosters.member(member.id()));
+    return rosters.isEnrolled(member.id())
+        && inheriting(member).equals(rosters.member(member.id()));
   }
 
   /** A successor keeps the metrics of its predecessor, so that a restart cannot shrink a sum. */
@@ -214,7 +203,8 @@ public final class Fleet {
     Member record = rosters.isEnrolled(member.id()) ? rosters.member(member.id()) : null;
     return record == null
         ? member
-        : member.withMetrics(member.metrics().keeping(record.metrics(), rosters.latest().metrics()));
+        : member.withMetrics(
+            member.metrics().keeping(record.metrics(), rosters.latest().metrics()));
   }
 
   /** Does what follows when these sources are about to have records in a zone. */
@@ -224,20 +214,6 @@ public final class Fleet {
     sources.forEach(retirements::onReturned);
     maintenance.admit(joining, zone, rosters);
   }
-
-
-
-
-
-
-
-
-
-
-
-
-
-
 
   /** Retires sources. An agent of one that is heard from a time on enrols again. */
   Outcome retire(List<String> sources, long heardFromUs, Effect effect) {
@@ -258,8 +234,6 @@ public final class Fleet {
     return commit(edit, effect);
   }
 
-
-
   /** Returns false if the source is expected, and there is no room for it among the unenrolled. */
   private boolean withdraw(String source, RosterEdit edit) {
     Member expected = inventory.get(source);
@@ -272,14 +246,14 @@ public final class Fleet {
     return true;
   }
 
-
-
   Outcome retireSilent(List<RunId> silent, long silentAtUs, Effect effect) {
     List<String> permitted =
         permittedRetirements(
-            silent.stream().filter(run -> runs.of(run.source()).equals(run))
+            silent.stream()
+                .filter(run -> runs.of(run.source()).equals(run))
                 .filter(run -> runs.endedAtUs(run, effect.beatUs()) < silentAtUs)
-                .map(RunId::source).toList());
+                .map(RunId::source)
+                .toList());
     if (permitted.isEmpty()) {
       return Outcome.failed(Kind.CONFLICT, "none of them may be retired automatically");
     }
@@ -324,8 +298,6 @@ public final class Fleet {
     return enrol(new Enrol(zone, saved.stream().map(this::restored).toList()), effect);
   }
 
-
-
   /**
    * A source that has enrolled already stays as it is, and regains the metrics that it has lost.
    * One that did so with another key may be an impostor, so the backup's replaces it.
@@ -369,17 +341,13 @@ public final class Fleet {
   Outcome renew(Set<String> sources, Effect effect) {
     RosterEdit edit = new RosterEdit(rosters);
     sources.forEach(edit::renew);
-    
+
     return commit(edit, effect);
   }
 
   private Outcome commit(RosterEdit edit, Effect effect) {
     return rosters.commit(edit, maintenance.untilUsBySource(), effect);
   }
-
-
-
-
 
   void write(WireWriter out) {
     maintenance.write(out);

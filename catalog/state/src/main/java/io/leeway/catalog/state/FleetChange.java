@@ -74,8 +74,8 @@ public sealed interface FleetChange extends Command {
   }
 
   /**
-   * A coordinator retires the sources whose recorded runs have long been silent, as far as the limits
-   * allow.
+   * A coordinator retires the sources whose recorded runs have long been silent, as far as the
+   * limits allow.
    *
    * @param silentAtUs when they were still silent. A run that has been heard since enrols again
    */
@@ -98,7 +98,6 @@ public sealed interface FleetChange extends Command {
 
   /** Adds sources to the inventory. Their labels count while they are not enrolled. */
   record Expect(List<Member> sources) implements FleetChange {
-    
 
     @Override
     public void write(WireWriter out) {

@@ -1,25 +1,26 @@
 package io.leeway.catalog.state;
 
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.leeway.model.roster.Member;
-import org.jspecify.annotations.Nullable;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.membership.RunState;
-import java.util.SortedMap;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.join.SourceStatus;
-import java.util.stream.Stream;
-import java.util.TreeMap;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import io.leeway.model.roster.Zone;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The run that each enrolled source's record names, the runs that have lately ended, and each zone's
- * pins. They are kept beside the roster, so a restart with the same description makes no new version
- * of it.
+ * The run that each enrolled source's record names, the runs that have lately ended, and each
+ * zone's pins. They are kept beside the roster, so a restart with the same description makes no new
+ * version of it.
  */
 public final class RecordedRuns {
   /** A claim that outlasts so many endings can make a dead server a missing member again. */
@@ -68,8 +69,8 @@ public final class RecordedRuns {
   }
 
   /**
-   * Returns the state that a zone's claim gives its run if there is room. The zone's owner asks before
-   * it proposes the claim, and the catalog again when it applies it.
+   * Returns the state that a zone's claim gives its run if there is room. The zone's owner asks
+   * before it proposes the claim, and the catalog again when it applies it.
    */
   public RunState judge(String zone, RunClaim claim, long soundUntilUs) {
     Member member = claim.member();
@@ -92,7 +93,9 @@ public final class RecordedRuns {
 
   /** Returns whether the record of a source in this zone names the run. */
   public boolean isRecorded(String zone, RunId run) {
-    return run.number() != RunId.UNKNOWN && of(run.source()).equals(run) && recordIn(zone, run.source()) != null;
+    return run.number() != RunId.UNKNOWN
+        && of(run.source()).equals(run)
+        && recordIn(zone, run.source()) != null;
   }
 
   /** Returns whether a goodbye has had all its effect. */
@@ -101,8 +104,8 @@ public final class RecordedRuns {
   }
 
   /**
-   * Returns whether a claim may replace or end the record of its id. A record that names no run goes
-   * to the first that it describes.
+   * Returns whether a claim may replace or end the record of its id. A record that names no run
+   * goes to the first that it describes.
    */
   boolean namesRecord(String zone, RunClaim claim) {
     Member record = recordIn(zone, claim.member().id());
@@ -163,10 +166,12 @@ public final class RecordedRuns {
 
   void write(WireWriter out) {
     out.list(bySource.keySet(), (source, to) -> of(source).write(to));
-    out.list(endedAtUs.entrySet(), (ending, to) -> {
-      ending.getKey().write(to);
-      to.signed(ending.getValue());
-    });
+    out.list(
+        endedAtUs.entrySet(),
+        (ending, to) -> {
+          ending.getKey().write(to);
+          to.signed(ending.getValue());
+        });
     out.list(pins.entrySet(), (ofZone, to) -> ofZone.getValue().write(to.text(ofZone.getKey())));
   }
 

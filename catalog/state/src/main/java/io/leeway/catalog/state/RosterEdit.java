@@ -85,8 +85,6 @@ final class RosterEdit {
     return open(unenrolledZone()) && put(unenrolledZone(), member);
   }
 
-
-
   void remove(String source) {
     Draft home = homeOf(source);
     if (home != null && home.members().remove(source) != null) {

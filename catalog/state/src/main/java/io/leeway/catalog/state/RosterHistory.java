@@ -134,8 +134,6 @@ public final class RosterHistory {
     return zone == null ? null : zone.member(zone.positionOf(source));
   }
 
-
-
   /** Whether it is in the latest roster because its agent applied, and not only as expected. */
   public boolean isEnrolled(String source) {
     Zone zone = zoneOf(source);

@@ -1,9 +1,9 @@
 package io.leeway.link.evidence;
 
-import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.Frame;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.Versions;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     gives, or else is inside its filters
  * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
  *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
- * @param undescribed the runs that the relay had heard by the instant, and its roster does not describe
+ * @param undescribed the runs that the relay had heard by the instant, and its roster does not
+ *     describe
  */
 public record Digest(
     long session,
@@ -47,7 +48,17 @@ public record Digest(
       List<RangeCheck> ranges,
       Changes changes,
       BitSet covered) {
-    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null, UndescribedRuns.NONE);
+    this(
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        null,
+        UndescribedRuns.NONE);
   }
 
   /**
@@ -89,7 +100,16 @@ public record Digest(
 
   public Digest withLatestSentUs(@Nullable Long timeUs) {
     return new Digest(
-        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs, undescribed);
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        timeUs,
+        undescribed);
   }
 
   public Digest withUndescribed(UndescribedRuns heard) {

@@ -1,19 +1,20 @@
 package io.leeway.model.membership;
 
+import io.leeway.model.query.Matcher;
+import io.leeway.model.query.Selector;
+import io.leeway.model.roster.Member;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import io.leeway.model.roster.Member;
-import java.nio.channels.Selector;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
+
 /**
- * The values that some servers may have of some labels. A label that is not pinned may have any, and
- * an absent label is empty.
+ * The values that some servers may have of some labels. A label that is not pinned may have any,
+ * and an absent label is empty.
  */
 public record Pins(SortedMap<String, List<String>> byLabel) {
   public static final Pins NONE = new Pins(Collections.emptySortedMap());
@@ -21,11 +22,15 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
   /** Returns the pins of the labels on which some members all agree. There must be at least one. */
   static Pins sharedBy(List<Member> members) {
     SortedMap<String, List<String>> shared = new TreeMap<>();
-    members.get(0).labels().forEach((label, value) -> {
-      if (members.stream().allMatch(member -> value.equals(member.labels().get(label)))) {
-        shared.put(label, List.of(value));
-      }
-    });
+    members
+        .get(0)
+        .labels()
+        .forEach(
+            (label, value) -> {
+              if (members.stream().allMatch(member -> value.equals(member.labels().get(label)))) {
+                shared.put(label, List.of(value));
+              }
+            });
     return new Pins(shared);
   }
 
@@ -56,12 +61,17 @@ public record Pins(SortedMap<String, List<String>> byLabel) {
   /** Returns the member with the first allowed value in place of each that is ruled out. */
   Member confine(Member member) {
     Map<String, String> allowed = new HashMap<>();
-    byLabel.forEach((label, values) ->
-        allowed.put(label, allowsValue(label, member) ? valueOf(label, member) : values.get(0)));
+    byLabel.forEach(
+        (label, values) ->
+            allowed.put(
+                label, allowsValue(label, member) ? valueOf(label, member) : values.get(0)));
     return member.withLabels(allowed);
   }
 
-  /** Returns whether a selector can pick an allowed server, whose series may have a label that it lacks. */
+  /**
+   * Returns whether a selector can pick an allowed server, whose series may have a label that it
+   * lacks.
+   */
   public boolean allowsMemberOf(Selector selector) {
     return selector.matchers().stream().allMatch(this::mayPass);
   }

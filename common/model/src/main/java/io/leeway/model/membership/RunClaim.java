@@ -3,6 +3,7 @@ package io.leeway.model.membership;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+
 /**
  * A relay's request that the record of an id name a run, or that the run end. It names the run that
  * it replaces, so it can do no harm however late or often it is committed.

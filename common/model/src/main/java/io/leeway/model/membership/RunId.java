@@ -3,6 +3,7 @@ package io.leeway.model.membership;
 import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+
 /**
  * Names one run of an agent.
  *

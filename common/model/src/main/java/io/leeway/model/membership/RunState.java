@@ -18,8 +18,8 @@ package io.leeway.model.membership;
  * ENDED           nowhere      it is heard again, unless it has said goodbye
  * </pre>
  *
- * <p>A run in any state ends by its own goodbye, by the retirement of its id, or by a successor with
- * the same key once it has been silent for two leases.
+ * <p>A run in any state ends by its own goodbye, by the retirement of its id, or by a successor
+ * with the same key once it has been silent for two leases.
  */
 public enum RunState {
   /** The agent has asked for its key with a valid join token. */
@@ -48,11 +48,14 @@ public enum RunState {
     return switch (this) {
       case AWAITING_KEY -> "it is waiting for its key";
       case TOKEN_EXPIRED -> "its join token has expired: give it a new one from 'leeway keys join'";
-      case TOKEN_REFUSED -> "its join token is refused for an id that is enrolled: retire that source, or use a token from 'leeway keys join --id'";
+      case TOKEN_REFUSED ->
+          "its join token is refused for an id that is enrolled: retire that source, or use a token from 'leeway keys join --id'";
       case JOINING, RECORDED, ENDED -> "the roster does not describe it yet";
-      case TWIN -> "another agent has its id: give each server its own, or retire the source if both have gone";
+      case TWIN ->
+          "another agent has its id: give each server its own, or retire the source if both have gone";
       case LABELS_REFUSED -> "its zone's pins rule out its labels: correct the labels or the pins";
-      case ID_TAKEN -> "its id belongs to another server, or is expected beyond its zone's pins: give it an id of its own or, if it has moved, retire the old source and correct any inventory";
+      case ID_TAKEN ->
+          "its id belongs to another server, or is expected beyond its zone's pins: give it an id of its own or, if it has moved, retire the old source and correct any inventory";
       case ZONE_FULL -> "its zone is full: retire some sources, or split the zone";
     };
   }

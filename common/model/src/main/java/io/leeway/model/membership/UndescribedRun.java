@@ -1,12 +1,13 @@
 package io.leeway.model.membership;
 
-import java.util.BitSet;
+import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
-import io.opentelemetry.proto.metrics.v1.Metric;
-import io.leeway.protocol.number.Range;
 import io.leeway.model.roster.Roster;
+import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
+
 /**
  * A run that a relay has heard and its roster does not describe. It is a missing member of the
  * queries that select it.
@@ -20,7 +21,9 @@ public record UndescribedRun(Member member, RunState state, BitSet above, BitSet
     this(member, state, new BitSet(), new BitSet());
   }
 
-  /** Returns where its value is taken to be: in its range, but for a side on which it was outside. */
+  /**
+   * Returns where its value is taken to be: in its range, but for a side on which it was outside.
+   */
   public Range assumedRange(Metric metric, int index) {
     Range own = member.assumedRange(metric);
     return new Range(
@@ -40,7 +43,8 @@ public record UndescribedRun(Member member, RunState state, BitSet above, BitSet
     UndescribedRun run =
         new UndescribedRun(Member.read(in), in.choice(RunState.values()), in.bits(), in.bits());
     WireReader.require(
-        Math.max(run.above.length(), run.below.length()) <= Roster.MAX_METRICS, "an unknown metric");
+        Math.max(run.above.length(), run.below.length()) <= Roster.MAX_METRICS,
+        "an unknown metric");
     return run;
   }
 }

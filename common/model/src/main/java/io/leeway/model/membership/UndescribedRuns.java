@@ -1,16 +1,17 @@
 package io.leeway.model.membership;
 
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
+import io.leeway.model.roster.Zone;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.leeway.model.roster.Member;
 import java.util.Objects;
-import io.leeway.model.roster.Roster;
 import java.util.stream.Stream;
-import io.leeway.protocol.wire.WireReader;
-import io.leeway.protocol.wire.WireWriter;
-import io.leeway.model.roster.Zone;
+
 /**
  * One zone's undescribed runs at an instant. The list travels in the zone's digest, and then in its
  * owner's partial, so no answer has the zone's evidence without it.
@@ -20,7 +21,11 @@ import io.leeway.model.roster.Zone;
  * @param hasWrongTokens whether the relay has lately had join tokens that are not its zone's
  */
 public record UndescribedRuns(
-    List<UndescribedRun> named, int unnamed, Pins labelsOfUnnamed, Extent extent, boolean hasWrongTokens) {
+    List<UndescribedRun> named,
+    int unnamed,
+    Pins labelsOfUnnamed,
+    Extent extent,
+    boolean hasWrongTokens) {
   public static final int MAX_NAMED = 500;
 
   public static final UndescribedRuns NONE = of(List.of());
@@ -35,7 +40,7 @@ public record UndescribedRuns(
   }
 
   public static UndescribedRuns of(List<UndescribedRun> runs) {
- return new UndescribedRuns(runs, 0, Pins.NONE, Extent.WHOLE, false).namingAtMost(MAX_NAMED);
+    return new UndescribedRuns(runs, 0, Pins.NONE, Extent.WHOLE, false).namingAtMost(MAX_NAMED);
   }
 
   public boolean isEmpty() {
@@ -48,7 +53,8 @@ public record UndescribedRuns(
       return this;
     }
     List<Member> rest = named.stream().skip(most).map(UndescribedRun::member).toList();
-    return naming(List.copyOf(named.subList(0, most))).withUnnamed(rest.size(), Pins.sharedBy(rest));
+    return naming(List.copyOf(named.subList(0, most)))
+        .withUnnamed(rest.size(), Pins.sharedBy(rest));
   }
 
   /** Returns these runs, and those of another list that have other descriptions. */
@@ -65,8 +71,8 @@ public record UndescribedRuns(
   }
 
   /**
-   * Returns the list as far as its zone may speak for it. A run with a label that the pins rule out is
-   * missed under an allowed value, unless its record had that label before the pins came.
+   * Returns the list as far as its zone may speak for it. A run with a label that the pins rule out
+   * is missed under an allowed value, unless its record had that label before the pins came.
    */
   public UndescribedRuns confinedTo(Pins pins, Zone zone) {
     if (isEmpty() || pins.equals(Pins.NONE)) {
@@ -77,9 +83,11 @@ public record UndescribedRuns(
       Member member = run.member();
       int position = zone.positionOf(member.id());
       boolean keepsLabels = position >= 0 && zone.member(position).labels().equals(member.labels());
-      confined.add(keepsLabels || pins.allows(member) ? run : run.describedAs(pins.confine(member)));
+      confined.add(
+          keepsLabels || pins.allows(member) ? run : run.describedAs(pins.confine(member)));
     }
-    return new UndescribedRuns(confined, unnamed, pins.over(labelsOfUnnamed), extent, hasWrongTokens);
+    return new UndescribedRuns(
+        confined, unnamed, pins.over(labelsOfUnnamed), extent, hasWrongTokens);
   }
 
   private UndescribedRuns naming(List<UndescribedRun> runs) {
@@ -110,6 +118,10 @@ public record UndescribedRuns(
 
   private static UndescribedRuns readFields(WireReader in) {
     return new UndescribedRuns(
-        in.list(MAX_NAMED, UndescribedRun::read), in.index(), Pins.read(in), in.choice(Extent.values()), in.flag());
+        in.list(MAX_NAMED, UndescribedRun::read),
+        in.index(),
+        Pins.read(in),
+        in.choice(Extent.values()),
+        in.flag());
   }
 }

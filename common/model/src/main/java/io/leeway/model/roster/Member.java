@@ -99,8 +99,6 @@ public record Member(
     return checksum.getValue();
   }
 
-
-
   public void write(WireWriter out) {
     limits.write(out.text(id).labels(labels));
     metrics.write(out);

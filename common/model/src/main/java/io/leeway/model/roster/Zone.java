@@ -1,10 +1,10 @@
 package io.leeway.model.roster;
 
-import io.leeway.model.query.Term;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.Selector;
+import io.leeway.model.query.Term;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.Versions;
@@ -155,8 +155,6 @@ public final class Zone {
     return members.size();
   }
 
-
-
   /** Whether its members are known only from the inventory. Such a zone has no relays. */
   public boolean isOfUnenrolled() {
     return name.startsWith(NOT_ENROLLED);
@@ -183,7 +181,7 @@ public final class Zone {
     return counting;
   }
 
-  /** Each member's {@link Member#assumedRange}, by position.  */
+  /** Each member's {@link Member#assumedRange}, by position. */
   public List<Range> assumedRanges(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
   }
@@ -198,8 +196,7 @@ public final class Zone {
     Map<Range, Range> distinct = new HashMap<>();
     List<Range> ranges =
         members.stream()
-            .map(
-                member ->  member.assumedRange(metric))
+            .map(member -> member.assumedRange(metric))
             .map(range -> distinct.computeIfAbsent(range, first -> first))
             .toList();
     return distinct.size() == 1

@@ -22,9 +22,17 @@ public record Hello(
     SortedMap<String, String> labels,
     List<String> gauges,
     Limits limits,
-    long predecessor) implements Datagram {
+    long predecessor)
+    implements Datagram {
   /** Creates that of an agent which has taken over from no other. */
-  public Hello(String source, long incarnation, long sentAtUs, boolean leaving, SortedMap<String, String> labels, List<String> gauges, Limits limits) {
+  public Hello(
+      String source,
+      long incarnation,
+      long sentAtUs,
+      boolean leaving,
+      SortedMap<String, String> labels,
+      List<String> gauges,
+      Limits limits) {
     this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, 0);
   }
 
@@ -52,13 +60,20 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
- if (predecessor != 0) {
- out.fixed64(predecessor);
- }
+    if (predecessor != 0) {
+      out.fixed64(predecessor);
+    }
   }
 
   static Hello read(WireReader in) {
     return new Hello(
-        in.text(), in.fixed64(), in.signed(), in.flag(), in.labels(), in.texts(), Limits.read(in), in.hasRemaining() ? in.fixed64() : 0);
+        in.text(),
+        in.fixed64(),
+        in.signed(),
+        in.flag(),
+        in.labels(),
+        in.texts(),
+        Limits.read(in),
+        in.hasRemaining() ? in.fixed64() : 0);
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.protocol.join;
 
-
-import java.util.SortedMap;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.protocol.seal.KeyRing;
@@ -16,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import javax.crypto.SecretKey;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,9 @@ public final class JoinServer {
     /** The name of a label whose value the zone does not allow. */
     Optional<String> refusedLabel(Map<String, String> labels);
 
-    /** Notes that a running agent has asked for its key with an authentic token, and the verdict. */
+    /**
+     * Notes that a running agent has asked for its key with an authentic token, and the verdict.
+     */
     default void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {}
 
     /** Notes that somebody has asked for a key with a token that is not authentic. */

@@ -13,12 +13,6 @@ public final class CatalogTimes {
    */
   public static final long RETRY_US = 300_000;
 
-
-
-
-
-
-
   /** A generation of the keys of plain writes lasts a day. */
   public static final long KEY_GENERATION_US = 86_400_000_000L;
 
@@ -151,8 +145,6 @@ public final class CatalogTimes {
   public static long memberCatchUpUs(long roundTripUs) {
     return 5_000_000 + 30 * roundTripUs;
   }
-
-
 
   /** No right clock has given a change of the roster, or a query, a later start than this. */
   public static long latestSoundStartUs(long nowUs, Timetable timetable) {

@@ -2,7 +2,9 @@ package io.leeway.protocol.time;
 
 /** The waits by which a relay judges the runs of agents. */
 public final class RunTimes {
-  /** An agent that has no relay greets each at least this often, so a new relay has then heard it. */
+  /**
+   * An agent that has no relay greets each at least this often, so a new relay has then heard it.
+   */
   public static final long GREETING_US = ClockTimes.LONGEST_HELLO_RETRY_US * 3 / 2;
 
   /** The status warns of a wrong join token for this long. */
@@ -15,7 +17,10 @@ public final class RunTimes {
     return 2 * timetable.leaseUs();
   }
 
-  /** Returns how long a relay remembers a run that needs nothing more, so that late news of it is known as such. */
+  /**
+   * Returns how long a relay remembers a run that needs nothing more, so that late news of it is
+   * known as such.
+   */
   public static long keptUs(Timetable timetable) {
     return 3 * timetable.leaseUs();
   }

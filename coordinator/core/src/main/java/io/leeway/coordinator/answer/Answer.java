@@ -1,11 +1,11 @@
 package io.leeway.coordinator.answer;
 
-import java.util.BitSet;
-import io.leeway.model.roster.Zone;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -51,11 +51,23 @@ public record Answer(
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, result, List.of());
   }
 
-  /** Returns the same answer, in which some missing members of one zone are neither counted nor named. */
+  /**
+   * Returns the same answer, in which some missing members of one zone are neither counted nor
+   * named.
+   */
   public Answer notCounting(Zone zone, BitSet positions) {
     List<Group> recounted =
-        groups.stream().map(group -> new Group(group.labels(), group.result().notCounting(zone, positions))).toList();
-    return new Answer(query, revision, timestampUs, expiresUs, result.notCounting(zone, positions), recounted, unlisted);
+        groups.stream()
+            .map(group -> new Group(group.labels(), group.result().notCounting(zone, positions)))
+            .toList();
+    return new Answer(
+        query,
+        revision,
+        timestampUs,
+        expiresUs,
+        result.notCounting(zone, positions),
+        recounted,
+        unlisted);
   }
 
   public Status status() {

@@ -1,8 +1,8 @@
 package io.leeway.coordinator.answer;
 
-import java.util.BitSet;
-import io.leeway.model.roster.Zone;
 import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -45,7 +45,9 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
     return new Coverage(inAny, missing, tolerated, 0);
   }
 
-  /** Marks some missing members of one zone as counted elsewhere. What is tolerated stays as it is. */
+  /**
+   * Marks some missing members of one zone as counted elsewhere. What is tolerated stays as it is.
+   */
   Coverage notCounting(Zone zone, BitSet positions) {
     return new Coverage(members, missing.notCounting(zone, positions), tolerated, excluded);
   }

@@ -45,7 +45,10 @@ public final class MissingMembers {
     }
 
     private Part besides(BitSet positions) {
-      int[] places = IntStream.range(0, sources.size()).filter(place -> !positions.get(sources.get(place))).toArray();
+      int[] places =
+          IntStream.range(0, sources.size())
+              .filter(place -> !positions.get(sources.get(place)))
+              .toArray();
       Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
       return new Part(zone, sources.where(position -> !positions.get(position)), reason, ofRest);
     }
@@ -58,12 +61,10 @@ public final class MissingMembers {
   private final int count;
   private final @Nullable Reason gravest;
   private final Supplier<Stream<Part>> parts;
- private final @Nullable MissingMembers counted;
+  private final @Nullable MissingMembers counted;
 
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
-
-  
 
   /**
    * Lists them at once.
@@ -79,7 +80,11 @@ public final class MissingMembers {
     this(count, gravest, parts, null);
   }
 
-  private MissingMembers(int count, @Nullable Reason gravest, Supplier<Stream<Part>> parts, @Nullable MissingMembers counted) {
+  private MissingMembers(
+      int count,
+      @Nullable Reason gravest,
+      Supplier<Stream<Part>> parts,
+      @Nullable MissingMembers counted) {
     this.counted = counted;
     this.count = count;
     this.gravest = gravest;
@@ -118,14 +123,10 @@ public final class MissingMembers {
         : parts.get().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
   }
 
-  /**
-   * Whether a source is among them, or could be one of those that are not listed.
-   */
+  /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
     return !areAllListed() || sources().contains(source);
   }
-
-
 
   /** A partial may count a member without naming it. */
   public boolean areAllListed() {
@@ -209,21 +210,26 @@ public final class MissingMembers {
   }
 
   /** Returns the same members, of which some in one zone are left out of {@link #counted}. */
- MissingMembers notCounting(Zone zone, BitSet positions) {
+  MissingMembers notCounting(Zone zone, BitSet positions) {
     List<Part> all = parts();
     if (all.stream().noneMatch(part -> part.zone() == zone && part.sources().anyIn(positions))) {
       return this;
     }
     List<Part> rest =
-        all.stream().map(part -> part.zone() == zone ? part.besides(positions) : part)
-            .filter(part -> part.sources().size() > 0).toList();
+        all.stream()
+            .map(part -> part.zone() == zone ? part.besides(positions) : part)
+            .filter(part -> part.sources().size() > 0)
+            .toList();
     Map<Zone, BitSet> distinct = new IdentityHashMap<>();
-    rest.forEach(part -> part.sources().addTo(distinct.computeIfAbsent(part.zone(), first -> new BitSet())));
+    rest.forEach(
+        part -> part.sources().addTo(distinct.computeIfAbsent(part.zone(), first -> new BitSet())));
     int left = distinct.values().stream().mapToInt(BitSet::cardinality).sum();
     return new MissingMembers(count, gravest, parts, new MissingMembers(left, rest));
   }
 
-  /** Returns those that the answer counts and names: all but the servers that its labels are new to. */
+  /**
+   * Returns those that the answer counts and names: all but the servers that its labels are new to.
+   */
   MissingMembers counted() {
     return counted == null ? this : counted;
   }

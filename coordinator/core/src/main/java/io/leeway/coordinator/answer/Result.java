@@ -1,9 +1,9 @@
 package io.leeway.coordinator.answer;
 
-import java.util.BitSet;
-import io.leeway.model.roster.Zone;
 import io.leeway.model.formula.Truth;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -148,7 +148,7 @@ public record Result(
         : withCoverage(new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded));
   }
 
-  Result withCoverage(Coverage other) {
+  public Result withCoverage(Coverage other) {
     return new Result(
         status,
         range,

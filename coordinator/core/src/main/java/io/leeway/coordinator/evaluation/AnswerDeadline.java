@@ -9,10 +9,10 @@ import java.util.function.BooleanSupplier;
  * previous beat's answer, which is still current.
  *
  * <p>A query waits for as long as something on its way could make it better: a digest, a partial,
- * the reply to a probe,  or the catalog's confirmation. The wait ends
- * at the deadline, which is the last moment at which clients can be told before the previous answer
- * expires. A query that has just lost a source, or that lacks a zone, waits only until the beat's
- * evidence is due. If it lacked members before, it still waits for the catalog.
+ * the reply to a probe, or the catalog's confirmation. The wait ends at the deadline, which is the
+ * last moment at which clients can be told before the previous answer expires. A query that has
+ * just lost a source, or that lacks a zone, waits only until the beat's evidence is due. If it
+ * lacked members before, it still waits for the catalog.
  */
 public final class AnswerDeadline {
   private enum Stage {

@@ -1,13 +1,14 @@
 package io.leeway.coordinator.evaluation;
 
-import java.util.BitSet;
 import io.leeway.catalog.state.Catalog;
-import io.leeway.coordinator.terms.LiveQuery;
-import org.jspecify.annotations.Nullable;
 import io.leeway.coordinator.evidence.PartialMerger;
+import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.model.roster.Roster;
-import io.leeway.protocol.time.TimeFix;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.TimeFix;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The queries that wait for some zone's list of undescribed runs at one instant. A query waits for
  * every zone whose pins allow it a member, unless the zone has no relay or its list is overdue.

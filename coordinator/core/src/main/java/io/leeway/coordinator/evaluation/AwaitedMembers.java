@@ -49,8 +49,6 @@ final class AwaitedMembers {
         .anyMatch(term -> merger.lacksSummary(term, term.resolveMembers(roster)));
   }
 
-
-
   /** Whether a member is known not to be coming, so that the query cannot become bounded. */
   boolean isAnyMissing(LiveQuery query) {
     return query.terms().stream().anyMatch(merger::hasGivenUpAny);

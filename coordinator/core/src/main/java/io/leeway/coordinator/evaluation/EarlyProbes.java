@@ -70,8 +70,8 @@ final class EarlyProbes {
   }
 
   /**
-   * The term's reports are probably all in. Its answers wait for the catalog, for a zone's list, or for members that
-   * were missing at the last beat, as they do when a relay has just taken over.
+   * The term's reports are probably all in. Its answers wait for the catalog, for a zone's list, or
+   * for members that were missing at the last beat, as they do when a relay has just taken over.
    */
   void onMerged(LiveTerm term) {
     merged.add(term);

@@ -72,7 +72,7 @@ public final class QueryEvaluator {
     this.queries = queries;
     this.members = new AwaitedMembers(merger);
     this.lists = new AwaitedLists(merger);
- this.earlyProbes = new EarlyProbes(queries, registry.time(), context);
+    this.earlyProbes = new EarlyProbes(queries, registry.time(), context);
     this.deadline = deadline;
     this.context = context;
     this.registry = registry;
@@ -103,7 +103,7 @@ public final class QueryEvaluator {
   public void onMoved(LocalAggregator own) {
     roster = own.roster();
     tuner.onMoved(own);
- lists.onNews();
+    lists.onNews();
     reconsiderAll();
   }
 
@@ -148,7 +148,7 @@ public final class QueryEvaluator {
   /** Their owner has stopped waiting for these zones. */
   public void onDark(BitSet zones) {
     members.onDark(zones);
- lists.onUnserved(zones);
+    lists.onUnserved(zones);
     if (deadline.isOverdue()) {
       onWaitEnded();
     }
@@ -201,7 +201,7 @@ public final class QueryEvaluator {
       narrowAgainAtUs = Long.MAX_VALUE;
       queue.addTooWide();
     }
-    
+
     long dueUs = instantUs + times.dueUs();
     reconsider(lists.takeReleased(now, dueUs));
     boolean mayAnswer =
@@ -364,7 +364,8 @@ public final class QueryEvaluator {
   }
 
   private boolean awaitsAList(LiveTerm term) {
-    return term.groups().stream().anyMatch(group -> lists.holds(group.query(), roster, context.catalog()));
+    return term.groups().stream()
+        .anyMatch(group -> lists.holds(group.query(), roster, context.catalog()));
   }
 
   /**

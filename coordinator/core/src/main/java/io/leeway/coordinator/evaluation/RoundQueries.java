@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evaluation;
 
-import java.util.List;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.terms.TermRegistry;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;

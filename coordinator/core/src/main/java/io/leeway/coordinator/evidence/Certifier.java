@@ -1,8 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.membership.InstantRuns;
-import io.leeway.coordinator.membership.UndescribedMembers;
-import io.leeway.coordinator.membership.ZoneLists;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.Catalog;
@@ -16,6 +13,9 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
+import io.leeway.coordinator.membership.InstantRuns;
+import io.leeway.coordinator.membership.UndescribedMembers;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
@@ -66,7 +66,9 @@ public final class Certifier {
     AlertDeciders alertDeciders();
   }
 
-  /** A group whose only members are undescribed runs. It has no past, and nothing is planned for it. */
+  /**
+   * A group whose only members are undescribed runs. It has no past, and nothing is planned for it.
+   */
   private record GroupOfRuns(
       SortedMap<String, String> labels, List<ResolvedTerm> terms, AlertDeciders alertDeciders)
       implements Group {}
@@ -134,7 +136,10 @@ public final class Certifier {
     return new Batch(roster == null ? lastKnown : roster, runs().members(), absentZones);
   }
 
-  /** Returns the undescribed runs by the lists that have come, or none until the catalog is confirmed. */
+  /**
+   * Returns the undescribed runs by the lists that have come, or none until the catalog is
+   * confirmed.
+   */
   public InstantRuns runs() {
     if (roster != null && changesSeen != view.zoneLists().changes()) {
       changesSeen = view.zoneLists().changes();
@@ -143,19 +148,13 @@ public final class Certifier {
     return runs;
   }
 
-
-
-
-
-
-
   private void onReply(boolean current, Consumer<Roster> done) {
     Roster confirmed = view.catalog().rosters().at(instantUs);
     boolean certain = current && view.catalog().rosters().isSettledAt(instantUs);
     if (certain && confirmed != null && !confirmed.hasExpiredAt(instantUs)) {
       roster = confirmed;
       timetable = view.catalog().settings().timetable();
-      
+
       done.accept(confirmed);
     }
   }
@@ -171,7 +170,7 @@ public final class Certifier {
     private final boolean confirmed = Certifier.this.isConfirmed();
     private final UndescribedMembers undescribed;
     private final BitSet relabelled;
- private final AbsentZones absentZones;
+    private final AbsentZones absentZones;
     private final Roster answeredBy;
     private final TermResults results;
     private final SeriesOnTheirWay unlisted;
@@ -184,7 +183,7 @@ public final class Certifier {
 
     private Batch(Roster answeredBy, UndescribedMembers undescribed, AbsentZones absentZones) {
       this.undescribed = undescribed;
- this.relabelled = undescribed.relabelled();
+      this.relabelled = undescribed.relabelled();
       this.absentZones = absentZones;
       this.answeredBy = answeredBy;
       this.unlisted =
@@ -218,14 +217,16 @@ public final class Certifier {
     /** An overrun of the meter comes before any alert's history has been changed. */
     public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
       Answer answer = batchFor(standing.query()).assemble(standing, groups, this, meter);
-      // A relabelled server widens what its new labels select, and is counted under its old ones alone.
+      // A relabelled server widens what its new labels select, and is counted under its old ones
+      // alone.
       return relabelled.isEmpty() ? answer : answer.notCounting(undescribed.zone(), relabelled);
     }
 
     /** A server that is moving between a query's groups makes no new one, and counts once. */
     private Batch batchFor(Query query) {
       BitSet movers =
-          moversByExpression.computeIfAbsent(query.expression(), undescribed::movingBetweenGroupsOf);
+          moversByExpression.computeIfAbsent(
+              query.expression(), undescribed::movingBetweenGroupsOf);
       return movers.isEmpty()
           ? this
           : withoutMovers.computeIfAbsent(
@@ -243,8 +244,7 @@ public final class Certifier {
       }
       Expression expression = standing.query().expression();
       Catalog catalog = view.catalog();
-      if (!catalog.isExact(expression, answeredBy)
-          ) {
+      if (!catalog.isExact(expression, answeredBy)) {
         // Queries are corrected for the latest roster, which this instant may not have yet.
         boolean willPass = catalog.isExact(expression, catalog.rosters().latest());
         return Answer.unavailable(
@@ -275,8 +275,7 @@ public final class Certifier {
         if (guests.count() > 0) {
           parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));
           hasGuests = true;
-        } else if (withMovers != this
-            && withMovers.countRunsIn(group) > countRunsIn(group)) {
+        } else if (withMovers != this && withMovers.countRunsIn(group) > countRunsIn(group)) {
           parts.add(partOf(group, withMovers.ownEvaluationOf(standing.query(), group, meter)));
           hasGuests = true;
         } else {
@@ -293,7 +292,9 @@ public final class Certifier {
     }
 
     private int countRunsIn(Group group) {
-      return group.terms().stream().mapToInt(term -> undescribed.missedBy(term.term()).size()).sum();
+      return group.terms().stream()
+          .mapToInt(term -> undescribed.missedBy(term.term()).size())
+          .sum();
     }
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
@@ -340,7 +341,8 @@ public final class Certifier {
       }
       SortedMap<SortedMap<String, String>, Group> all = new TreeMap<>(Grouping.BY_VALUES);
       groups.forEach(group -> all.put(group.labels(), group));
-      Set<SortedMap<String, String>> added = Grouping.groupsIn(undescribed.joiningGroupsOf(expression), expression);
+      Set<SortedMap<String, String>> added =
+          Grouping.groupsIn(undescribed.joiningGroupsOf(expression), expression);
       added.removeIf(all::containsKey);
       if (added.size() > MOST_GROUPS_OF_RUNS) {
         return null;

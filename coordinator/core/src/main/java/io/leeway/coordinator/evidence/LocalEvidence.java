@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.membership.UndescribedRuns;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.answer.Absence;
@@ -12,6 +11,7 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
@@ -213,8 +213,11 @@ public final class LocalEvidence {
     if (list.named().size() <= LEAST_NAMED_IN_ZONE) {
       return list;
     }
-    int elsewhere = covered.values().stream().filter(other -> other.zone() != zone)
-        .mapToInt(other -> other.undescribed().named().size()).sum();
+    int elsewhere =
+        covered.values().stream()
+            .filter(other -> other.zone() != zone)
+            .mapToInt(other -> other.undescribed().named().size())
+            .sum();
     return list.namingAtMost(Math.max(LEAST_NAMED_IN_ZONE, MOST_NAMED - elsewhere));
   }
 

@@ -1,10 +1,10 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
 import io.leeway.link.evidence.NewSeries;
 import io.leeway.link.evidence.Outliers;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -24,7 +24,7 @@ public record Partial(
 
   /**
    * A zone, the positions of its silent sources, its outliers for each metric that has any, its
- * undescribed runs, and its sources with series that the roster lacks.
+   * undescribed runs, and its sources with series that the roster lacks.
    */
   public record Covered(
       int zone,

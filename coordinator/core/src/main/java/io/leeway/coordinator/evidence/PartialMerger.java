@@ -215,8 +215,6 @@ public final class PartialMerger {
     return demand;
   }
 
-
-
   /** For each zone that somebody has spoken for. */
   public Map<Integer, BitSet> silentByZone() {
     Map<Integer, BitSet> silent = new HashMap<>();

@@ -79,14 +79,10 @@ final class SeriesOnTheirWay {
       Member member = zone.member(position);
       positions.set(
           position,
-          !zone.maintenance().containsKey(member.id())
-              && !lists(applicants, member.id(), metric)
-              );
+          !zone.maintenance().containsKey(member.id()) && !lists(applicants, member.id(), metric));
     }
     byMetric.computeIfAbsent(metric, first -> new ArrayList<>()).add(new Holders(zone, positions));
   }
-
-
 
   private static boolean lists(Zone zone, String id, String metric) {
     int position = zone.positionOf(id);

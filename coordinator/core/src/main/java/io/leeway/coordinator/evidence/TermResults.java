@@ -1,7 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.membership.UndescribedMembers;
-import io.leeway.model.membership.UndescribedRun;
 import io.leeway.coordinator.answer.Absence;
 import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -10,7 +8,9 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.evidence.Certifier.AbsentZones;
+import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.model.keyed.KeyedSummary;
+import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
@@ -122,8 +122,7 @@ final class TermResults {
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
-          allowingForRuns(
-              term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
+          allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
       IntStream.range(0, absence.sources().size())
           .forEach(member -> values.add(ranges.apply(member), 1));
       parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));
@@ -164,7 +163,8 @@ final class TermResults {
     List<Part> parts = new ArrayList<>();
     for (boolean isDuplicate : List.of(false, true)) {
       Positions some = runs.where(position -> undescribed.isDuplicate(position) == isDuplicate);
-      List<Range> ranges = some.stream().mapToObj(position -> rangeOf(term, undescribed.runsAt(position))).toList();
+      List<Range> ranges =
+          some.stream().mapToObj(position -> rangeOf(term, undescribed.runsAt(position))).toList();
       ranges.forEach(values::addUndescribed);
       Reason reason = isDuplicate ? Reason.DUPLICATE_SOURCE : Reason.NOT_ENROLLED;
       parts.add(new Part(undescribed.zone(), some, reason, term.assuming(ranges::get)));
@@ -173,15 +173,20 @@ final class TermResults {
     return parts;
   }
 
-  /** Widens the ranges of some missing members to hold those of the runs that their records stand for. */
-  private IntFunction<Range> allowingForRuns(ResolvedTerm term, Zone zone, Positions sources, IntFunction<Range> assumed) {
+  /**
+   * Widens the ranges of some missing members to hold those of the runs that their records stand
+   * for.
+   */
+  private IntFunction<Range> allowingForRuns(
+      ResolvedTerm term, Zone zone, Positions sources, IntFunction<Range> assumed) {
     if (!undescribed.hasRecords()) {
       return assumed;
     }
     List<Range> ranges = new ArrayList<>();
     for (int place = 0; place < sources.size(); place++) {
       List<UndescribedRun> runs = undescribed.runsBehind(zone.member(sources.get(place)).id());
-      ranges.add(runs.isEmpty() ? assumed.apply(place) : assumed.apply(place).hull(rangeOf(term, runs)));
+      ranges.add(
+          runs.isEmpty() ? assumed.apply(place) : assumed.apply(place).hull(rangeOf(term, runs)));
     }
     return ranges::get;
   }
@@ -190,15 +195,17 @@ final class TermResults {
   private Range rangeOf(ResolvedTerm term, List<UndescribedRun> runs) {
     List<Metric> metrics = term.declaredIn(roster);
     return runs.stream()
-        .map(run -> term.assumedRange(
-            metrics,
-            metrics.stream().map(metric -> run.assumedRange(metric, roster.metricIndex(metric.name()))).toList(),
-            run.member()))
+        .map(
+            run ->
+                term.assumedRange(
+                    metrics,
+                    metrics.stream()
+                        .map(metric -> run.assumedRange(metric, roster.metricIndex(metric.name())))
+                        .toList(),
+                    run.member()))
         .reduce(Range::hull)
         .orElseThrow();
   }
-
-
 
   /** Adds the term's members in the silent zones to the missing values, and returns them. */
   private MissingMembers addSilentZones(

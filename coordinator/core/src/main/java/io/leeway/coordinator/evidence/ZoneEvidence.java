@@ -1,10 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.model.roster.Member;
-import io.leeway.link.evidence.Outliers;
-import io.leeway.model.membership.RunState;
-import io.leeway.model.membership.UndescribedRun;
-import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 
@@ -14,10 +9,15 @@ import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.link.evidence.NewSeries;
+import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
@@ -156,7 +156,10 @@ public final class ZoneEvidence {
     return latest.instantUs();
   }
 
-  /** Between beats the session may have the next roster, whose new records then belong on the list too. */
+  /**
+   * Between beats the session may have the next roster, whose new records then belong on the list
+   * too.
+   */
   UndescribedRuns undescribedIn(Zone inRoster) {
     Zone inSession = relaySession.zone();
     if (inSession.version() == inRoster.version()) {
@@ -172,7 +175,9 @@ public final class ZoneEvidence {
     return latest.undescribed().and(UndescribedRuns.of(recordedSince));
   }
 
-  /** Returns a member of the session as an undescribed run, with the sides on which it is outside. */
+  /**
+   * Returns a member of the session as an undescribed run, with the sides on which it is outside.
+   */
   private UndescribedRun asCompared(Member member, int position) {
     UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
     for (RangeCheck check : latest.ranges()) {
@@ -294,7 +299,6 @@ public final class ZoneEvidence {
         new ArrayList<>(
             List.of(
                 new Absence(zone, silent, Reason.SOURCE_SILENT, awaited),
-                
                 new Absence(
                     zone, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
@@ -302,14 +306,11 @@ public final class ZoneEvidence {
   }
 
   private boolean isSilent(int absent) {
-    return !isDuplicate(absent) ;
+    return !isDuplicate(absent);
   }
 
-
-
   private boolean isDuplicate(int source) {
-    return latest.presence().twins().get(source)
-        ;
+    return latest.presence().twins().get(source);
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {

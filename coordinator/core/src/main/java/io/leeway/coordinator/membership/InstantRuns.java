@@ -1,20 +1,23 @@
 package io.leeway.coordinator.membership;
 
 import io.leeway.catalog.state.Catalog;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Expression;
-import java.util.function.Predicate;
 import io.leeway.model.roster.Roster;
 import java.util.SortedMap;
-import io.leeway.model.membership.UndescribedRuns;
+import java.util.function.Predicate;
+
 /**
- * The undescribed runs that one instant's answers must allow for. Members change only at a beat, so an
- * instant between beats has the members of the beat before it.
+ * The undescribed runs that one instant's answers must allow for. Members change only at a beat, so
+ * an instant between beats has the members of the beat before it.
  *
  * @param members the runs that are missing members
  * @param sinceBeat those of them that no list of the last beat had
  */
-public record InstantRuns(UndescribedMembers members, UndescribedMembers sinceBeat, boolean isBeat) {
-  public static final InstantRuns NONE = new InstantRuns(UndescribedMembers.NONE, UndescribedMembers.NONE, true);
+public record InstantRuns(
+    UndescribedMembers members, UndescribedMembers sinceBeat, boolean isBeat) {
+  public static final InstantRuns NONE =
+      new InstantRuns(UndescribedMembers.NONE, UndescribedMembers.NONE, true);
 
   public static InstantRuns at(long instantUs, Roster roster, ZoneLists lists, Catalog catalog) {
     long beatUs = catalog.settings().timetable().beatAtOrBefore(instantUs);
@@ -31,8 +34,8 @@ public record InstantRuns(UndescribedMembers members, UndescribedMembers sinceBe
   }
 
   /**
-   * Returns whether an expression's members are changing between two beats. It has gained a run, or has
-   * a server by a label that the roster which the relay may already hold no longer gives it.
+   * Returns whether an expression's members are changing between two beats. It has gained a run, or
+   * has a server by a label that the roster which the relay may already hold no longer gives it.
    */
   public boolean changeMembersOf(Expression expression) {
     return !isBeat && (sinceBeat.areMissedBy(expression) || members.areRelabelledIn(expression));

@@ -1,13 +1,16 @@
 package io.leeway.coordinator.membership;
 
-import java.util.BitSet;
 import io.leeway.catalog.state.Catalog;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.query.Expression;
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.leeway.model.membership.Pins;
-import io.leeway.model.roster.Zone;
-/** The zones whose pins rule out every member of one query, which therefore need not wait for them. */
+
+/**
+ * The zones whose pins rule out every member of one query, which therefore need not wait for them.
+ */
 public final class PinnedOutZones {
   private final Expression expression;
   private final BitSet numbers = new BitSet();
@@ -24,12 +27,15 @@ public final class PinnedOutZones {
     if (pins != foundIn) {
       foundIn = pins;
       numbers.clear();
-      pins.forEach((name, ofZone) -> {
-        Zone zone = catalog.rosters().zoneNamed(name);
-        if (zone != null && expression.terms().stream().noneMatch(term -> ofZone.allowsMemberOf(term.selector()))) {
-          numbers.set(zone.number());
-        }
-      });
+      pins.forEach(
+          (name, ofZone) -> {
+            Zone zone = catalog.rosters().zoneNamed(name);
+            if (zone != null
+                && expression.terms().stream()
+                    .noneMatch(term -> ofZone.allowsMemberOf(term.selector()))) {
+              numbers.set(zone.number());
+            }
+          });
     }
     return numbers;
   }

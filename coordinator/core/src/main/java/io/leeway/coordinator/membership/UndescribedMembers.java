@@ -1,35 +1,38 @@
 package io.leeway.coordinator.membership;
 
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.leeway.model.query.Expression;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.leeway.model.membership.Pins;
-import io.leeway.model.roster.Positions;
-import java.util.function.Predicate;
-import io.leeway.model.roster.Roster;
 import io.leeway.model.membership.RunState;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.leeway.model.query.Term;
 import io.leeway.model.membership.UndescribedRun;
 import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Term;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.Positions;
+import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The runs that the zones list for an instant. Each is a missing member of the terms that select it.
- * A server counts once in a term: by its record if the term selects that, and else by one of its runs.
+ * The runs that the zones list for an instant. Each is a missing member of the terms that select
+ * it. A server counts once in a term: by its record if the term selects that, and else by one of
+ * its runs.
  */
 public final class UndescribedMembers {
-  public static final UndescribedMembers NONE = new UndescribedMembers(Roster.EMPTY, List.of(), List.of());
+  public static final UndescribedMembers NONE =
+      new UndescribedMembers(Roster.EMPTY, List.of(), List.of());
 
   private static final Positions NOBODY = Positions.of(new BitSet());
 
@@ -37,7 +40,8 @@ public final class UndescribedMembers {
   private record Server(String id, int zone, boolean hasTakenId) {}
 
   /** A run, and the record that the instant's roster has of its server. */
-  private record Listed(Server server, UndescribedRun run, @Nullable Member record, boolean isEnrolled) {
+  private record Listed(
+      Server server, UndescribedRun run, @Nullable Member record, boolean isEnrolled) {
     Member described() {
       return record == null ? run.member() : record;
     }
@@ -47,7 +51,9 @@ public final class UndescribedMembers {
     }
 
     boolean isRelabelled() {
-      return isEnrolled && run.state() == RunState.JOINING && !run.member().labels().equals(described().labels());
+      return isEnrolled
+          && run.state() == RunState.JOINING
+          && !run.member().labels().equals(described().labels());
     }
   }
 
@@ -78,7 +84,9 @@ public final class UndescribedMembers {
     this.runs = Zone.ofUndescribed(roster, listed.stream().map(one -> one.run().member()).toList());
     this.records = Zone.ofUndescribed(roster, listed.stream().map(Listed::described).toList());
     this.byId = listed.stream().collect(Collectors.groupingBy(one -> one.server().id()));
-    IntStream.range(0, listed.size()).filter(at -> listed.get(at).record() != null).forEach(recorded::set);
+    IntStream.range(0, listed.size())
+        .filter(at -> listed.get(at).record() != null)
+        .forEach(recorded::set);
   }
 
   private UndescribedMembers(UndescribedMembers all, BitSet overlooked) {
@@ -97,38 +105,49 @@ public final class UndescribedMembers {
    *
    * @param isResting whether an id that has no record is in maintenance
    */
-  public static UndescribedMembers of(Map<Integer, UndescribedRuns> lists, Roster roster, Predicate<String> isResting) {
+  public static UndescribedMembers of(
+      Map<Integer, UndescribedRuns> lists, Roster roster, Predicate<String> isResting) {
     if (lists.isEmpty()) {
       return NONE;
     }
     List<Zone> ofInventory = roster.zones().stream().filter(Zone::isOfUnenrolled).toList();
     List<Listed> listed = new ArrayList<>();
     List<Pins> unnamed = new ArrayList<>();
-    lists.forEach((zone, list) -> {
-      List<Zone> homes = Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
-      list.named().forEach(run -> find(run, zone, homes, isResting).ifPresent(listed::add));
-      if (list.unnamed() > 0) {
-        unnamed.add(list.labelsOfUnnamed());
-      }
-    });
+    lists.forEach(
+        (zone, list) -> {
+          List<Zone> homes =
+              Stream.concat(Stream.ofNullable(roster.zone(zone)), ofInventory.stream()).toList();
+          list.named().forEach(run -> find(run, zone, homes, isResting).ifPresent(listed::add));
+          if (list.unnamed() > 0) {
+            unnamed.add(list.labelsOfUnnamed());
+          }
+        });
     listed.sort(Comparator.comparing(one -> one.server().id()));
-    return listed.isEmpty() && unnamed.isEmpty() ? NONE : new UndescribedMembers(roster, listed, unnamed);
+    return listed.isEmpty() && unnamed.isEmpty()
+        ? NONE
+        : new UndescribedMembers(roster, listed, unnamed);
   }
 
-  /** Returns nothing if the run's server is in maintenance, or its record describes it after all. */
-  private static Optional<Listed> find(UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
+  /**
+   * Returns nothing if the run's server is in maintenance, or its record describes it after all.
+   */
+  private static Optional<Listed> find(
+      UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
     Server server = new Server(id, zone, run.state() == RunState.ID_TAKEN);
     for (Zone home : server.hasTakenId() ? List.<Zone>of() : homes) {
       int position = home.positionOf(id);
       if (position >= 0) {
         Member record = home.member(position);
-        return home.maintenance().containsKey(id) || record.fingerprint() == run.member().fingerprint()
+        return home.maintenance().containsKey(id)
+                || record.fingerprint() == run.member().fingerprint()
             ? Optional.empty()
             : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
       }
     }
-    return !server.hasTakenId() && isResting.test(id) ? Optional.empty() : Optional.of(new Listed(server, run, null, false));
+    return !server.hasTakenId() && isResting.test(id)
+        ? Optional.empty()
+        : Optional.of(new Listed(server, run, null, false));
   }
 
   /** Returns the zone that holds the runs. No zone of the roster has its number. */
@@ -148,8 +167,12 @@ public final class UndescribedMembers {
 
   /** Returns whether an expression may select one of the runs that are only counted. */
   public boolean mayHaveUnnamedIn(Expression expression) {
-    return !unnamed.isEmpty() && unnamed.stream()
-        .anyMatch(labels -> expression.terms().stream().anyMatch(term -> labels.allowsMemberOf(term.selector())));
+    return !unnamed.isEmpty()
+        && unnamed.stream()
+            .anyMatch(
+                labels ->
+                    expression.terms().stream()
+                        .anyMatch(term -> labels.allowsMemberOf(term.selector())));
   }
 
   /** Returns whether the run at a position shares its id with another server's. */
@@ -187,24 +210,31 @@ public final class UndescribedMembers {
   /** Returns the positions of the lone runs that have other labels than their records. */
   public BitSet relabelled() {
     BitSet relabelled = new BitSet();
-    recorded.stream().filter(position -> listed.get(position).isRelabelled()).forEach(relabelled::set);
+    recorded.stream()
+        .filter(position -> listed.get(position).isRelabelled())
+        .forEach(relabelled::set);
     return relabelled;
   }
 
   /** Returns whether a term of a gauge counts a server by a label that is changing. */
   public boolean areRelabelledIn(Expression expression) {
-    return hasRecords() && expression.terms().stream().filter(Term::isOfGauge)
-        .anyMatch(term -> isRelabelledIn(term, expression));
+    return hasRecords()
+        && expression.terms().stream()
+            .filter(Term::isOfGauge)
+            .anyMatch(term -> isRelabelledIn(term, expression));
   }
 
   private boolean isRelabelledIn(Term term, Expression expression) {
     List<String> labels = new ArrayList<>(expression.by());
     term.selector().matchers().forEach(matcher -> labels.add(matcher.label()));
-    return countedBy(List.of(term)).stream().mapToObj(listed::get)
+    return countedBy(List.of(term)).stream()
+        .mapToObj(listed::get)
         .anyMatch(one -> one.isRelabelled() && labels.stream().anyMatch(one::changes));
   }
 
-  /** Returns the positions of the runs whose records are in other groups of an expression than they. */
+  /**
+   * Returns the positions of the runs whose records are in other groups of an expression than they.
+   */
   public BitSet movingBetweenGroupsOf(Expression expression) {
     return expression.isGrouped() && hasRecords()
         ? changingGroups(countedBy(expression.terms()), expression)
@@ -223,12 +253,19 @@ public final class UndescribedMembers {
     return new UndescribedMembers(this, positions);
   }
 
-  /** Returns the same runs in the same positions, of which no term misses those of an earlier instant. */
+  /**
+   * Returns the same runs in the same positions, of which no term misses those of an earlier
+   * instant.
+   */
   public UndescribedMembers since(UndescribedMembers earlier) {
     BitSet known = new BitSet();
     for (int position = 0; position < listed.size(); position++) {
       Member member = listed.get(position).run().member();
-      known.set(position, !earlier.runsOf(member.id(), one -> one.run().member().fingerprint() == member.fingerprint()).isEmpty());
+      known.set(
+          position,
+          !earlier
+              .runsOf(member.id(), one -> one.run().member().fingerprint() == member.fingerprint())
+              .isEmpty());
     }
     return known.cardinality() == listed.size() ? NONE : besides(known);
   }
@@ -239,7 +276,8 @@ public final class UndescribedMembers {
 
   private BitSet changingGroups(BitSet positions, Expression expression) {
     BitSet changing = new BitSet();
-    positions.stream().filter(position -> expression.by().stream().anyMatch(listed.get(position)::changes))
+    positions.stream()
+        .filter(position -> expression.by().stream().anyMatch(listed.get(position)::changes))
         .forEach(changing::set);
     return changing;
   }
@@ -247,7 +285,9 @@ public final class UndescribedMembers {
   private BitSet oneOfEachServer(BitSet positions) {
     Set<Server> seen = new HashSet<>();
     BitSet first = new BitSet();
-    positions.stream().filter(position -> seen.add(listed.get(position).server())).forEach(first::set);
+    positions.stream()
+        .filter(position -> seen.add(listed.get(position).server()))
+        .forEach(first::set);
     return first;
   }
 

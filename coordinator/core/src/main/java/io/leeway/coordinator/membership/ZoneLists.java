@@ -1,28 +1,34 @@
 package io.leeway.coordinator.membership;
 
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.protocol.time.Timetable;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SortedMap;
-import io.leeway.protocol.time.Timetable;
 import java.util.TreeMap;
-import io.leeway.model.membership.UndescribedRuns;
+
 /**
- * The lists of undescribed runs that the zones have lately given. Every coordinator learns them from
- * the partials. A zone's last list stays in force for as long as it gives no other.
+ * The lists of undescribed runs that the zones have lately given. Every coordinator learns them
+ * from the partials. A zone's last list stays in force for as long as it gives no other.
  */
 public final class ZoneLists {
   /** By the zone's number, and then by instant. A zone with nothing to list is left out. */
   private final Map<Integer, NavigableMap<Long, UndescribedRuns>> byZone = new TreeMap<>();
 
   /** By the zone's number, the latest instant of which it has given a list. */
-  private final Int2LongMap latestUs = new Int2LongOpenHashMap();
+  private final Map<Integer, Long> latestUs = new HashMap<>();
 
   private long changes;
 
   /** Takes a zone's list for an instant. */
   public void learn(int zone, long instantUs, UndescribedRuns list, Timetable timetable) {
     long emptyAtUs = latestUs.getOrDefault(zone, Long.MIN_VALUE);
-    latestUs.put(zone, instantUs < emptyAtUs - timetable.answerLifetimeUs() ? instantUs : Math.max(instantUs, emptyAtUs));
+    latestUs.put(
+        zone,
+        instantUs < emptyAtUs - timetable.answerLifetimeUs()
+            ? instantUs
+            : Math.max(instantUs, emptyAtUs));
     NavigableMap<Long, UndescribedRuns> lists = byZone.get(zone);
     if (lists == null && list.isEmpty() && !list.hasWrongTokens()) {
       return;
@@ -31,7 +37,9 @@ public final class ZoneLists {
       byZone.put(zone, lists);
     }
     UndescribedRuns inForce =
-        list.extent() == UndescribedRuns.Extent.WHOLE ? list : list.and(inForceAt(instantUs - 1, lists));
+        list.extent() == UndescribedRuns.Extent.WHOLE
+            ? list
+            : list.and(inForceAt(instantUs - 1, lists));
     changes += inForce.equals(lists.put(instantUs, inForce)) ? 0 : 1;
     forgetUnneeded(lists, instantUs, timetable);
     if (lists.values().stream().allMatch(UndescribedRuns.NONE::equals)) {
@@ -39,8 +47,12 @@ public final class ZoneLists {
     }
   }
 
-  /** No answer needs a list that was replaced long before an instant, or that a wrong clock put long after it. */
-  private static void forgetUnneeded(NavigableMap<Long, UndescribedRuns> lists, long instantUs, Timetable timetable) {
+  /**
+   * No answer needs a list that was replaced long before an instant, or that a wrong clock put long
+   * after it.
+   */
+  private static void forgetUnneeded(
+      NavigableMap<Long, UndescribedRuns> lists, long instantUs, Timetable timetable) {
     Long oldestUs = lists.floorKey(instantUs - 2 * timetable.answerLifetimeUs());
     if (oldestUs != null) {
       lists.headMap(oldestUs).clear();
@@ -66,7 +78,8 @@ public final class ZoneLists {
     return inForce;
   }
 
-  private static UndescribedRuns inForceAt(long instantUs, NavigableMap<Long, UndescribedRuns> lists) {
+  private static UndescribedRuns inForceAt(
+      long instantUs, NavigableMap<Long, UndescribedRuns> lists) {
     Map.Entry<Long, UndescribedRuns> last = lists.floorEntry(instantUs);
     return last == null ? UndescribedRuns.NONE : last.getValue();
   }

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.round;
 
-import java.util.HashSet;
-import java.util.Set;
-import io.leeway.coordinator.frame.UnservedZones;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.coordinator.aggregation.LocalAggregator;
@@ -16,6 +13,7 @@ import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -32,9 +30,11 @@ import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,7 @@ final class Round {
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
- private LocalAggregator own;
+  private LocalAggregator own;
   private final AnswerTimes times;
   private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
@@ -253,7 +253,11 @@ final class Round {
   private void reportUnservedZones() {
     BitSet unserved = new BitSet();
     for (Zone zone : roster().zones()) {
-      unserved.set(zone.number(), !zone.isOfUnenrolled() && owns(zone.number()) && !context.relaySessions().containsKey(zone.number()));
+      unserved.set(
+          zone.number(),
+          !zone.isOfUnenrolled()
+              && owns(zone.number())
+              && !context.relaySessions().containsKey(zone.number()));
     }
     if (!unserved.isEmpty()) {
       context.sendToPeers(new UnservedZones(instantUs, unserved));
@@ -300,8 +304,8 @@ final class Round {
       evaluator.confirm(now, this::onConfirmed);
     }
     reportUnservedZones();
- if (isBeat()) {
- evaluator.favourWatched();
+    if (isBeat()) {
+      evaluator.favourWatched();
       awaitOwnZones(now);
     } else {
       poll(queries.asking(), context.relaySessions(), nowUs);
@@ -336,7 +340,8 @@ final class Round {
     Map<RelaySession, Poll> polls = new LinkedHashMap<>();
     BitSet zones = new BitSet();
     relaySessions.keySet().forEach(zones::set);
-    for (LiveTerm term : asking.stream().flatMap(query -> query.terms().stream()).distinct().toList()) {
+    for (LiveTerm term :
+        asking.stream().flatMap(query -> query.terms().stream()).distinct().toList()) {
       for (Slice slice : term.resolveMembers(roster()).slicesIn(zones)) {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
@@ -350,7 +355,7 @@ final class Round {
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
       }
-      }
+    }
     for (RelaySession relaySession : relaySessions.values()) {
       if (needsListOf(relaySession, asking)) {
         polls.computeIfAbsent(relaySession, absent -> emptyPoll());
@@ -363,7 +368,10 @@ final class Round {
     polls.forEach(context::sendToRelay);
   }
 
-  /** Returns whether a zone has yet to be asked for its list, which may have a member of some queries. */
+  /**
+   * Returns whether a zone has yet to be asked for its list, which may have a member of some
+   * queries.
+   */
   private boolean needsListOf(RelaySession relaySession, Collection<LiveQuery> asking) {
     int zone = relaySession.zone().number();
     return !polled.contains(relaySession)

@@ -1,7 +1,5 @@
 package io.leeway.coordinator.round;
 
-import io.leeway.coordinator.frame.UnservedZones;
-import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.delivery.LatestAnswers;
@@ -12,6 +10,8 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;

@@ -1,9 +1,9 @@
 package io.leeway.coordinator.terms;
 
-import io.leeway.coordinator.membership.PinnedOutZones;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
@@ -26,7 +26,7 @@ public final class LiveQuery {
 
   private final TermRegistry registry;
   private final int number;
- private final PinnedOutZones pinnedOut;
+  private final PinnedOutZones pinnedOut;
   private Grouping grouping;
   private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
 
@@ -43,7 +43,7 @@ public final class LiveQuery {
     this.number = number;
     this.standing = standing;
     this.registry = registry;
- this.pinnedOut = new PinnedOutZones(standing.query().expression());
+    this.pinnedOut = new PinnedOutZones(standing.query().expression());
     this.grouping = registry.newGrouping(expression());
   }
 
@@ -53,10 +53,10 @@ public final class LiveQuery {
   }
 
   public PinnedOutZones pinnedOut() {
- return pinnedOut;
- }
+    return pinnedOut;
+  }
 
- public StandingQuery standing() {
+  public StandingQuery standing() {
     return standing;
   }
 

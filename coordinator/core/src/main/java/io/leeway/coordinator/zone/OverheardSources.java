@@ -27,7 +27,9 @@ final class OverheardSources {
       heardAtUs.values().removeIf(atUs -> nowUs - atUs > keptForUs(timetable));
       prunedAtUs = nowUs;
     }
-    ofStandby.runs().stream().filter(run -> run.number() != RunId.UNKNOWN).map(run -> run.member().id())
+    ofStandby.runs().stream()
+        .filter(run -> run.number() != RunId.UNKNOWN)
+        .map(run -> run.member().id())
         .filter(id -> zone.positionOf(id) >= 0)
         .forEach(id -> heardAtUs.put(id, nowUs));
   }

@@ -1,9 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.OverheardRuns;
-import io.leeway.model.membership.Pins;
-import io.leeway.link.RunRecords;
-import java.util.function.Supplier;
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -18,11 +14,14 @@ import io.leeway.link.AgentAddresses.Listing;
 import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
+import io.leeway.link.OverheardRuns;
 import io.leeway.link.Probe;
 import io.leeway.link.RelayHeartbeat.Hearing;
+import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -37,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
@@ -72,10 +72,10 @@ public final class OwnedZone {
   private final long ownedSinceUs;
   private final RelayChoice choice;
   private final DoubtedDigests doubted = new DoubtedDigests();
-  
+
   private final OverheardSources overheard;
   private final Set<RelayConnection> assigned = new HashSet<>();
-  
+
   /** The relays that have been sent all the zone's records, and every change since. */
   private final Set<RelayConnection> withRecords = new HashSet<>();
 
@@ -85,8 +85,6 @@ public final class OwnedZone {
   private @Nullable RelaySession relaySession;
   private Timetable timetable = Timetable.DEFAULT;
   private boolean recordsSalts;
-
-  
 
   private long sessionBeganAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
@@ -145,8 +143,6 @@ public final class OwnedZone {
     }
   }
 
-
-
   /** Notes whom a standby hears, and tells the active relay. */
   void onOverheard(OverheardRuns runs, Zone zone, long nowUs) {
     overheard.add(runs, zone, timetable, nowUs);
@@ -160,7 +156,8 @@ public final class OwnedZone {
 
   /** Returns whether its relays may know of a source. */
   boolean mayKnow(String source) {
-    return directory.containsKey(source) || (relaySession != null && relaySession.zone().positionOf(source) >= 0);
+    return directory.containsKey(source)
+        || (relaySession != null && relaySession.zone().positionOf(source) >= 0);
   }
 
   void sendToAll(RunRecords news) {
@@ -168,8 +165,8 @@ public final class OwnedZone {
   }
 
   /**
-   * Sends all the records to the relays that lack them. One that holds a roster has those of its last
-   * owner, and is left until the beat is over, so that a failover's first frames stay small.
+   * Sends all the records to the relays that lack them. One that holds a roster has those of its
+   * last owner, and is left until the beat is over, so that a failover's first frames stay small.
    */
   void shareRecords(Supplier<RunRecords> all, boolean isBeatOver) {
     for (RelayConnection relay : relays()) {
@@ -182,8 +179,6 @@ public final class OwnedZone {
   void onRecordsReplaced() {
     withRecords.clear();
   }
-
-
 
   boolean mayStandbyHear(String source, long nowUs) {
     return relays().size() > 1 && overheard.mayInclude(source, timetable, nowUs);
@@ -211,7 +206,7 @@ public final class OwnedZone {
   void remove(RelayConnection relay) {
     choice.remove(relay);
     assigned.remove(relay);
- withRecords.remove(relay);
+    withRecords.remove(relay);
     if (relay == active) {
       active = null;
       relaySession = null;
@@ -302,8 +297,6 @@ public final class OwnedZone {
     return nowUs - sinceUs < BEATS_TO_ENROL * timetable.beatUs();
   }
 
-
-
   /**
    * Makes sure that a relay is active and that each has the roster.
    *
@@ -319,7 +312,7 @@ public final class OwnedZone {
     if (active == null) {
       return false;
     }
-    
+
     boolean begins =
         relaySession == null
             || relaySession.zone().version() != zone.version()

@@ -1,18 +1,11 @@
 package io.leeway.coordinator.zone;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.leeway.catalog.state.FleetChange;
-import io.leeway.link.OverheardRuns;
-import io.leeway.model.membership.Pins;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.link.RunClaims;
-import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Placement;
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.cluster.Health;
@@ -26,12 +19,17 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
+import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
+import io.leeway.link.RunClaims;
 import io.leeway.link.evidence.Digest;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -39,12 +37,14 @@ import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.MalformedMessageException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Every relay that is connected: those of this coordinator's zones, and those held in reserve. */
 public final class RelayManager {
@@ -78,7 +78,7 @@ public final class RelayManager {
   private final RosterUpdater rosterUpdater;
   private final Listener listener;
   private final RelayConnections connections = new RelayConnections();
-  
+
   /** What the relays are to be told of the commands that have been applied since the last poll. */
   private final List<Consumer<TimeFix>> untold = new ArrayList<>();
 
@@ -117,8 +117,6 @@ public final class RelayManager {
   public Collection<OwnedZone> ownedZones() {
     return ownedZones.values();
   }
-
-
 
   /** Of a zone that it owns. */
   public List<RelayReport> describeRelays(Zone zone, long nowUs) {
@@ -217,11 +215,17 @@ public final class RelayManager {
   /** A command to retire these sources has been applied. */
   public void onRetired(List<String> sources) {
     for (OwnedZone ownedZone : ownedZones.values()) {
-      List<String> gone = sources.stream().filter(ownedZone::mayKnow)
-          .filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList();
+      List<String> gone =
+          sources.stream()
+              .filter(ownedZone::mayKnow)
+              .filter(id -> !replica.catalog().rosters().isEnrolled(id))
+              .toList();
       if (!gone.isEmpty()) {
         ownedZone.forget(gone);
-        untold.add(now -> ownedZone.sendToAll(rosterUpdater.describeRetirements(latest(ownedZone), gone, now)));
+        untold.add(
+            now ->
+                ownedZone.sendToAll(
+                    rosterUpdater.describeRetirements(latest(ownedZone), gone, now)));
       }
     }
   }
@@ -230,9 +234,15 @@ public final class RelayManager {
   public void onRecorded(FleetChange.RecordRuns command) {
     OwnedZone ownedZone = ownedZones.get(command.zone());
     if (ownedZone != null) {
-      ownedZone.forget(command.claims().stream().filter(RunClaim::leaving).map(claim -> claim.member().id())
-          .filter(id -> !replica.catalog().rosters().isEnrolled(id)).toList());
-      untold.add(now -> ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
+      ownedZone.forget(
+          command.claims().stream()
+              .filter(RunClaim::leaving)
+              .map(claim -> claim.member().id())
+              .filter(id -> !replica.catalog().rosters().isEnrolled(id))
+              .toList());
+      untold.add(
+          now ->
+              ownedZone.sendToAll(rosterUpdater.answer(latest(ownedZone), command.claims(), now)));
     }
   }
 
@@ -244,15 +254,15 @@ public final class RelayManager {
   public void afterDeadline(long beatAtUs, TimeFix now) {
     ownedZones.values().forEach(ownedZone -> ownedZone.onDeadline(beatAtUs, now.monotonicUs()));
     ownedZones.values().forEach(ownedZone -> shareRecords(ownedZone, true));
- ownedZones.values().stream().filter(this::mayPropose).forEach(this::recordPins);
- mover.onQuiet(beatAtUs, now);
+    ownedZones.values().stream().filter(this::mayPropose).forEach(this::recordPins);
+    mover.onQuiet(beatAtUs, now);
     unsettled = true;
   }
 
   /** Sends heartbeats, routes and assignments, and returns when to be called again. */
   public long poll(TimeFix now, Roster roster) {
     untold.forEach(news -> news.accept(now));
- untold.clear();
+    untold.clear();
     long nowUs = now.monotonicUs();
     if (nowUs >= heartbeatAtUs) {
       heartbeatAtUs = nowUs + OWNER_HEARTBEAT_US;
@@ -339,7 +349,8 @@ public final class RelayManager {
     }
   }
 
-  private void onClaims(OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
+  private void onClaims(
+      OwnedZone ownedZone, RelayConnection from, List<RunClaim> claims, TimeFix now) {
     if (mayPropose(ownedZone) && recordPins(ownedZone)) {
       from.link().send(rosterUpdater.answer(latest(ownedZone), claims, now));
       rosterUpdater.propose(latest(ownedZone), claims, now);
@@ -363,14 +374,14 @@ public final class RelayManager {
   /** Returns a digest whose list has only the labels that its relay's certificate allows. */
   private Digest confined(Digest digest, RelayConnection from, OwnedZone ownedZone) {
     Pins pins = digest.undescribed().isEmpty() ? null : from.link().pins();
-    return pins == null ? digest : digest.withUndescribed(digest.undescribed().confinedTo(pins, latest(ownedZone)));
+    return pins == null
+        ? digest
+        : digest.withUndescribed(digest.undescribed().confinedTo(pins, latest(ownedZone)));
   }
 
   private Zone latest(OwnedZone ownedZone) {
     return replica.catalog().rosters().latest().zones().get(ownedZone.number());
   }
-
-
 
   private void onOwnedZoneFrame(
       OwnedZone ownedZone, RelayConnection connection, Frame frame, TimeFix now) {
@@ -379,7 +390,8 @@ public final class RelayManager {
       connection.onStamp(digest.sentAtUs(), nowUs);
       RelaySession relaySession = ownedZone.sessionOf(connection, digest.session());
       if (relaySession != null) {
-        Claims claims = ownedZone.read(relaySession, confined(digest, connection, ownedZone), nowUs);
+        Claims claims =
+            ownedZone.read(relaySession, confined(digest, connection, ownedZone), nowUs);
         if (digest.undescribed().extent() != UndescribedRuns.Extent.UNGREETED) {
           (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
               .forEach(listener::onDigest);
@@ -465,12 +477,12 @@ public final class RelayManager {
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       shareRecords(ownedZone, false);
- boolean began =
+      boolean began =
           ownedZone.assign(
               zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
-      
- RelaySession relaySession = ownedZone.relaySession();
- if (relaySession == null) {
+
+      RelaySession relaySession = ownedZone.relaySession();
+      if (relaySession == null) {
         relaySessions.remove(ownedZone.number());
       } else if (began) {
         relaySessions.put(ownedZone.number(), relaySession);

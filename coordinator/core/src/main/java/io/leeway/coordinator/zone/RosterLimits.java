@@ -65,8 +65,6 @@ final class RosterLimits {
             && bytesOf(roster) > crowdedBytes);
   }
 
-
-
   private long crowdedBytes() {
     return catalog.get().placement().heapBytes().values().stream().reduce(Long.MAX_VALUE, Math::min)
         / PARTS_OF_THE_HEAP;

@@ -1,19 +1,18 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.protocol.time.CatalogTimes;
-import io.leeway.catalog.state.FleetChange;
-import io.leeway.model.membership.Pins;
-import io.leeway.catalog.state.RecordedRuns;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.model.membership.RunId;
-import io.leeway.link.RunRecords;
-import io.leeway.model.membership.RunState;
-
 import io.leeway.catalog.state.AsOwner;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Command.Enrol;
+import io.leeway.catalog.state.FleetChange;
+import io.leeway.catalog.state.RecordedRuns;
+import io.leeway.link.RunRecords;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
+import io.leeway.model.membership.RunState;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TokenBucket;
 import java.util.ArrayList;
@@ -34,9 +33,8 @@ public final class RosterUpdater {
   private static final int MEMBERS_PER_COMMAND = 300;
 
   /**
-   * How much one zone's claims may put in the log, so that they cannot crowd out other
-   * writes. The largest zone fits the burst three times, and a relay repeats whatever is
-   * dropped.
+   * How much one zone's claims may put in the log, so that they cannot crowd out other writes. The
+   * largest zone fits the burst three times, and a relay repeats whatever is dropped.
    */
   private static final int COMMANDS_IN_A_BURST = 200;
 
@@ -51,12 +49,10 @@ public final class RosterUpdater {
   private static final int BYTES_PER_SECOND = 64 << 10;
 
   /**
-   * Further claims are dropped until the log has taken these. A whole fleet claims at once,
-   * and again every second, which is far more than the coordinators can apply.
+   * Further claims are dropped until the log has taken these. A whole fleet claims at once, and
+   * again every second, which is far more than the coordinators can apply.
    */
   private static final int MAX_PROPOSED_RUNS = 1_000;
-
-
 
   private record Allowance(TokenBucket commands, TokenBucket bytes) {
     Allowance(long nowUs) {
@@ -95,18 +91,23 @@ public final class RosterUpdater {
     }
   }
 
-
   /** Returns whether the catalog has a zone's pins, and proposes them if not. */
   boolean recordPins(Zone zone, Pins pins) {
     if (runs().pinsOf(zone.name()).equals(pins)) {
       return true;
     } else if (pinning.add(zone.name())) {
-      replica.submit("", asOwnerOf(zone, new FleetChange.PinZone(zone.name(), pins)), outcome -> pinning.remove(zone.name()));
+      replica.submit(
+          "",
+          asOwnerOf(zone, new FleetChange.PinZone(zone.name(), pins)),
+          outcome -> pinning.remove(zone.name()));
     }
     return false;
   }
 
-  /** Proposes those of a zone's claims that would change the catalog. This coordinator must own the zone. */
+  /**
+   * Proposes those of a zone's claims that would change the catalog. This coordinator must own the
+   * zone.
+   */
   void propose(Zone zone, List<RunClaim> claims, TimeFix now) {
     long nowUs = now.monotonicUs();
     Allowance allowance = allowances.computeIfAbsent(zone.name(), first -> new Allowance(nowUs));
@@ -115,7 +116,8 @@ public final class RosterUpdater {
             .filter(claim -> !proposed.contains(claim.run()) && isNews(zone, claim, now))
             .limit(Math.max(0, MAX_PROPOSED_RUNS - proposed.size()))
             .toList();
-    for (FleetChange.RecordRuns command : inBatches(news, some -> new FleetChange.RecordRuns(zone.name(), some))) {
+    for (FleetChange.RecordRuns command :
+        inBatches(news, some -> new FleetChange.RecordRuns(zone.name(), some))) {
       if (allowance.tryTake(command, nowUs)) {
         List<RunId> ids = command.claims().stream().map(RunClaim::run).toList();
         proposed.addAll(ids);
@@ -126,19 +128,22 @@ public final class RosterUpdater {
 
   /** Returns what the catalog has made of some claims so far. */
   RunRecords answer(Zone zone, List<RunClaim> claims, TimeFix now) {
-    RunRecords answer = new RunRecords(false, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    RunRecords answer =
+        new RunRecords(false, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (RunClaim claim : claims) {
       RunId run = claim.run();
       RunState state = judge(zone, claim, now);
       answer.records().add(recordOf(run.source(), zone));
       if (claim.leaving() ? runs().hasHonoured(zone.name(), claim) : state == RunState.ENDED) {
-        long endedUs = claim.leaving() ? now.time().latestUs() : runs().endedAtUs(run, soundUntilUs(now));
+        long endedUs =
+            claim.leaving() ? now.time().latestUs() : runs().endedAtUs(run, soundUntilUs(now));
         answer.endings().add(new RunRecords.Ending(run, endedUs));
       } else if (state.isRefused() || state == RunState.TWIN) {
         answer.refusals().add(new RunRecords.Refusal(run, state));
       }
       if (state.isRefused() && warnings.tryTake(now.monotonicUs())) {
-        LOG.warn("{} in zone {} is missing, since {}", run.source(), zone.name(), state.explanation());
+        LOG.warn(
+            "{} in zone {} is missing, since {}", run.source(), zone.name(), state.explanation());
       }
     }
     return answer;
@@ -147,17 +152,22 @@ public final class RosterUpdater {
   /** Returns the news that some of a zone's sources may have been retired. */
   RunRecords describeRetirements(Zone zone, List<String> sources, TimeFix now) {
     List<RunRecords.Ending> endings =
-        sources.stream().map(RunId::anyOf)
+        sources.stream()
+            .map(RunId::anyOf)
             .map(any -> new RunRecords.Ending(any, runs().endedAtUs(any, soundUntilUs(now))))
             .filter(ending -> ending.atUs() != Long.MIN_VALUE)
             .toList();
-    return new RunRecords(false, sources.stream().map(id -> recordOf(id, zone)).toList(), endings, List.of());
+    return new RunRecords(
+        false, sources.stream().map(id -> recordOf(id, zone)).toList(), endings, List.of());
   }
 
   /** Returns all of a zone's records. */
   RunRecords describeAll(Zone zone) {
-    List<RunId> records = zone.members().stream().map(member -> runs().of(member.id()))
-        .filter(run -> run.number() != RunId.UNKNOWN).toList();
+    List<RunId> records =
+        zone.members().stream()
+            .map(member -> runs().of(member.id()))
+            .filter(run -> run.number() != RunId.UNKNOWN)
+            .toList();
     return new RunRecords(true, records, List.of(), List.of());
   }
 
@@ -170,21 +180,32 @@ public final class RosterUpdater {
     boolean isUnanswered =
         claim.leaving()
             ? !runs().hasHonoured(zone.name(), claim)
-            : !runs().isRecorded(zone.name(), claim.run()) && judge(zone, claim, now) == RunState.RECORDED;
-    return isUnanswered && claim.number() != RunId.UNKNOWN && RosterLimits.fitsAHello(claim.member());
+            : !runs().isRecorded(zone.name(), claim.run())
+                && judge(zone, claim, now) == RunState.RECORDED;
+    return isUnanswered
+        && claim.number() != RunId.UNKNOWN
+        && RosterLimits.fitsAHello(claim.member());
   }
 
   /** Judges a claim as the catalog will, and also by the room that its zone has. */
   private RunState judge(Zone zone, RunClaim claim, TimeFix now) {
     RunState state = runs().judge(zone.name(), claim, soundUntilUs(now));
-    boolean isFull = limits.isFull(zone) || (zone.size() >= Zone.MAX_SOURCES && zone.positionOf(claim.member().id()) < 0);
-    return state == RunState.RECORDED && isFull && !replica.catalog().fleet().describes(claim.member())
+    boolean isFull =
+        limits.isFull(zone)
+            || (zone.size() >= Zone.MAX_SOURCES && zone.positionOf(claim.member().id()) < 0);
+    return state == RunState.RECORDED
+            && isFull
+            && !replica.catalog().fleet().describes(claim.member())
         ? RunState.ZONE_FULL
         : state;
   }
 
   private long soundUntilUs(TimeFix now) {
-    return replica.catalog().settings().timetable().beatAfter(now.time().latestUs() + CatalogTimes.ROSTER_NOTICE_US);
+    return replica
+        .catalog()
+        .settings()
+        .timetable()
+        .beatAfter(now.time().latestUs() + CatalogTimes.ROSTER_NOTICE_US);
   }
 
   private Command asOwnerOf(Zone zone, Command command) {

@@ -69,7 +69,11 @@ public final class SilenceRetirer {
             .toList();
     long silentAtUs = observedBeatUs - catalog.settings().timetable().beatUs();
     for (RetireSilent retire :
-        RosterUpdater.inBatches(own, some -> new RetireSilent(some.stream().map(catalog.fleet().runs()::of).toList(), silentAtUs))) {
+        RosterUpdater.inBatches(
+            own,
+            some ->
+                new RetireSilent(
+                    some.stream().map(catalog.fleet().runs()::of).toList(), silentAtUs))) {
       decisions.propose(
           AsOwner.ofZones(retire.sources().stream().map(this::zoneOf).toList(), retire, catalog),
           "retired sources",

@@ -85,9 +85,7 @@ public record AlertSnapshot(
   /** False of a server that has been retired, or is in maintenance. */
   boolean isMember(String server) {
     return roster.zones().stream()
-        .anyMatch(
-            zone ->
-                zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server));
+        .anyMatch(zone -> zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server));
   }
 
   /** Alertmanager gives times back in whole milliseconds. */

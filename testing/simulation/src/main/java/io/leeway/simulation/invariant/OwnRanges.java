@@ -57,14 +57,8 @@ final class OwnRanges implements Invariant {
   private boolean assumesNoMore(Part part, MemberValues sum, long instantUs) {
     return sum.metric().name().equals(part.assumed().name())
         && IntStream.range(0, part.sources().size())
-            .allMatch(
-                member ->
-                     assumesNoMore(part, member, sum, instantUs));
+            .allMatch(member -> assumesNoMore(part, member, sum, instantUs));
   }
-
-
-
-
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */
   private double limitOf(String id, MemberValues sum, long instantUs) {

@@ -6,9 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/**
- * A source stays on the roster, however long it is silent, until somebody asks otherwise. 
- */
+/** A source stays on the roster, however long it is silent, until somebody asks otherwise. */
 public final class RosterRetention {
   private final CatalogHistory catalogHistory;
   private final Set<String> dismissed = new HashSet<>();
@@ -33,7 +31,6 @@ public final class RosterRetention {
             .filter(zone -> !zone.isOfUnenrolled())
             .flatMap(zone -> zone.members().stream())
             .map(Member::id)
-            
             .collect(Collectors.toSet());
     for (String source : before) {
       if (!enrolled.contains(source) && !dismissed.contains(source) && !retiringWasAutomatic) {

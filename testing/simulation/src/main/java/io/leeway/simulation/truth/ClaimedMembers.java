@@ -1,7 +1,10 @@
 package io.leeway.simulation.truth;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Coverage;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -57,6 +60,33 @@ public final class ClaimedMembers {
     List<Roster> rosters = new ArrayList<>(history.rostersAt(instantUs));
     rosters.addAll(extendedAt.getOrDefault(instantUs, Set.of()));
     return rosters;
+  }
+
+  /**
+   * Returns an answer whose counts include the relabelled servers that it allows for under new
+   * labels.
+   */
+  public static Answer countingAll(Answer answer) {
+    return new Answer(
+        answer.query(),
+        answer.revision(),
+        answer.timestampUs(),
+        answer.expiresUs(),
+        countingAll(answer.result()),
+        answer.groups().stream()
+            .map(group -> new Answer.Group(group.labels(), countingAll(group.result())))
+            .toList(),
+        answer.unlisted());
+  }
+
+  private static Result countingAll(Result result) {
+    Coverage told = result.coverage();
+    if (result.missing() == told.missing().count()) {
+      return result;
+    }
+    MissingMembers all = new MissingMembers(told.missing().count(), told.missing().parts());
+    return result.withCoverage(
+        new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
   /** Returns the members that an answer or any of its groups lists as missing. */

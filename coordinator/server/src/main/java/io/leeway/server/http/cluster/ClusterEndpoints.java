@@ -1,6 +1,5 @@
 package io.leeway.server.http.cluster;
 
-import io.leeway.protocol.datagram.Names;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
@@ -13,6 +12,7 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;

@@ -1,10 +1,5 @@
 package io.leeway.server.http.cluster;
 
-import java.util.ArrayList;
-import java.util.EnumMap;
-import io.leeway.model.membership.RunState;
-import io.leeway.model.membership.UndescribedRuns;
-
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.CoordinatorStatus;
@@ -12,9 +7,13 @@ import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.admission.MemoryUse;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.server.redundancy.ProcessStatus;
 import io.leeway.server.redundancy.Redundancy;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -144,23 +143,33 @@ record StatusJson(
   /** Returns a warning for each state that needs an operator, which names the first run in it. */
   private static List<String> refusedIn(String zone, UndescribedRuns list) {
     Map<RunState, List<String>> idsByState = new EnumMap<>(RunState.class);
-    list.named().stream().filter(run -> run.state().isRefused() || run.state() == RunState.TWIN)
-        .forEach(run -> idsByState.computeIfAbsent(run.state(), first -> new ArrayList<>()).add(run.member().id()));
+    list.named().stream()
+        .filter(run -> run.state().isRefused() || run.state() == RunState.TWIN)
+        .forEach(
+            run ->
+                idsByState
+                    .computeIfAbsent(run.state(), first -> new ArrayList<>())
+                    .add(run.member().id()));
     List<String> warnings = new ArrayList<>();
-    idsByState.forEach((state, ids) -> {
-      String others = ids.size() == 1 ? "" : ", with " + (ids.size() - 1) + " more";
-      warnings.add("%s is missing in zone %s%s, since %s".formatted(ids.get(0), zone, others, state.explanation()));
-    });
+    idsByState.forEach(
+        (state, ids) -> {
+          String others = ids.size() == 1 ? "" : ", with " + (ids.size() - 1) + " more";
+          warnings.add(
+              "%s is missing in zone %s%s, since %s"
+                  .formatted(ids.get(0), zone, others, state.explanation()));
+        });
     if (list.unnamed() > 0) {
-      warnings.add("zone %s has too many servers that are not enrolled to name them all, so the queries that may select them are unavailable".formatted(zone));
+      warnings.add(
+          "zone %s has too many servers that are not enrolled to name them all, so the queries that may select them are unavailable"
+              .formatted(zone));
     }
     if (list.hasWrongTokens()) {
-      warnings.add("zone %s has refused a join token that is revoked or not its own, and no answer misses that server".formatted(zone));
+      warnings.add(
+          "zone %s has refused a join token that is revoked or not its own, and no answer misses that server"
+              .formatted(zone));
     }
     return warnings;
   }
-
-
 
   private static Stream<String> slowedQueries(ClusterOverview overview) {
     return overview.slowedQueries().entrySet().stream()
