@@ -1,5 +1,6 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.wire.Versions;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -473,7 +474,6 @@ public final class Source implements StateMachine {
         leaving,
         config.labels(),
         config.gauges(),
-        config.limits(),
-        earlierIncarnation);
+        config.limits(), Versions.CURRENT, earlierIncarnation);
   }
 }

@@ -13,7 +13,6 @@ import io.leeway.link.transport.LinkEndpoint.Role;
 import io.leeway.link.transport.LinkSockets;
 import io.leeway.model.membership.Pins;
 import io.leeway.protocol.time.Clock;
-import io.leeway.protocol.wire.MessageCodec;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
@@ -257,7 +256,7 @@ final class TcpLink implements Link, TcpConnection.Listener {
     }
 
     @Override
-    public MessageCodec.Received<Frame> decode(ByteBuffer bytes) {
+    public Frame decode(ByteBuffer bytes) {
       return requireNonNull(authorization).decode(bytes);
     }
 

@@ -1,5 +1,14 @@
 package io.leeway.network;
 
+import java.util.BitSet;
+import io.leeway.link.evidence.Digest;
+import java.util.Map;
+import io.leeway.model.membership.Pins;
+import io.leeway.link.evidence.Presence;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.link.evidence.Update;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +17,6 @@ import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.text.Notation;
@@ -84,14 +92,18 @@ class RelayQuotaTest implements Link.Listener {
   @Test
   void aSmallFrameOfMillionsOfElementsCostsTheLink() throws Exception {
     List<String> empties = Collections.nCopies(RelayQuota.MAX_FRAME_ELEMENTS + 1, "");
-    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(List.of(), empties)));
+    UndescribedRuns list = new UndescribedRuns(List.of(), 1, new Pins(new TreeMap<>(Map.of("l", empties))), UndescribedRuns.Extent.WHOLE, false);
+    BitSet none = new BitSet();
+    Digest.Changes changes = new Digest.Changes(0, List.of(), Update.encode(List.of()), false, 0);
+    Digest digest = new Digest(0, 0, 0, true, new Presence(none, none, none, true), List.of(), changes, none);
+    assertOnlyTheHostileZoneIsCutOff(List.of(digest.withUndescribed(list)));
   }
 
   @Test
   void aFrameOfMoreMembersThanCanBeReadQuicklyCostsTheLink() throws Exception {
-    List<Member> members = Collections.nCopies(100_000, new Member("x", new TreeMap<>()));
+    RunClaim claim = new RunClaim(new Member("x", new TreeMap<>()), 1, 1, 0, false);
 
-    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(members, List.of())));
+    assertOnlyTheHostileZoneIsCutOff(List.of(new RunClaims(Collections.nCopies(100_000, claim))));
   }
 
   @Test
@@ -104,8 +116,8 @@ class RelayQuotaTest implements Link.Listener {
   void theFramesThatAZoneParksOnAllItsLinksAreLimitedTogether() throws Exception {
     byte[] afterAGap =
         new WireWriter()
-            .octet(Versions.BASELINE)
-            .octet(Versions.BASELINE)
+            .octet(Versions.CURRENT)
+            .octet(Versions.CURRENT)
             .octet(NUMBERED_FRAME_TAG)
             .unsigned(1_000)
             .unsigned(0)
@@ -206,7 +218,7 @@ class RelayQuotaTest implements Link.Listener {
 
   @Override
   public void onFrame(Link link, Frame frame) {
-    if (frame instanceof Route || frame instanceof RosterRequests) {
+    if (frame instanceof Route || frame instanceof RunClaims || frame instanceof Digest) {
       endings.add("delivered");
     }
   }

@@ -32,7 +32,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A valid key or join token is misused, against a real relay and a real coordinator. */
 @ResourceLock(SecureCluster.LOCK)
@@ -171,7 +170,7 @@ class StolenCredentialTest {
 
   /** The first is stopped for a moment, so that the twin is sure to be heard alone at first. */
   @Test
-  @ExpectedToFail("Bug 1315: a zone cannot speak for labels that its pins now rule out")
+  
   void aServerWhoseLabelsThePinsNoLongerAllowIsStillMissedAfterATwinHasRelabelledIt()
       throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {

@@ -7,11 +7,14 @@ import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.SeriesProbe;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.daemon.FakeEndpoint;
+import io.leeway.daemon.input.Endpoint;
 import io.leeway.daemon.input.InputSample;
+import io.leeway.daemon.input.MetricNames;
 import io.leeway.daemon.input.PrometheusInput;
 import io.leeway.daemon.input.Sampling;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +62,13 @@ final class MessyExporter implements MessyInput {
     this.origin = wild.oneIn(3) ? Map.of() : Map.of("job", wild.oneOf(List.of("a", "b")));
     this.input =
         new PrometheusInput(
-            endpoint.url(), Labels.of(origin), Map.of(), Map.of(), Sampling.DEFAULT);
+            Endpoint.of(endpoint.url()),
+            false,
+            Labels.of(origin),
+            MetricNames.ANY,
+            Map.of(),
+            Map.of(),
+            Sampling.DEFAULT);
     input.addFeeds(store);
     for (String metric : METRICS) {
       for (String k : List.of("a", "b", "c", wild.oneIn(4) ? "a" : "d")) {
@@ -140,6 +149,7 @@ final class MessyExporter implements MessyInput {
 
   private List<Series> write(String metric, StringBuilder page, long nowUs) {
     List<Series> written = new ArrayList<>();
+    Map<String, Double> lastValues = new HashMap<>();
     for (Exported series : exported) {
       if (series.metric.equals(metric) && nowUs >= series.hiddenUntilUs) {
         double value = wild.oneIn(100) ? wild.anyGlitch() : series.value;
@@ -148,7 +158,9 @@ final class MessyExporter implements MessyInput {
                 .map(label -> label.getKey() + "=\"" + label.getValue() + "\"")
                 .collect(joining(",", "{", "}"));
         page.append(metric).append(labels).append(' ').append(value).append('\n');
-        written.add(new Series(series.labels, Real.of(value)));
+        if (!Double.valueOf(value).equals(lastValues.put(labels, value))) {
+          written.add(new Series(series.labels, Real.of(value)));
+        }
       }
     }
     return written;

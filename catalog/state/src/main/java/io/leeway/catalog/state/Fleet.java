@@ -14,7 +14,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.ArrayList;
@@ -95,11 +94,11 @@ public final class Fleet {
       outliers.forgetMetric(index);
     }
     List<String> heard = enrolledOrRetired();
-    if (effect.version() >= Versions.V6 && (old == null || metric.max() < old.max())) {
+    if ((old == null || metric.max() < old.max())) {
       outliers.markAll(Mark.UNCHECKED_ABOVE, index, heard);
       outliers.markAll(Mark.UNHEARD_ABOVE, index, heard);
     }
-    if (effect.version() >= Versions.V6 && (old == null || metric.min() > old.min())) {
+    if ((old == null || metric.min() > old.min())) {
       outliers.markAll(Mark.UNCHECKED_BELOW, index, heard);
       outliers.markAll(Mark.UNHEARD_BELOW, index, heard);
     }
@@ -265,12 +264,12 @@ public final class Fleet {
     RosterEdit edit = new RosterEdit(rosters);
     List<Member> fitting = new ArrayList<>();
     for (Member member : expected) {
-      Member entry = effect.version() >= Versions.V6 ? entryFor(member) : member;
+      Member entry = entryFor(member);
       if (rosters.isEnrolled(member.id())
           || entry.equals(rosters.member(member.id()))
           || edit.putUnenrolled(entry)) {
         fitting.add(member);
-      } else if (effect.version() >= Versions.V6) {
+      } else {
         return FULL;
       }
     }

@@ -6,7 +6,6 @@ import io.leeway.model.membership.RunId;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.datagram.Names;
-import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -120,11 +119,6 @@ public sealed interface FleetChange extends Command {
     }
 
     @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.text(zone).list(sources, Member::write);
     }
@@ -132,11 +126,6 @@ public sealed interface FleetChange extends Command {
 
   /** Gives expected sources that are not enrolled what a backup has kept from their agents. */
   record RestoreRetired(List<Member> sources) implements FleetChange {
-    @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
     @Override
     public void write(WireWriter out) {
       out.list(sources, Member::write);
@@ -174,11 +163,6 @@ public sealed interface FleetChange extends Command {
     }
 
     @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
-    @Override
     public void write(WireWriter out) {
       out.list(marks, OutlierMarks.Saved::write);
     }
@@ -186,11 +170,6 @@ public sealed interface FleetChange extends Command {
 
   /** A zone's owner records who has been heard outside a range, or inside it again. */
   record MarkOutliers(List<OutlierMarks.Change> changes) implements FleetChange {
-    @Override
-    public int minVersion() {
-      return Versions.V6;
-    }
-
     @Override
     public void write(WireWriter out) {
       out.list(changes, OutlierMarks.Change::write);

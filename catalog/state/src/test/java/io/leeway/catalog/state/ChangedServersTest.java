@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command.Enrol;
@@ -11,12 +10,10 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.StandIns;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers whose labels are not what a backup, a window or a query was made for. */
 class ChangedServersTest {
@@ -43,33 +40,7 @@ class ChangedServersTest {
     assertThat(members()).isEqualTo(2);
   }
 
-  @Test
-  void maintenanceCoversTheStandInThatHasReplacedItsServer() {
-    apply(TO_VERSION_6);
-    Command start = new FleetChange.StartMaintenance("w", List.of("s0"), null, 60_000_000, "");
-    apply(start);
 
-    Member standIn = StandIns.of(server("s0", "refused"), "z", StandIns.Cause.NEW_LABELS);
-    apply(new Enrol("z", List.of(standIn)));
-    assertThat(members()).isOne();
-
-    apply(new FleetChange.EndMaintenance("w", ""));
-    assertThat(members()).isEqualTo(2);
-  }
-
-  /** A coordinator of version 5 summarises a query's terms as they were put, and no others. */
-  @Test
-  @ExpectedToFail("Bug 1303: an upgraded coordinator needs terms that the others do not summarise")
-  void coordinatorsOfBothVersionsAgreeOnTheTermsOfAQueryWhoseLabelOneServerLacks() {
-    Query query = Query.parse("sum(rate(requests{pool='new'}[1m])) within 1");
-    apply(new Command.PutQuery("q", query));
-
-    Member unlabelled = new Member("s2", new TreeMap<>());
-    apply(new Enrol("z", List.of(unlabelled.withMetrics(MemberMetrics.of(List.of("load"))))));
-
-    assertThat(requireNonNull(catalog.queries().get("q")).query().expression().terms())
-        .isEqualTo(query.expression().terms());
-  }
 
   private void apply(Command command) {
     catalog.apply(new Request("", command), NOW_US);

@@ -1,5 +1,7 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
@@ -7,12 +9,10 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.CatalogTimes;
 import io.leeway.protocol.time.Timetable;
-import io.leeway.protocol.wire.Versions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -107,7 +107,7 @@ public final class RandomCommands {
 
   private List<Supplier<Command>> coordinatorsKinds() {
     return List.of(
-        () -> new Command.Announce(name("c"), name("a"), name("h"), Versions.SUPPORTED.newest()),
+        () -> new Command.Announce(name("c"), name("a"), name("h")),
         () -> new Command.Activate(name("c")),
         () -> new Command.Evict(name("c"), name("c"), revision(), random.nextBoolean()),
         () -> new Command.Drain(name("c"), random.nextBoolean()),
@@ -123,7 +123,7 @@ public final class RandomCommands {
         () -> new Command.RecordRelays(Map.of(zone(), some(() -> name("r")))),
         () -> new Command.ForgetRelay(zone(), name("r")),
         () -> new FleetChange.ExpireMaintenance(instantUs()),
-        () -> new FleetChange.RetireSilent(sources()),
+        () -> new FleetChange.RetireSilent(some(() -> new RunId(name("s"), random.nextInt(3))), instantUs()),
         () -> new TimeChange.SettleRoster(revision(), instantUs()),
         () -> new TimeChange.SettleRoster(Long.MAX_VALUE, stampUs()),
         () ->
@@ -135,8 +135,11 @@ public final class RandomCommands {
             new FleetChange.MarkOutliers(
                 some(() -> new OutlierMarks.Change(name("s"), marks(), marks()))),
         () ->
-            new Command.Enrol(
-                zone(), some(() -> StandIns.of(member(), zone(), StandIns.Cause.DUPLICATE))));
+            new FleetChange.RecordRuns(zone(), some(this::claim)));
+  }
+
+  private RunClaim claim() {
+    return new RunClaim(member(), random.nextInt(1, 3), random.nextInt(3), instantUs(), random.nextInt(4) == 0);
   }
 
   /** Begins, narrows or ends an episode of one of a catalog's queries. */

@@ -1,5 +1,6 @@
 package io.leeway.protocol.datagram;
 
+import io.leeway.protocol.wire.Versions;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.SortedMap;
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
  * @param predecessor the incarnation that its own process has stopped for this one, or 0
+ * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
  */
 public record Hello(
     String source,
@@ -22,9 +24,9 @@ public record Hello(
     SortedMap<String, String> labels,
     List<String> gauges,
     Limits limits,
-    long predecessor)
-    implements Datagram {
-  /** Creates that of an agent which has taken over from no other. */
+    int version,
+ long predecessor) implements Datagram {
+  /** Creates the hello of an agent of this build. */
   public Hello(
       String source,
       long incarnation,
@@ -33,7 +35,7 @@ public record Hello(
       SortedMap<String, String> labels,
       List<String> gauges,
       Limits limits) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, 0);
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, Versions.CURRENT, 0);
   }
 
   /** Of a source that declares no limits. */
@@ -60,9 +62,10 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
-    if (predecessor != 0) {
-      out.fixed64(predecessor);
-    }
+    out.unsigned(version);
+ if (predecessor != 0) {
+ out.fixed64(predecessor);
+ }
   }
 
   static Hello read(WireReader in) {
@@ -74,6 +77,6 @@ public record Hello(
         in.labels(),
         in.texts(),
         Limits.read(in),
-        in.hasRemaining() ? in.fixed64() : 0);
+        in.hasRemaining() ? in.index() : 0, in.hasRemaining() ? in.fixed64() : 0);
   }
 }

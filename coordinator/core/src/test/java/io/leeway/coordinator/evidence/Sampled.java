@@ -1,5 +1,6 @@
 package io.leeway.coordinator.evidence;
 
+import io.leeway.coordinator.membership.UndescribedMembers;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.ScriptedRelay;
@@ -15,7 +16,6 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Positions;
@@ -139,7 +139,7 @@ final class Sampled {
     }
     merger.choose(roster.version(), (coordinator, zone) -> true, null);
     return new TermResults(
-            0, roster, roster, Applicants.NONE, merger, outliers, Certifier.AbsentZones.SILENT)
+            0, roster, roster, UndescribedMembers.NONE, merger, outliers, Certifier.AbsentZones.SILENT)
         .of(term);
   }
 

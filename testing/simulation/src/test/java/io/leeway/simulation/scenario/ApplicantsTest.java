@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -8,15 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.evidence.Applications;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -329,7 +327,7 @@ class ApplicantsTest {
   @Test
   void aServerIsMissedThoughItsZoneAndItsAnnexAreFull() {
     ExporterFleet fleet = withFullZone();
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
+    
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
 
     assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
@@ -360,8 +358,8 @@ class ApplicantsTest {
   @Test
   void aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex() {
     ExporterFleet fleet = withFullZone();
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
-    for (int index = 0; index < Applications.MAX_IN_ZONE; index++) {
+    
+    for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
       fleet.addServer("without" + index, "a", config -> config.gauges("other"));
     }
     fleet.runBeats(1);
@@ -377,8 +375,8 @@ class ApplicantsTest {
     fleet.addServer("web", "b", config -> config.label("pool", "web").gauges("load")).set(0, 10);
     fleet.put("db", "sum(load{pool=\"db\"}) within 1");
     fleet.put("web", "sum(load{pool=\"web\"}) within 1");
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
-    for (int index = 0; index < Applications.MAX_IN_ZONE; index++) {
+    
+    for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
       fleet.addServer("idle" + index, "a", config -> config.label("pool", "idle").gauges("other"));
     }
     fleet.runBeats(3);
@@ -401,7 +399,7 @@ class ApplicantsTest {
   @Test
   void anApplicationThatTheCatalogCannotTakeDoesNotSilenceItsZone() {
     ExporterFleet fleet = withFullZone();
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
+    
     fleet.addServer("late", "a", config -> config.gauges("other"));
     fleet.runBeats(4);
 

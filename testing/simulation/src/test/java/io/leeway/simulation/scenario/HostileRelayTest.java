@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.model.membership.RunClaim;
+import io.leeway.link.RunClaims;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +12,6 @@ import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.Moves;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
@@ -254,9 +255,11 @@ class HostileRelayTest {
   }
 
   /** Enrols a made-up source, and retires the last one. */
-  private RosterRequests churn() {
-    List<String> madeUp = zone().members().stream().skip(2).map(Member::id).toList();
-    return new RosterRequests(List.of(new Member("x" + serial++, new TreeMap<>())), madeUp);
+  private RunClaims churn() {
+    List<RunClaim> claims = new ArrayList<>();
+    claims.add(new RunClaim(new Member("x" + serial++, new TreeMap<>()), 1, 1, scene.nowUs(), false));
+    zone().members().stream().skip(2).forEach(madeUp -> claims.add(new RunClaim(madeUp, 1, 1, scene.nowUs(), true)));
+    return new RunClaims(claims);
   }
 
   private Zone zone() {

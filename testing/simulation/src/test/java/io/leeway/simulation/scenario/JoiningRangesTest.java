@@ -23,7 +23,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that is joining costs its own range, as any missing member does. */
 class JoiningRangesTest {
@@ -121,7 +120,7 @@ class JoiningRangesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 915: a stand-in's server is not compared with its range")
+  
   void aRefusedServerThatIsInsideItsRangeCostsNoMore() {
     ScenarioCluster scene = new ScenarioCluster();
     SourceConfig.Builder config = SourceConfig.builder("a1").label("site", "b").gauges("load");

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.link.RunClaims;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +10,6 @@ import io.leeway.catalog.state.Command;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.RosterRequests;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.datagram.MetricList;
@@ -107,7 +107,7 @@ class SeriesOfAGaugeTest {
         .network()
         .corrupt(
             fleet.world.relaysOf("ams").get(0),
-            sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
+            sent -> sent instanceof RunClaims ? List.of() : List.of(sent));
 
     assertThat(fleet.answers("q", 3)).allMatch(answer -> answer.status() == Status.BOUNDED);
   }
@@ -287,7 +287,7 @@ class SeriesOfAGaugeTest {
     fleet
         .world
         .network()
-        .corrupt(relay, sent -> sent instanceof RosterRequests ? List.of() : List.of(sent));
+        .corrupt(relay, sent -> sent instanceof RunClaims ? List.of() : List.of(sent));
     return () -> fleet.world.network().corrupt(relay, sent -> List.of(sent));
   }
 

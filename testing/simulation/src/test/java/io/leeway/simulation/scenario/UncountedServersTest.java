@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever should count and does not is named as missing, with the true reason, and nobody else. */
 class UncountedServersTest {
@@ -110,7 +109,7 @@ class UncountedServersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: a server is known only once its application is in the catalog")
+  
   void aServerThatOnlyItsRelayHasHeardIsMissed() {
     scene.world.coordinators().forEach(Host::kill);
     SourceHost source = scene.startRun("a3", "a", 1);

@@ -10,6 +10,7 @@ import io.leeway.coordinator.evidence.OutlierRegistry.Breach;
 import io.leeway.model.membership.RunState;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.seal.Expiry;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.server.redundancy.ProcessStatus;
 import io.leeway.server.redundancy.Redundancy;
 import java.util.ArrayList;
@@ -194,7 +195,7 @@ record StatusJson(
         entry.active(),
         entry.draining(),
         status.reachable(),
-        entry.newestVersion(),
+        Versions.CURRENT,
         owned.size(),
         owned.stream().mapToInt(ZoneJson::sources).sum());
   }
