@@ -479,7 +479,7 @@ public final class RelayManager {
       shareRecords(ownedZone, false);
       boolean began =
           ownedZone.assign(
-              zone, roster.metrics(), catalog.settings().timetable(), catalog.version(), nowUs);
+              zone, roster.metrics(), catalog.settings().timetable(), nowUs);
 
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {
