@@ -69,9 +69,9 @@ record CatalogChangeRouter(
     if (command instanceof Announce announce) {
       failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
     } else if (command instanceof Retire retire) {
-      relayManager.onRetired(retire.sources());
+      relayManager.onRetired(retire.sources(), replica.catalog().rosters().latestStartUs());
     } else if (command instanceof FleetChange.RetireSilent retire) {
-      relayManager.onRetired(retire.sources());
+      relayManager.onRetired(retire.sources(), retire.silentAtUs());
     } else if (command instanceof FleetChange.RecordRuns runs) {
       relayManager.onRecorded(runs);
     } else if (command instanceof FleetChange.RestoreSources || command instanceof Command.Enrol) {

@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -111,14 +110,13 @@ class StolenCredentialTest {
       cluster.admin.putQuery("lon", "sum(load{site=\"lon\"}) within 1");
       join(cluster, "own", 1);
       Agent stray = startWithKey(cluster, "stray", "lon");
-      String standIn = "stray@" + ZONE + "~refused";
 
       await(
           () -> cluster.admin.answer("all"),
-          all -> all.members() == 2 && all.missingSources().equals(List.of(standIn)));
+          all -> all.members() == 2 && all.missingSources().equals(List.of("stray")));
       assertThat(cluster.admin.answer("all").reason()).isEqualTo("not_enrolled");
       assertThat(cluster.admin.answer("lon").members()).isZero();
-      assertThat(cluster.admin.status().warnings()).anyMatch(line -> line.startsWith(standIn));
+      await(cluster.admin::status, now -> now.warnings().stream().anyMatch(line -> line.matches("stray is missing .* pins .*")));
 
       stray.close();
       startWithKey(cluster, "stray", ZONE);
@@ -135,16 +133,15 @@ class StolenCredentialTest {
       join(cluster, "own", 1);
       Agent first = startWithKey(cluster, "stray", ZONE);
       awaitBoundedOverTwo(cluster);
-      String standIn = "stray@" + ZONE + "~relabelled";
 
       first.close();
       Agent second = startWithKey(cluster, "stray", "lon");
       Answer missed =
           await(
               () -> cluster.admin.answer("all"),
-              all -> all.members() == 2 && all.missingSources().equals(List.of(standIn)));
-      assertThat(missed.reason()).isEqualTo("not_enrolled");
-      assertThat(cluster.admin.status().warnings()).anyMatch(line -> line.startsWith(standIn));
+              all -> all.members() == 2 && all.missingSources().equals(List.of("stray")));
+      assertThat(missed.reason()).isEqualTo("value_unknown");
+      await(cluster.admin::status, now -> now.warnings().stream().anyMatch(line -> line.matches("stray is missing .* pins .*")));
 
       second.close();
       startWithKey(cluster, "stray", ZONE);
@@ -168,10 +165,10 @@ class StolenCredentialTest {
     }
   }
 
-  /** The first is stopped for a moment, so that the twin is sure to be heard alone at first. */
+  
   @Test
   
-  void aServerWhoseLabelsThePinsNoLongerAllowIsStillMissedAfterATwinHasRelabelledIt()
+  void aServerWhoseLabelsThePinsNoLongerAllowStaysAMemberThroughATwin()
       throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {
       cluster.admin.putQuery("all", "sum(load{site=\"%s\"}) within 1".formatted(ZONE));
@@ -180,17 +177,14 @@ class StolenCredentialTest {
       Agent first = startWithKey(cluster, "old", ZONE);
       awaitBoundedOverTwo(cluster);
       cluster.authority.issueRelay(ZONE, List.of(new Pin("site", "renamed")));
-      first.close();
-      startWithKey(cluster, "old", "renamed");
-      await(() -> cluster.admin.answer("renamed"), sum -> sum.bounded().isPresent());
-
-      startWithKey(cluster, "old", ZONE);
-
+      Agent twin = startWithKey(cluster, "old", "renamed");
       Answer doubted = await(() -> cluster.admin.answer("renamed"), sum -> sum.missing() > 0);
-      long fromUs = doubted.timestampUs() + 4_000_000;
-      assertThat(
-              await(() -> cluster.admin.answer("all"), sum -> sum.timestampUs() > fromUs).members())
-          .isEqualTo(2);
+      long untilUs = doubted.timestampUs() + 8_000_000;
+      await(() -> answerOverTwo(cluster), sum -> sum.timestampUs() > untilUs);
+      assertThat(List.of(first.isReady(), twin.isReady())).containsExactly(true, false);
+
+      twin.close();
+      await(() -> answerOverTwo(cluster), sum -> sum.bounded().isPresent());
     }
   }
 
@@ -224,11 +218,16 @@ class StolenCredentialTest {
 
       second.close();
       startWithKey(cluster, "old", "lon");
-      String standIn = "old@" + ZONE + "~relabelled";
       await(
           cluster.admin::status,
-          now -> now.warnings().stream().anyMatch(line -> line.startsWith(standIn)));
+          now -> now.warnings().stream().anyMatch(line -> line.matches("old is missing .* pins .*")));
     }
+  }
+
+  private static Answer answerOverTwo(SecureCluster cluster) {
+    Answer all = cluster.admin.answer("all");
+    assertThat(all.members() == 2 || all.bounded().isEmpty()).isTrue();
+    return all;
   }
 
   private static void awaitBoundedOverTwo(SecureCluster cluster) throws Exception {
@@ -240,10 +239,9 @@ class StolenCredentialTest {
   /** The two that are refused are missing where they claim to be, and their values are unheard. */
   private static boolean isOfOwnTwo(Answer answer) {
     Interval reported = answer.reported();
-    List<String> standIns =
-        Stream.of("lon-1", "lon-2").map(id -> id + "@" + ZONE + "~duplicate").toList();
+    
     return answer.members() == 4
-        && answer.missingSources().equals(standIns)
+        && answer.missingSources().equals(List.of("lon-1", "lon-2"))
         && reported != null
         && reported.hi() < 100;
   }

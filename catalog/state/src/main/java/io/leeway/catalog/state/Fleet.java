@@ -229,7 +229,7 @@ public final class Fleet {
         return FULL;
       }
     }
-    enrolled.forEach(source -> runs.retire(source, heardFromUs));
+    enrolled.forEach(source -> runs.retire(source, heardFromUs, effect.stampUs()));
     return commit(edit, effect);
   }
 

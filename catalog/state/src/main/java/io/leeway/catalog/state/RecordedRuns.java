@@ -119,10 +119,10 @@ public final class RecordedRuns {
   }
 
   /** Makes a source's record name a run, or none, and ends the run that it named. */
-  void record(RunId run, long nowUs) {
+  void record(RunId run, long atUs) {
     Long before = bySource.remove(run.source());
     if (before != null) {
-      end(new RunId(run.source(), before), nowUs);
+      end(new RunId(run.source(), before), atUs);
     }
     if (run.number() != RunId.UNKNOWN) {
       bySource.put(run.source(), run.number());
@@ -138,10 +138,10 @@ public final class RecordedRuns {
     }
   }
 
-  /** Drops a source's record, and ends each of its runs that was last heard before a time. */
-  void retire(String source, long atUs) {
-    bySource.remove(source);
-    end(RunId.anyOf(source), atUs);
+  /** Drops a source's record and ends all its runs. The recorded one may go on reporting until a time. */
+  void retire(String source, long untilUs, long nowUs) {
+    record(RunId.anyOf(source), untilUs);
+    end(RunId.anyOf(source), Math.min(untilUs, nowUs));
   }
 
   void pin(String zone, Pins ofZone) {

@@ -1,5 +1,6 @@
 package io.leeway.model.membership;
 
+import java.util.stream.Collectors;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -68,6 +69,14 @@ public record UndescribedRuns(
     return naming(List.copyOf(both.values()))
         .withUnnamed(others.unnamed, others.labelsOfUnnamed)
         .namingAtMost(MAX_NAMED);
+  }
+
+  /** Returns an earlier list, with a count of those of these runs that it lacks. */
+  public UndescribedRuns asLateNewsTo(UndescribedRuns earlier) {
+    List<Member> added = new ArrayList<>(named.stream().map(UndescribedRun::member).toList());
+    added.removeAll(earlier.named.stream().map(UndescribedRun::member).collect(Collectors.toSet()));
+    UndescribedRuns known = naming(earlier.named);
+    return added.isEmpty() ? known : known.withUnnamed(added.size(), Pins.sharedBy(added));
   }
 
   /**

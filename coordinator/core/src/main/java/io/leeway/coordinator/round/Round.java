@@ -51,7 +51,8 @@ final class Round {
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
-  private LocalAggregator own;
+  private final BitSet darkZones = new BitSet();
+ private LocalAggregator own;
   private final AnswerTimes times;
   private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
@@ -156,13 +157,17 @@ final class Round {
     if (merger.counts(sender) && partial.rosterVersion() == roster().version()) {
       context.outliers().learn(partial, roster());
     }
-    for (Partial.Covered covered : partial.zones()) {
-      if (merger.counts(sender) || !merger.covers(covered.zone())) {
-        context.zoneLists().learn(covered.zone(), instantUs, covered.undescribed(), timetable());
-      }
-    }
+    partial.zones().stream().filter(covered -> merger.counts(sender) || !merger.covers(covered.zone())).forEach(this::learnList);
     evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
+  }
+
+  private void learnList(Partial.Covered covered) {
+    if (darkZones.get(covered.zone())) {
+      context.zoneLists().learnLate(covered.zone(), instantUs, covered.undescribed(), timetable());
+    } else {
+      context.zoneLists().learn(covered.zone(), instantUs, covered.undescribed(), timetable());
+    }
   }
 
   void onFeedback(Feedback feedback) {
@@ -180,7 +185,8 @@ final class Round {
   }
 
   void onDark(BitSet zones) {
-    evaluator.onDark(zones);
+    zones.stream().filter(zone -> !merger.covers(zone)).forEach(darkZones::set);
+ evaluator.onDark(zones);
   }
 
   /** Even after the beat has closed here, another coordinator may be waiting for the summaries. */

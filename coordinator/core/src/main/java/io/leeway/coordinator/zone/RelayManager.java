@@ -212,8 +212,8 @@ public final class RelayManager {
     unsettled = true;
   }
 
-  /** A command to retire these sources has been applied. */
-  public void onRetired(List<String> sources) {
+  /** A command to retire these sources as of a time has been applied. */
+ public void onRetired(List<String> sources, long atUs) {
     for (OwnedZone ownedZone : ownedZones.values()) {
       List<String> gone =
           sources.stream()
@@ -225,7 +225,7 @@ public final class RelayManager {
         untold.add(
             now ->
                 ownedZone.sendToAll(
-                    rosterUpdater.describeRetirements(latest(ownedZone), gone, now)));
+                    rosterUpdater.describeRetirements(latest(ownedZone), gone, atUs, now)));
       }
     }
   }

@@ -149,16 +149,11 @@ public final class RosterUpdater {
     return answer;
   }
 
-  /** Returns the news that some of a zone's sources may have been retired. */
-  RunRecords describeRetirements(Zone zone, List<String> sources, TimeFix now) {
-    List<RunRecords.Ending> endings =
-        sources.stream()
-            .map(RunId::anyOf)
-            .map(any -> new RunRecords.Ending(any, runs().endedAtUs(any, soundUntilUs(now))))
-            .filter(ending -> ending.atUs() != Long.MIN_VALUE)
-            .toList();
-    return new RunRecords(
-        false, sources.stream().map(id -> recordOf(id, zone)).toList(), endings, List.of());
+  /** Returns the news that some of a zone's sources have been retired as of a time. */
+  RunRecords describeRetirements(Zone zone, List<String> sources, long atUs, TimeFix now) {
+    long soundUs = Math.min(atUs, soundUntilUs(now));
+    List<RunRecords.Ending> endings = sources.stream().map(id -> new RunRecords.Ending(RunId.anyOf(id), soundUs)).toList();
+    return new RunRecords(false, sources.stream().map(id -> recordOf(id, zone)).toList(), endings, List.of());
   }
 
   /** Returns all of a zone's records. */

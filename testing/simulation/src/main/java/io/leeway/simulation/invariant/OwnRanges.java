@@ -1,5 +1,7 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.simulation.truth.ClaimedMembers;
+import java.util.stream.Stream;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
@@ -96,11 +98,13 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      return assumed.hi() <= limitOf(id, sum, instantUs);
+      return assumed.hi() <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(id, sum, instantUs), Math::max);
+    } else if (limitsOfRuns(id, metric, instantUs).anyMatch(limit -> truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, limit))) {
+      return true;
     }
     if (part.zone().isOfUnenrolled()
-        && truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, sum.maxOf(id))) {
-      // An applicant is compared with the instant's declaration, whose roster does not list it.
+        && truth.hearing().wasLastHeardAbove(ClaimedMembers.idOf(id), metric.name(), instantUs + 1, sum.maxOf(id))) {
+      // An undescribed run is compared with the instant's declaration, whose roster does not list it.
       return true;
     }
     return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
@@ -139,5 +143,10 @@ final class OwnRanges implements Invariant {
                         metric,
                         new TimeInterval(enrolment.committedUs() - lifetimeUs, truth.nowUs()),
                         value -> value > limit));
+  }
+
+  /** A record also stands for the runs of its id that may have come after the one that it describes. */
+  private Stream<Double> limitsOfRuns(String id, Metric metric, long instantUs) {
+    return truth.fleet().unsucceededAt(id, instantUs).map(config -> metric.assumedRange(config.limits()).hi());
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.simulation.truth;
 
+import java.util.stream.Collectors;
+import io.leeway.model.roster.Positions;
+import java.util.function.UnaryOperator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -63,30 +66,56 @@ public final class ClaimedMembers {
   }
 
   /**
-   * Returns an answer whose counts include the relabelled servers that it allows for under new
-   * labels.
+   * Returns an answer as the invariants read it, which tell servers apart by their ids. Its counts
+   * include the relabelled servers that it allows for under their new labels, and a server that has
+   * the id of one in another zone is named for both.
    */
-  public static Answer countingAll(Answer answer) {
+  public Answer asModelled(Answer answer, FleetModel fleet) {
+    UnaryOperator<Result> change = result -> asModelled(result, answer.timestampUs(), fleet);
     return new Answer(
-        answer.query(),
-        answer.revision(),
-        answer.timestampUs(),
-        answer.expiresUs(),
-        countingAll(answer.result()),
-        answer.groups().stream()
-            .map(group -> new Answer.Group(group.labels(), countingAll(group.result())))
-            .toList(),
+        answer.query(), answer.revision(), answer.timestampUs(), answer.expiresUs(), change.apply(answer.result()),
+        answer.groups().stream().map(group -> new Answer.Group(group.labels(), change.apply(group.result()))).toList(),
         answer.unlisted());
   }
 
-  private static Result countingAll(Result result) {
+  /** Returns the id that a server's agent has, given the name that the invariants know it by. */
+  public static String idOf(String name) {
+    return name.replaceFirst("@.*", "");
+  }
+
+  private Result asModelled(Result result, long instantUs, FleetModel fleet) {
     Coverage told = result.coverage();
-    if (result.missing() == told.missing().count()) {
+    List<MissingMembers.Part> parts = told.missing().parts();
+    if (parts.stream().noneMatch(part -> part.zone().isOfUnenrolled())) {
       return result;
     }
-    MissingMembers all = new MissingMembers(told.missing().count(), told.missing().parts());
-    return result.withCoverage(
-        new Coverage(told.members(), all, told.tolerated(), told.excluded()));
+    Roster roster = history.rostersAt(instantUs).get(0);
+    MissingMembers all =
+        new MissingMembers(told.missing().count(), parts.stream().map(part -> renamed(part, roster, fleet)).toList());
+    return result.withCoverage(new Coverage(told.members(), all, told.tolerated(), told.excluded()));
+  }
+
+  private static MissingMembers.Part renamed(MissingMembers.Part part, Roster roster, FleetModel fleet) {
+    Zone zone = part.zone();
+    if (zone.number() < roster.zones().size() || zone.members().stream().noneMatch(one -> hasTakenId(one, roster, fleet))) {
+      return part;
+    }
+    List<Member> members = new ArrayList<>();
+    for (int position : part.sources().stream().toArray()) {
+      Member one = zone.member(position);
+      String name = hasTakenId(one, roster, fleet) ? one.id() + "@elsewhere" : one.id();
+      members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
+    }
+    Zone own = Zone.ofUndescribed(roster, members);
+    return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), part.assumed());
+  }
+
+  private static boolean hasTakenId(Member member, Roster roster, FleetModel fleet) {
+    Set<String> greeted =
+        fleet.runsOf(member.id()).stream().filter(run -> run.labels().equals(member.labels()))
+            .flatMap(run -> run.greetedUs.keySet().stream()).map(relay -> relay.host().zone()).collect(Collectors.toSet());
+    return roster.zones().stream()
+        .anyMatch(zone -> !zone.isOfUnenrolled() && zone.positionOf(member.id()) >= 0 && !greeted.contains(zone.name()));
   }
 
   /** Returns the members that an answer or any of its groups lists as missing. */

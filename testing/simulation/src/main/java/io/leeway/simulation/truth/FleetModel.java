@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.agent.SourceConfig;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
 import io.leeway.catalog.state.Command;
@@ -156,6 +157,13 @@ public final class FleetModel implements Wiretap {
     return everExpected.contains(id)
         || runsOf(id).stream()
             .anyMatch(run -> run.labels().equals(labels) && !isOver(run, instantUs));
+  }
+
+  /** Returns the configs of a server's runs, but for those that had a ready successor by an instant. */
+  public Stream<SourceConfig> unsucceededAt(String id, long instantUs) {
+    return runsOf(id).stream()
+        .filter(one -> runsOf(id).stream().noneMatch(other -> precedes(one, other) && other.readyUs.lower(instantUs) != null))
+        .map(one -> one.run.config());
   }
 
   public List<Biography> runsOf(String id) {

@@ -108,11 +108,11 @@ class ApplicantsTest {
     scene.world.relaysOf("b").forEach(relay -> config.relay(relay.address()));
     SourceHost claimant = scene.world.addSource("claimant", config.build());
     claimant.start();
-    scene.run(runsForUs);
-    assertThat(scene.catalog().rosters().latest().sources()).isEqualTo(9);
-
+    List<Told> told = new ArrayList<>(scene.run(runsForUs));
     claimant.kill();
-    scene.run(8 * BEAT_US);
+    told.addAll(scene.run(8 * BEAT_US));
+
+    assertThat(answersTo("all", told).get(0).missingSources()).containsExactly("a1");
 
     assertThat(answersTo("all", scene.run(15 * BEAT_US)))
         .isNotEmpty()
@@ -258,7 +258,7 @@ class ApplicantsTest {
         .allMatch(answer -> answer.groups().size() == 2);
     Result second = answersTo("second", told).get(0).groups().get(0).result();
     assertThat(second.reason()).isEqualTo(Reason.NOT_ENROLLED);
-    assertThat(second.members()).isEqualTo(2);
+    assertThat(second.members()).isOne();
 
     scene.run(2 * BEAT_US);
     assertThat(answersTo("runs", scene.run(BEAT_US)))
@@ -303,12 +303,12 @@ class ApplicantsTest {
   }
 
   @Test
-  void aServerWhoseZoneIsFullIsMissedUntilItHasRoomOrIsRetired() {
+  void aServerWhoseZoneIsFullIsMissedUntilItHasRoomOrStops() {
     ExporterFleet fleet = withFullZone();
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
     assertThat(fleet.answers("site", 5).subList(1, 5))
         .allMatch(answer -> answer.reason() == Reason.NOT_ENROLLED)
-        .allMatch(answer -> answer.missingSources().equals(List.of("late@a~full")));
+        .allMatch(answer -> answer.missingSources().equals(List.of("late")));
 
     fleet.submit(new Command.Retire(List.of("other1")));
     fleet.runBeats(4);
@@ -316,22 +316,14 @@ class ApplicantsTest {
 
     SourceHost brief = fleet.addServer("brief", "a", config -> config.gauges("load"));
     fleet.runBeats(3);
-    brief.kill();
-    fleet.runBeats(3);
-    assertThat(fleet.latest("site").missingSources()).containsExactly("brief@a~full");
-    fleet.submit(new Command.Retire(List.of("brief@a~full")));
+    assertThat(fleet.latest("site").missingSources()).containsExactly("brief");
+
+ brief.kill();
     fleet.runBeats(4);
     assertThat(fleet.latest("site")).matches(answer -> isBounded(answer) && answer.members() == 2);
   }
 
-  @Test
-  void aServerIsMissedThoughItsZoneAndItsAnnexAreFull() {
-    ExporterFleet fleet = withFullZone();
-    
-    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
 
-    assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
-  }
 
   @Test
   void aServerIsMissedWhileItsApplicationIsOnItsWay() {
@@ -356,7 +348,7 @@ class ApplicantsTest {
   }
 
   @Test
-  void aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex() {
+  void aServerIsMissedThoughItsZonesListIsFull() {
     ExporterFleet fleet = withFullZone();
     
     for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {

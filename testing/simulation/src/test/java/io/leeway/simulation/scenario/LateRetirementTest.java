@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.simulation.world.Host;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.link.RunClaims;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
@@ -57,6 +58,9 @@ class LateRetirementTest {
 
   @Test
   void soIsOneThatComesBackThroughAnotherRelay() {
+    // The standby would otherwise have the goodbye honoured before the server comes back.
+    Host standby = scene.world.relaysOf("a").get(0);
+    scene.world.network().impair((from, to) -> from == first && to == standby, Conditions.CUT);
     leave(15 * SECOND_US);
     scene.world.relaysOf("a").get(1).kill();
     scene.run(4 * BEAT_US);

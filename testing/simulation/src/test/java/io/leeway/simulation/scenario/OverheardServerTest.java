@@ -47,19 +47,15 @@ class OverheardServerTest {
   }
 
   @Test
-  void oneWithTheIdOfAnotherZonesServerKeepsItsStandInUntilItStops() {
+  void oneWithTheIdOfAnotherZonesServerIsMissingUntilItStops() {
     SourceHost claimant = scene.startRun("b1", "a", 1);
     cutFromActive(claimant);
     scene.run(2 * BEAT_US);
 
-    for (int look = 0; look < 150; look++) {
-      scene.run(BEAT_US / 10);
-      assertThat(scene.catalog().rosters().isEnrolled("b1@a~duplicate")).isTrue();
-    }
+    assertMissingThroughout("a", 15);
 
     claimant.kill();
-    scene.run(8 * BEAT_US);
-    assertThat(scene.catalog().rosters().isEnrolled("b1@a~duplicate")).isFalse();
+    assertBoundedOver("a", 2);
   }
 
   @Test

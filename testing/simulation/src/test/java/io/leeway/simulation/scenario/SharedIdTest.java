@@ -108,7 +108,7 @@ class SharedIdTest {
     scene.submit(new Command.Configure(new Settings(Timetable.DEFAULT, 3 * BEAT_US)));
 
     List<Told> told = scene.run(6 * BEAT_US);
-    assertIsDuplicate("a1@b~duplicate", told);
+    assertIsDuplicate("a1", told);
     assertThat(answersTo("b", told)).extracting(Answer::missing).containsOnly(1);
     assertIsBounded("a", told);
 
@@ -121,7 +121,7 @@ class SharedIdTest {
   }
 
   @Test
-  void aStandInOutlastsAFailoverAndGoesOnceItsServerHasStopped() {
+  void aClaimantIsMissedThroughAFailoverUntilItHasStopped() {
     SourceHost claimant = scene.startRun("a1", "b", 1);
     scene.run(3 * BEAT_US);
     scene
@@ -142,7 +142,7 @@ class SharedIdTest {
   }
 
   @Test
-  void aStandInGoesThoughItsZoneHasNoOtherServer() {
+  void aStoppedClaimantGoesThoughItsZoneHasNoOtherServer() {
     scene.submit(new Command.Configure(new Settings(new Timetable(32 * SECOND_US), 0)));
     scene.world.addRelay("e", OptionalLong.empty()).start();
     scene.world.addRelay("e", OptionalLong.empty()).start();
@@ -157,18 +157,18 @@ class SharedIdTest {
   }
 
   @Test
-  void aStandInGoesThoughItsZonesServersAreSilent() {
+  void aStoppedClaimantGoesThoughItsZonesServersAreSilent() {
     SourceHost claimant = scene.startRun("a1", "b", 1);
     scene.submit(new Command.Configure(new Settings(new Timetable(32 * SECOND_US), 0)));
     scene.run(64 * SECOND_US);
     List.of(claimant, scene.source("b1"), scene.source("b2")).forEach(SourceHost::kill);
     scene.run(300 * SECOND_US);
 
-    assertThat(scene.catalog().rosters().isEnrolled("a1@b~duplicate")).isFalse();
+    assertThat(scene.read(scene.ownerOf("b"), "all").missingSources()).containsExactly("b1", "b2");
   }
 
   @Test
-  void aStandInFollowsItsServersLabels() {
+  void aClaimantIsMissedUnderItsLatestLabels() {
     scene.startRun("b3", "b", 2);
     SourceHost claimant = scene.startRun("a1", "b", 1);
     scene.run(3 * BEAT_US);
@@ -181,7 +181,7 @@ class SharedIdTest {
     scene.run(3 * BEAT_US);
     assertThat(answersTo("second", scene.run(BEAT_US)))
         .isNotEmpty()
-        .allMatch(answer -> answer.missingSources().equals(List.of("a1@b~duplicate")));
+        .allMatch(answer -> answer.missingSources().equals(List.of("a1")));
   }
 
   private static void assertIsDuplicate(String id, List<Told> told) {

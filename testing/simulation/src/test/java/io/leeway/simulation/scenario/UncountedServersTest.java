@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import java.util.ArrayList;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -110,18 +111,24 @@ class UncountedServersTest {
 
   @Test
   
-  void aServerThatOnlyItsRelayHasHeardIsMissed() {
+  void aServerThatOnlyItsRelayHasHeardNeverSaysThatItIsReady() {
     scene.world.coordinators().forEach(Host::kill);
     SourceHost source = scene.startRun("a3", "a", 1);
+    List<Boolean> readiness = new ArrayList<>();
+    scene.world.timeline().every(10_000, () -> readiness.add(source.source().isReady()));
     scene.run(4 * BEAT_US);
-    scene.world.network().impair((from, to) -> from == source, Conditions.CUT);
+    Runnable mend = scene.world.network().impair((from, to) -> from == source, Conditions.CUT);
     scene.world.relays().forEach(Host::kill);
     scene.world.relays().forEach(Host::start);
     scene.world.coordinators().forEach(Host::start);
 
-    assertThat(answersTo("all", scene.run(10 * BEAT_US)))
-        .isNotEmpty()
-        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() < 9);
+    scene.run(10 * BEAT_US);
+    assertThat(readiness).containsOnly(false);
+
+    mend.run();
+    scene.run(6 * BEAT_US);
+    assertThat(source.source().isReady()).isTrue();
+    assertThat(scene.read(scene.ownerOf("a"), "all").members()).isEqualTo(9);
   }
 
   @Test
