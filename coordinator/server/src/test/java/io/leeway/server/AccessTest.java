@@ -50,7 +50,8 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 @SuppressWarnings("NullAway.Init")
 @ResourceLock(SecureCluster.LOCK)
 class AccessTest {
-  private static final Set<String> PUBLIC = Set.of("GET /healthz", "GET /readyz", "GET /");
+  private static final Set<String> PUBLIC =
+      Set.of("GET /healthz", "GET /readyz", "HEAD /healthz", "HEAD /readyz", "GET /");
   private static final Set<String> WRITES = Set.of("PUT /v1/queries/:id", "DELETE /v1/queries/:id");
 
   private static final Set<String> DEPLOYS =
@@ -110,18 +111,21 @@ class AccessTest {
   }
 
   @Test
-  void aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt() throws Exception {
+  void aLateWriteCannotReplaceThatOfAnyTokenAndAQueryNamesItsLastWriter() throws Exception {
     String busy = issue("busy", Access.WRITE);
     cluster.client(busy).putQuery("contested", "sum(load) within 1");
 
-    assertThat(putAfterNoWrite(Files.readString(cluster.keys.adminToken()).strip())).isEqualTo(200);
+    assertThat(putAfterNoWrite(Files.readString(cluster.keys.adminToken()).strip())).isEqualTo(503);
     assertThat(putAfterNoWrite(busy)).isEqualTo(503);
 
-    assertThat(cluster.admin.getQuery("contested").query()).endsWith("within 2");
+    assertThat(cluster.admin.getQuery("contested").query()).endsWith("within 1");
+    assertThat(cluster.admin.getQuery("contested").changedBy()).isEqualTo("busy");
+    LeewayClient other = cluster.client(issue("on-call", Access.ADMIN));
+    other.putQuery("contested", "sum(load) within 2");
+    assertThat(other.getQuery("contested").changedBy()).isEqualTo("on-call");
     cluster.admin.deleteQuery("contested");
   }
 
-  /** Under a flood of writes, any number that a client can name is as far behind as this one. */
   private static int putAfterNoWrite(String token) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(cluster.coordinator.httpAddress().resolve("/v1/queries/contested"))

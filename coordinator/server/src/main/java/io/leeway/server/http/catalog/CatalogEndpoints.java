@@ -42,6 +42,7 @@ public final class CatalogEndpoints {
       String id,
       String query,
       long revision,
+      @JsonInclude(Include.NON_EMPTY) String changedBy,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> labels,
       @JsonInclude(Include.NON_EMPTY) Map<String, String> annotations,
       @JsonInclude(Include.NON_EMPTY) List<String> warnings,
@@ -51,6 +52,7 @@ public final class CatalogEndpoints {
           standing.id(),
           standing.query().toString(),
           standing.revision(),
+          standing.changedBy(),
           standing.metadata().labels(),
           standing.metadata().annotations(),
           found.warnings(),
@@ -187,11 +189,19 @@ public final class CatalogEndpoints {
   }
 
   private Future<Reply> acknowledge(ApiRequest request, Command.PutQuery put, long revision) {
-    StandingQuery standing =
-        new StandingQuery(put.id(), put.query(), revision, 0, put.owner(), put.metadata());
-    return warnings
-        .ofPut(request, put.id())
-        .map(found -> Reply.json(QueryJson.of(standing, found)));
+    StandingQuery asPut =
+        new StandingQuery(
+            put.id(), put.query(), revision, 0, put.owner(), put.metadata(), request.token());
+    // The write is made, so the reply must not fail, though the query may have changed again.
+    return gateway
+        .ask(api -> api.catalog().queries().getOrDefault(put.id(), asPut))
+        .map(stored -> stored.revision() == revision ? stored : asPut)
+        .otherwise(asPut)
+        .compose(
+            standing ->
+                warnings
+                    .ofPut(request, put.id())
+                    .map(found -> Reply.json(QueryJson.of(standing, found))));
   }
 
   /**
@@ -280,7 +290,6 @@ public final class CatalogEndpoints {
     return gateway.read(Catalog::settings).map(settings -> Reply.json(SettingsJson.of(settings)));
   }
 
-  /** A client that gives a sequence may be writing back what it read, and relies on the check. */
   private Future<Reply> putSettings(ApiRequest request) {
     return request
         .body(SettingsJson.FIELDS.toArray(String[]::new))
