@@ -40,6 +40,7 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
@@ -247,7 +248,11 @@ public final class Relay implements StateMachine, Link.Listener {
                   .filter(source -> source.incarnation() != null && source.heardAtUs() >= sinceUs)
                   .count();
     }
-    return new RelayState(assignedOnThisLink, isActive(), roster.size(), reporting);
+    return new RelayState(
+        assignedOnThisLink,
+        isActive(),
+        assignment == null ? 0 : assignment.occupied().cardinality(),
+        reporting);
   }
 
   /** Hangs up on every coordinator. The relay must not be used afterwards. */
@@ -419,7 +424,12 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void onAssignment(Assignment next, long nowUs) {
+  /**
+   * Takes a roster.
+   *
+   * @param continued the session that goes on with this roster, or null if a new one begins
+   */
+  private void onAssignment(Assignment next, @Nullable Session continued, long nowUs) {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
     if (!assignedOnThisLink) {
@@ -438,8 +448,7 @@ public final class Relay implements StateMachine, Link.Listener {
                 next,
                 sourceTable.roster(),
                 slots(next),
-                new DigestChecker(next, keys, budget),
-                runs)
+                checkerFor(next, continued), runs)
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
@@ -447,10 +456,12 @@ public final class Relay implements StateMachine, Link.Listener {
         next.active()
             ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
             : null;
-    moves =
-        next.active()
-            ? new TrackedZone(next, roster.stream().map(SourceState::tracked).toList(), nowUs)
-            : null;
+    List<TrackedSource> tracked = roster.stream().map(SourceState::tracked).toList();
+    if (continued != null) {
+      requireNonNull(moves).reassign(next, tracked);
+    } else {
+      moves = next.active() ? new TrackedZone(next, tracked, nowUs) : null;
+    }
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
@@ -470,6 +481,12 @@ public final class Relay implements StateMachine, Link.Listener {
     return now == null
         ? nowUs + timetable.beatUs()
         : now.monotonicBefore(timetable.beatAfter(now.time().earliestUs()));
+  }
+
+ private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
+    return continued == null
+        ? new DigestChecker(next, keys, budget)
+        : continued.checker().reassigned(next);
   }
 
   private void onSessionFrame(Session current, Frame frame) {
@@ -540,7 +557,12 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onAssignment(Assignment next) {
-      Relay.this.onAssignment(next, clock.monotonicUs());
+      Relay.this.onAssignment(next, null, clock.monotonicUs());
+    }
+
+    @Override
+    public void onReassignment(Assignment changed) {
+      Relay.this.onAssignment(changed, session, clock.monotonicUs());
     }
 
     @Override

@@ -57,7 +57,9 @@ final class SourceTable {
     return byId.values();
   }
 
-  /** By position. */
+
+
+  /** Returns the sources by position. A vacant slot has one with no id, which is never heard. */
   List<SourceState> roster() {
     return roster;
   }
@@ -81,7 +83,12 @@ final class SourceTable {
   void assign(List<Enrolled> sources, long nowUs) {
 
     roster.forEach(source -> source.place(-1));
-    roster = sources.stream().map(source -> findOrAdd(source.id(), nowUs)).toList();
+    roster =
+        sources.stream()
+            .map(
+                source ->
+                    source.isVacant() ? new SourceState("", nowUs) : findOrAdd(source.id(), nowUs))
+            .toList();
     for (int position = 0; position < roster.size(); position++) {
       roster.get(position).place(position);
       roster.get(position).bind(sources.get(position));

@@ -72,6 +72,11 @@ class UplinkTest {
     public void onOwnerFrame(Frame frame) {}
 
     @Override
+    public void onReassignment(Assignment changed) {
+      onAssignment(changed);
+    }
+
+    @Override
     public void onOwnerLost() {}
   }
 

@@ -53,8 +53,7 @@ public final class TrackedZone {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final Assignment assignment;
-  private final List<TrackedSource> sources;
+  private final Map<String, Integer> metricNumbers;
   private final List<CommonMove> commonMoves = new ArrayList<>();
   private final List<EncodedExpression> expressions;
 
@@ -63,9 +62,11 @@ public final class TrackedZone {
 
   private final List<Moves.OfSource> ofSources = new ArrayList<>();
   private final List<Moves.OfZone> ofZone = new ArrayList<>();
-  private final MoveLimiter limiter;
+  private final MoveLimiter limiter = new MoveLimiter(0);
   private TokenBucket allowance = new TokenBucket(0, 0, 0);
   private final TokenBucket batches;
+  private Assignment assignment;
+  private List<TrackedSource> sources = List.of();
   private double noiseMultiple;
   private long beatUs = Long.MIN_VALUE / 2;
   private boolean isPlanned;
@@ -81,16 +82,29 @@ public final class TrackedZone {
   public TrackedZone(Assignment assignment, List<TrackedSource> sources, long nowUs) {
     this.batches = new TokenBucket(BATCHES_AT_ONCE, BATCHES_PER_SECOND, nowUs);
     this.assignment = assignment;
-    this.sources = sources;
+
     List<String> metrics = assignment.metrics().stream().map(Metric::name).toList();
     this.expressions = metrics.stream().map(SeriesSelector::of).map(EncodedExpression::of).toList();
-    this.limiter = new MoveLimiter(sources.size());
-    Map<String, Integer> numbers = numbersByName(metrics);
-    for (int position = 0; position < sources.size(); position++) {
-      sources.get(position).place(position, numbers);
-    }
+    this.metricNumbers = numbersByName(metrics);
     for (int metric = 0; metric < metrics.size(); metric++) {
-      commonMoves.add(new CommonMove(metric, values(metric, IntStream.range(0, sources.size()))));
+      commonMoves.add(new CommonMove(metric));
+    }
+    reassign(assignment, sources);
+  }
+
+  /** Takes the session's next roster. Nothing is lost of the sources that keep their positions. */
+  public void reassign(Assignment next, List<TrackedSource> nextSources) {
+    for (int position = 0; position < nextSources.size(); position++) {
+      if (position >= sources.size() || sources.get(position) != nextSources.get(position)) {
+        nextSources.get(position).place(position, metricNumbers);
+      }
+    }
+    assignment = next;
+    sources = nextSources;
+    BitSet occupied = next.occupied();
+    limiter.setSources(occupied.cardinality());
+    for (int metric = 0; metric < commonMoves.size(); metric++) {
+      commonMoves.get(metric).sampleFrom(values(metric, occupied.stream()));
     }
   }
 
@@ -104,6 +118,7 @@ public final class TrackedZone {
    */
   public List<Integer> follow(Plan plan, Layout layout, long nowUs) {
     plan.removed().stream().forEach(number -> aim(number, null, layout));
+    plan.regrouped().forEach(changed -> regroup(changed.number(), layout));
     MovePlan moves = plan.moves();
     if (moves == null) {
       return List.of();
@@ -293,6 +308,14 @@ public final class TrackedZone {
       group.close();
     } else if (target != null) {
       groups.set(number, groupOf(layout.subject(number), target));
+    }
+  }
+
+  private void regroup(int number, Layout layout) {
+    GroupFilter group = number < groups.size() ? groups.get(number) : null;
+    if (group != null) {
+      group.close();
+      groups.set(number, groupOf(layout.subject(number), group.target()));
     }
   }
 

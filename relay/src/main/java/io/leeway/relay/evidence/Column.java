@@ -4,10 +4,8 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.protocol.datagram.Reading;
-import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
-import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -70,13 +68,6 @@ final class Column {
 
   @Nullable ServerExpression expression() {
     return expression;
-  }
-
-  /** Returns the labels whose values make up each of its keys, if it names them. */
-  List<String> keyLabels() {
-    return expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY
-        ? root.by().labels()
-        : List.of();
   }
 
   boolean isEvaluatedByAgents() {

@@ -54,8 +54,7 @@ public final class Feed implements AutoCloseable {
 
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
-    evaluator.publish(
-        this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true));
+    evaluator.publish(this, scrape, contextOf(earliestUs, doubtUs, true));
   }
 
   /**
@@ -67,7 +66,7 @@ public final class Feed implements AutoCloseable {
 
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false));
+    evaluator.publish(this, scrape, contextOf(sampledAtUs, 0, false));
   }
 
   /** Changes how long a scrape stands if no other follows. */
@@ -89,6 +88,11 @@ public final class Feed implements AutoCloseable {
   @Override
   public void close() {
     evaluator.remove(this);
+  }
+
+  private ScrapeContext contextOf(long atUs, long doubtUs, boolean isWhole) {
+    return new ScrapeContext(
+        this, atUs, doubtUs, evaluator.wallUs(), config.newCounters(), isWhole);
   }
 
   /** Returns whether the input may have a metric that it has not had before. */

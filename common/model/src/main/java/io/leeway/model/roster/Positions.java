@@ -2,8 +2,11 @@ package io.leeway.model.roster;
 
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * order, so that a hash table stays quick when a relay makes up groups whose hash codes collide.
  */
 public final class Positions implements Comparable<Positions> {
+  public static final Positions NONE = new Positions(new int[0]);
+
   private final int[] positions;
   private final int hash;
 
@@ -32,11 +37,6 @@ public final class Positions implements Comparable<Positions> {
 
   public static Positions only(int position) {
     return new Positions(new int[] {position});
-  }
-
-  /** All that are below a limit. */
-  static Positions upTo(int limit) {
-    return new Positions(IntStream.range(0, limit).toArray());
   }
 
   public int size() {
@@ -85,6 +85,29 @@ public final class Positions implements Comparable<Positions> {
   /** Those that are in both. */
   Positions alsoIn(Positions other) {
     return size() <= other.size() ? where(other::contains) : other.where(this::contains);
+  }
+
+  /** Returns those that are not among some others. */
+  public Positions without(Positions others) {
+    IntList rest = new IntArrayList();
+    int next = 0;
+    for (int position : positions) {
+      while (next < others.size() && others.get(next) < position) {
+        next++;
+      }
+      if (next == others.size() || others.get(next) != position) {
+        rest.add(position);
+      }
+    }
+    return new Positions(rest.toIntArray());
+  }
+
+  /** Returns the positions after some members of the group have come or gone. */
+  Positions after(List<SlotChange> changes) {
+    BitSet all = new BitSet();
+    addTo(all);
+    changes.forEach(change -> all.set(change.position(), change.joins()));
+    return of(all);
   }
 
   /** Those that pass a test. It is this same object if all do. */

@@ -120,7 +120,7 @@ public final class MissingMembers {
   public List<String> names() {
     return count == 0
         ? List.of()
-        : parts.get().flatMap(Part::ids).distinct().limit(MAX_NAMES).toList();
+        : parts.get().flatMap(part -> part.ids().sorted()).distinct().limit(MAX_NAMES).toList();
   }
 
   /** Whether a source is among them, or could be one of those that are not listed. */

@@ -22,6 +22,7 @@ import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
 import io.leeway.model.work.WorkMeter;
@@ -217,9 +218,13 @@ public final class Certifier {
     /** An overrun of the meter comes before any alert's history has been changed. */
     public Answer answer(StandingQuery standing, List<? extends Group> groups, WorkMeter meter) {
       Answer answer = batchFor(standing.query()).assemble(standing, groups, this, meter);
-      // A relabelled server widens what its new labels select, and is counted under its old ones
-      // alone.
-      return relabelled.isEmpty() ? answer : answer.notCounting(undescribed.zone(), relabelled);
+      if (relabelled.isEmpty()) {
+        return answer;
+      }
+      // A relabelled server widens a query that only its new labels select, and is not counted there.
+      BitSet incoming = (BitSet) relabelled.clone();
+      incoming.andNot(undescribed.movingBetweenGroupsOf(standing.query().expression()));
+      return answer.notCounting(undescribed.zone(), incoming);
     }
 
     /** A server that is moving between a query's groups makes no new one, and counts once. */

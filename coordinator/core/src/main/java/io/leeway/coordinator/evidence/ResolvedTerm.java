@@ -16,6 +16,7 @@ import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberSet;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -105,9 +106,11 @@ public class ResolvedTerm {
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
     if (in != roster) {
-      roster = in;
       members = membership.resolve(in).countingFor(term);
-      declared = findDeclared(in);
+      if (roster == null || roster.metrics() != in.metrics()) {
+        declared = findDeclared(in);
+      }
+      roster = in;
       readAsGauges.clear();
     }
     return members;

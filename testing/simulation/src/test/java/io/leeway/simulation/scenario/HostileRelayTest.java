@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.catalog.state.FleetChange;
+import java.util.Map;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.link.RunClaims;
 import static java.util.Objects.requireNonNull;
@@ -96,7 +99,8 @@ class HostileRelayTest {
   }
 
   @Test
-  void aRelayThatKeepsReconnectingAndNeverReportsDelaysNoOtherZone() {
+  void aRelayThatKeepsReconnectingAndNeverReportsDelaysNoQueryBeyondItsPins() {
+    scene.submit(new FleetChange.PinZone(hostile, new Pins(new TreeMap<>(Map.of("site", List.of(hostile))))));
     for (RelayHost relay : scene.world.relaysOf(hostile)) {
       scene
           .world

@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.time.RunTimes;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static java.util.Objects.requireNonNull;
@@ -85,9 +86,8 @@ class RelabelledServerTest {
               assertThat(answer.missing()).isOne();
               assertThat(answer.groups())
                   .extracting(group -> group.result().missing())
-                  .containsExactly(1, 1, 0);
-            });
-    scene.run(2 * BEAT_US);
+                  .containsExactly(1, 1, 0); });
+ scene.run(2 * BEAT_US + RunTimes.successionUs(Timetable.DEFAULT));
     assertThat(answersTo("runs", scene.run(BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.status() == Status.BOUNDED && answer.groups().size() == 2);
