@@ -51,7 +51,8 @@ public final class HeardRuns {
   private long servingSinceUs = Long.MAX_VALUE;
 
   private long tookOverAtUs = Run.NEVER;
-  private long fullAtUs = Run.NEVER;
+  private long lastTurnAtUs = Run.NEVER;
+ private long fullAtUs = Run.NEVER;
   private long wrongTokenAtUs = Run.NEVER;
   private boolean hasNews;
 
@@ -224,7 +225,11 @@ public final class HeardRuns {
   public void onAssignment(
       Assignment assignment, boolean takesOver, long countsFromUs, long nowUs) {
     timetable = assignment.timetable();
-    tookOverAtUs = takesOver ? nowUs : tookOverAtUs;
+    if (takesOver) {
+      // The relays of a zone whose servers are all silent take turns at every beat.
+      tookOverAtUs = nowUs - lastTurnAtUs > 2 * RunTimes.keptUs(timetable) ? nowUs : tookOverAtUs;
+      lastTurnAtUs = nowUs;
+    }
     if (isServing() != assignment.active()) {
       onOwnerLost();
       servingSinceUs = assignment.active() ? nowUs : Long.MAX_VALUE;

@@ -123,8 +123,10 @@ final class RunsOfId {
     } else if (run.obstacle != null && run.obstacle != RunState.TWIN) {
       return run.obstacle;
     }
-    boolean cannotSucceed = run.obstacle == RunState.TWIN && run.heardAtUs < servingSinceUs;
-    return cannotSucceed || others(run).anyMatch(run::overlaps) ? RunState.TWIN : RunState.JOINING;
+    // Another relay may have heard the recorded run after this one began.
+    boolean mayOverlapRecord =
+        recorded != RunId.UNKNOWN && run.replaces != recorded && run.firstHeardAtUs < servingSinceUs;
+    return mayOverlapRecord || others(run).anyMatch(run::overlaps) ? RunState.TWIN : RunState.JOINING;
   }
 
   /** Forgets the runs that are not recorded, and have ended in one of the ways that they can. */

@@ -1,5 +1,7 @@
 package io.leeway.simulation.truth;
 
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Order;
@@ -131,7 +133,7 @@ public final class ReceptionLog implements Wiretap {
       if (reading.isKnown()) {
         readings
             .computeIfAbsent(new Gauge(report.source(), metrics.get(index)), key -> new TreeMap<>())
-            .put(Math.min(report.instantUs(), timeline.nowUs()), reading);
+            .merge(Math.min(report.instantUs(), timeline.nowUs()), reading, BinaryOperator.maxBy(Comparator.comparingDouble(Reading::hi)));
       }
     }
   }
