@@ -25,7 +25,6 @@ import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.join.Verdict;
@@ -74,7 +73,6 @@ public final class Relay implements StateMachine, Link.Listener {
   private final HeardRuns runs;
   private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
-  private final DeclaredMetrics declared;
   private final StallWatch stalls;
 
   /** The latest one. Agents are still served by it while the link is down. */
@@ -100,7 +98,6 @@ public final class Relay implements StateMachine, Link.Listener {
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
     this.collectors = new ReportCollectors(clock, port);
     this.standbyCheck = new StandbyCheck(port);
-    this.declared = new DeclaredMetrics(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.runs = new HeardRuns(sourceTable::describes, clock.monotonicUs());
@@ -156,8 +153,6 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
-    } else if (datagram instanceof SeriesNotice notice && sender != null) {
-      declared.onNotice(sender, notice, now.monotonicUs());
     }
   }
 
@@ -262,7 +257,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private static Member memberOf(Hello hello, long salt) {
     return new Member(
-        hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()), salt);
+        hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()).withInputs(hello.hasInputs()), salt);
   }
 
   /** A standby keeps the address of an agent that greets it, to contact it on taking over. */
@@ -325,7 +320,6 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(report.sentAtUs(), nowUs);
-    declared.onHeld(source, report.held(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     SourceReport said =
         new SourceReport(
@@ -435,8 +429,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
-    sourceTable.assign(next.sources(), nowUs);
-    declared.follow(next, sourceTable.all(), nowUs);
+     sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());

@@ -402,7 +402,7 @@ final class ReportCollector {
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
+    Presence presence = filed.presence(twins, complete);
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, session().assignment().metrics(), nowUs);

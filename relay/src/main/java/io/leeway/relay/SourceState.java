@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
 import io.leeway.model.roster.Member;
-import io.leeway.protocol.datagram.HeldSeries;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.MoveRule;
 import io.leeway.protocol.datagram.Order;
@@ -45,8 +44,6 @@ final class SourceState {
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
 
-    Incarnation withSeries(List<String> series) {
-      return new Incarnation(id, member.withSeries(series), fingerprint, gauges, expressions);
     }
 
     Incarnation withoutExpressions() {
@@ -67,7 +64,6 @@ final class SourceState {
   private @Nullable Incarnation current;
   private @Nullable Incarnation previous;
 
-  private @Nullable HeldSeries held;
   private long agentClockUs;
   private long heardAtUs;
 
@@ -188,22 +184,8 @@ final class SourceState {
     previous = saidHelloWithOtherKey(newcomer.member().salt()) ? null : current;
 
     current = newcomer;
-    held = null;
     leaving = false;
     canEcho = false;
-  }
-
-  /** Returns what the present run last said of its series, or null if it has said nothing. */
-  @Nullable HeldSeries held() {
-    return held;
-  }
-
-  /** Takes what the present run says of its series, and their names if its list is known. */
-  void onHeld(HeldSeries said, @Nullable List<String> names) {
-    held = said;
-    if (names != null) {
-      current = requireNonNull(current).withSeries(names);
-    }
   }
 
   TwinDetector twins() {

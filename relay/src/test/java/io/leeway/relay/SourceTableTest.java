@@ -32,7 +32,7 @@ class SourceTableTest {
     state.noteLeaving(true);
 
     List<Enrolled> roster =
-        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), List.of(), 7, 0));
+        List.of(new Enrolled("s", own.fingerprint(), Limits.NONE, List.of(), 7, 0));
     sourceTable.assign(roster, 20);
 
     assertThat(state.incarnation()).isNull();

@@ -30,7 +30,6 @@ public record Assignment(
    * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
    *
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
-   * @param series the declared metrics that it is known to have as series
    * @param salt that of the key that it enrolled with
    * @param fingerprintOfLabels zero if the zone's owner has version 5, and so does not tell it
    */
@@ -39,15 +38,14 @@ public record Assignment(
       long fingerprint,
       Limits limits,
       List<String> lostGauges,
-      List<String> series,
       long salt,
       long fingerprintOfLabels) {
     /** Stands at each position that no source has. */
     public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
 
-    /** Of a source that has lost no gauge, and has no series of a declared metric. */
+    /** Of a source that has lost no gauge. */
     public Enrolled(String id, long fingerprint, Limits limits) {
-      this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
+      this(id, fingerprint, limits, List.of(), 0, 0);
     }
 
     /** Whether the roster chose it as a member by labels that its agent no longer has. */
@@ -63,19 +61,12 @@ public record Assignment(
 
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
-
-      out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
+      out.texts(lostGauges).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
     static Enrolled read(WireReader in) {
       return new Enrolled(
-          in.text(),
-          in.unsigned(),
-          Limits.read(in),
-          in.texts(),
-          in.texts(),
-          in.unsigned(),
-          in.unsigned());
+          in.text(), in.unsigned(), Limits.read(in), in.texts(), in.unsigned(), in.unsigned());
     }
   }
 

@@ -8,7 +8,6 @@ import io.leeway.protocol.expression.ServerExpression;
 import java.io.IOException;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that give one process and one start time come by several connections, or by one. */
 class OtlpConnectionsTest extends OtlpFixture {
@@ -17,7 +16,7 @@ class OtlpConnectionsTest extends OtlpFixture {
 
   @Test
   void aSenderThatNeverKeepsItsConnectionHasARateIfResourcesAreUnique() throws IOException {
-    startAgainWith(new Senders(false, true, timeNs -> true));
+    startAgainWith(promising(false, true));
     assertThat(rateAt(230, timeS -> timeS)).isEqualTo("100.0");
   }
 
@@ -29,13 +28,13 @@ class OtlpConnectionsTest extends OtlpFixture {
   /** A collector may do this when two of its exports overlap. */
   @Test
   void aSenderThatUsesASecondConnectionOnceKeepsItsRateIfResourcesAreUnique() throws IOException {
-    startAgainWith(new Senders(false, true, timeNs -> true));
+    startAgainWith(promising(false, true));
     assertThat(rateAt(230, timeS -> timeS == 200 ? 2 : 1)).isEqualTo("100.0");
   }
 
   @Test
   void aSenderThatUsesAPoolInTurnHasARateIfResourcesAreUnique() throws IOException {
-    startAgainWith(new Senders(false, true, timeNs -> true));
+    startAgainWith(promising(false, true));
     assertThat(rateAt(230, timeS -> 1 + timeS / 5 % 3)).isEqualTo("100.0");
   }
 
@@ -55,8 +54,8 @@ class OtlpConnectionsTest extends OtlpFixture {
   }
 
   @Test
-  @ExpectedToFail("Bug 305: workers with one resource behind one connection pass for one sender")
   void workersThatShareAConnectionAreNotOneSender() throws IOException {
+    connection(connection).onIntermediarySeen();
     probe.want(DEPTH);
     for (int timeS = 100; timeS < 160; timeS += 2) {
       pushAfter(2, "a", startedAt(1, gauge(timeS, "x", timeS % 4 == 0 ? 500 : 10)));
@@ -78,11 +77,26 @@ class OtlpConnectionsTest extends OtlpFixture {
     assertThat(probe.read(DEPTH)).isEqualTo("10.0");
   }
 
+  @Test
+  void aTwinDoesNotStandInForASilentProcessWhoseConnectionIsStillOpen() throws IOException {
+    probe.want(DEPTH);
+    begin(10, "a", gauge(100, "x", 500));
+    connection++;
+    for (int timeS = 105; timeS < 300; timeS += 5) {
+      pushAfter(5, "a", gauge(timeS, "x", 10));
+      assertThat(probe.read(DEPTH)).isEqualTo("INPUT_FAILED");
+    }
+    closeOtherConnections();
+    pushAfter(5, "a", gauge(300, "x", 10));
+    assertThat(probe.read(DEPTH)).isEqualTo("10.0");
+  }
+
   private String rateAt(int endS, IntUnaryOperator connectionAt) throws IOException {
     ServerExpression rate = rateOf("hits_total", 60);
     probe.want(rate);
     for (int timeS = 100; timeS <= endS; timeS += 5) {
       connection = connectionAt.applyAsInt(timeS);
+      closeOtherConnections();
       pushAfter(5, "a", startedAt(1, counter(CUMULATIVE, timeS, 100 * timeS)));
     }
     return probe.read(rate);

@@ -307,9 +307,7 @@ public final class Fleet {
       return saved;
     }
     MemberMetrics had = saved.metrics();
-    boolean hasLostNone =
-        had.names().stream().allMatch(live.metrics()::includes)
-            && live.metrics().series().containsAll(had.series());
+    boolean hasLostNone = had.names().stream().allMatch(live.metrics()::includes);
     return hasLostNone ? live : live.withMetrics(had);
   }
 

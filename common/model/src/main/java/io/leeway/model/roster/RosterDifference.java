@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that are in only one of two rosters. One that has changed counts as two. A hundredth
@@ -22,6 +23,7 @@ final class RosterDifference {
 
   private final List<SlotChange> changes = new ArrayList<>();
   private final Map<String, Map<String, List<SlotChange>>> byLabel = new HashMap<>();
+  private @Nullable CommonNames common;
 
   RosterDifference(Roster before, Roster after, RosterScanner scanner) {
     this.before = before;
@@ -51,13 +53,22 @@ final class RosterDifference {
     List<SlotChange> fewest = changes;
     for (Matcher matcher : selector.matchers()) {
       String value = matcher.onlyValue();
-      if (value != null && !value.isEmpty()) {
+      if (value != null
+          && !value.isEmpty()
+          && !(matcher.passesAbsent() && isLacked(matcher.label()))) {
         List<SlotChange> having =
             byLabel.computeIfAbsent(matcher.label(), this::index).getOrDefault(value, List.of());
         fewest = having.size() < fewest.size() ? having : fewest;
       }
     }
     return fewest;
+  }
+
+  private boolean isLacked(String label) {
+    if (common == null) {
+      common = CommonNames.ofAll(changes.stream().map(SlotChange::member).map(CommonNames::of));
+    }
+    return !common.allHave(label);
   }
 
   /** Without the empty value, so that a name that a client has made up takes no room. */

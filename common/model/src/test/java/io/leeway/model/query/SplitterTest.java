@@ -97,9 +97,14 @@ class SplitterTest {
     Query query = ofSeries(lines.get(0));
 
     Expression expression = query.expression();
-    List<String> found = new ArrayList<>(expression.terms().stream().map(Term::toString).toList());
-    if (expression.isGrouped()) {
-      found.add("for each " + expression.by());
+    List<String> dividing = expression.by().stream().filter(SERVER_LABELS::contains).toList();
+    List<String> keys =
+        expression.by().stream().filter(label -> !dividing.contains(label)).toList();
+    List<String> found =
+        new ArrayList<>(
+            expression.lacking(keys).terms().stream().map(SplitterTest::onServers).toList());
+    if (!dividing.isEmpty()) {
+      found.add("for each " + dividing);
     }
     assertThat(found).isEqualTo(lines.subList(1, lines.size()));
     assertThat(Query.parse(query.storedText())).isEqualTo(query);
@@ -172,7 +177,7 @@ class SplitterTest {
 
   @Test
   void aStoredQueryThatIsNowRefusedCanStillBeReadAndDecidesNothing() {
-    String stored = "sum(m) by (__name__) > 5 for 10s within 5% series (__name__)";
+    String stored = "sum(m) by (__name__) > 5 for 10s within 5% series ()";
 
     Query query = Query.parseStored(stored);
 
@@ -187,14 +192,28 @@ class SplitterTest {
   void aQueryThatCannotBeReadAsOneOfSeriesIsRefusedWhenItIsPut() {
     Query query = Query.parse("quantile(0.2, errors) by (pool) within 1");
 
-    assertThatThrownBy(() -> query.withSchema(Schema.ofSeries(List.of("pool"))))
+    assertThatThrownBy(
+            () -> query.withSchema(Schema.SERIES).expression().checkLabelsOfSeries("pool"::equals))
         .isInstanceOf(QuerySyntaxException.class);
   }
 
   private static Query ofSeries(String text) {
-    Query query = Query.parse(text);
-    List<String> labels = new ArrayList<>(query.expression().labels());
-    labels.removeAll(SERVER_LABELS);
-    return query.withSchema(Schema.ofSeries(labels));
+    Query query = Query.parse(text).withSchema(Schema.SERIES);
+    query.expression().checkLabelsOfSeries(label -> !SERVER_LABELS.contains(label));
+    return query;
+  }
+
+  /** Spells a term as it is for the servers that have just the usual labels. */
+  private static String onServers(Term term) {
+    List<String> lacked =
+        term.selector().openLabels().stream()
+            .filter(label -> !SERVER_LABELS.contains(label))
+            .toList();
+    Selector own =
+        new Selector(
+            term.selector().matchers().stream()
+                .filter(test -> !lacked.contains(test.label()))
+                .toList());
+    return new Term(term.reduction(), requireNonNull(Specialiser.of(term, lacked)), own).toString();
   }
 }

@@ -13,6 +13,7 @@ import java.util.SortedMap;
  *     one id
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
+ * @param hasInputs whether it has an input of series. One that does not say is taken to have one
  * @param predecessor the incarnation that its own process has stopped for this one, or 0
  * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
  */
@@ -25,7 +26,7 @@ public record Hello(
     List<String> gauges,
     Limits limits,
     int version,
- long predecessor) implements Datagram {
+    boolean hasInputs, long predecessor) implements Datagram {
   /** Creates the hello of an agent of this build. */
   public Hello(
       String source,
@@ -34,11 +35,20 @@ public record Hello(
       boolean leaving,
       SortedMap<String, String> labels,
       List<String> gauges,
-      Limits limits) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, limits, Versions.CURRENT, 0);
+      Limits limits,
+      boolean hasInputs) {
+    this(
+        source,
+        incarnation,
+        sentAtUs,
+        leaving,
+        labels,
+        gauges,
+        limits,
+        Versions.CURRENT, hasInputs, 0);
   }
 
-  /** Of a source that declares no limits. */
+  /** Of a source that declares no limits, and has no inputs. */
   public Hello(
       String source,
       long incarnation,
@@ -46,7 +56,7 @@ public record Hello(
       boolean leaving,
       SortedMap<String, String> labels,
       List<String> gauges) {
-    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE);
+    this(source, incarnation, sentAtUs, leaving, labels, gauges, Limits.NONE, false);
   }
 
   public Hello {
@@ -62,7 +72,7 @@ public record Hello(
     out.text(source).fixed64(incarnation).signed(sentAtUs).flag(leaving);
     out.labels(labels).texts(gauges);
     limits.write(out);
-    out.unsigned(version);
+    out.unsigned(version).flag(hasInputs);
  if (predecessor != 0) {
  out.fixed64(predecessor);
  }
@@ -77,6 +87,7 @@ public record Hello(
         in.labels(),
         in.texts(),
         Limits.read(in),
-        in.hasRemaining() ? in.index() : 0, in.hasRemaining() ? in.fixed64() : 0);
+        in.hasRemaining() ? in.index() : 0,
+        !in.hasRemaining() || in.flag(), in.hasRemaining() ? in.fixed64() : 0);
   }
 }

@@ -135,7 +135,7 @@ public final class ZonePlan {
 
     if (subject == null && sources.size() > 0) {
       waiting.put(term, sources);
-      session.noteNoRoomFor(new Subject(term.question(), sources));
+      session.noteNoRoomFor(term.subjectOf(zone, sources));
     } else if (subject != null && byTerm.putIfAbsent(term, subject) == null) {
       if (before == null) {
         subject.require(term, Rule.exact(term.firstListing()));
@@ -149,7 +149,7 @@ public final class ZonePlan {
    * Returns the subject of a term's question and some sources, or null if there is no room for it.
    */
   @Nullable PlannedSubject findOrAdd(LiveTerm term, Positions sources) {
-    Subject subject = new Subject(term.question(), sources);
+    Subject subject = term.subjectOf(zone, sources);
     PlannedSubject planned = subjects.get(subject);
     int number = numbers.nextClearBit(0);
     String owner = planned == null ? ownerWithRoom(term, sources.size()) : null;
@@ -184,7 +184,7 @@ public final class ZonePlan {
     hasSentAny = false;
     addSlots();
     Map<LiveTerm, Subject> wanted = new LinkedHashMap<>();
-    members.forEach((term, sources) -> wanted.put(term, new Subject(term.question(), sources)));
+    members.forEach((term, sources) -> wanted.put(term, term.subjectOf(zone, sources)));
     Set<PlannedSubject> left = new LinkedHashSet<>();
     wanted.forEach(
         (term, subject) -> {

@@ -197,13 +197,7 @@ public final class LocalEvidence {
     boolean anyChanged = false;
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      Covered described =
-          new Covered(
-              zone,
-              heard(zone).silent(),
-              found,
-              listOf(zone),
-              heard(zone).newSeriesIn(roster.zones().get(zone)));
+      Covered described = new Covered(zone, heard(zone).silent(), found, listOf(zone));
       anyChanged |= !described.equals(covered.put(zone, described));
     }
     renewedZones.clear();

@@ -2,7 +2,6 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
-import io.leeway.link.evidence.NewSeries;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.wire.WireReader;
@@ -23,32 +22,21 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent sources, its outliers for each metric that has any, its
-   * undescribed runs, and its sources with series that the roster lacks.
+   * A zone, the positions of its silent sources, its outliers for each metric that has any, and its undescribed runs.
    */
   public record Covered(
-      int zone,
-      BitSet silent,
-      List<Outliers> outliers,
-      UndescribedRuns undescribed,
-      List<NewSeries> newSeries) {
+      int zone, BitSet silent, List<Outliers> outliers, UndescribedRuns undescribed) {
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
-      this(zone, silent, outliers, UndescribedRuns.NONE, List.of());
+      this(zone, silent, outliers, UndescribedRuns.NONE);
     }
 
     void write(WireWriter out) {
       out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
       undescribed.write(out);
-      NewSeries.writeAll(newSeries, out);
     }
 
     static Covered read(WireReader in) {
-      return new Covered(
-          in.index(),
-          in.bits(),
-          in.list(Outliers::read),
-          UndescribedRuns.read(in),
-          NewSeries.readAll(in));
+      return new Covered(in.index(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
     }
   }
 

@@ -24,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,13 +99,20 @@ final class TermResults {
   private TermResult complete(ResolvedTerm term, TermSummary summary, MissingMembers guests) {
     MemberSet scope = term.resolveMembers(roster);
     Positions pending = undescribed.missedBy(term.term());
-    int members = scope.members() + pending.size() + guests.count();
+    int members = scope.members() - summary.withNone() + pending.size() + guests.count();
     int missing = members - summary.reporting();
     MissingValues values = new MissingValues(term);
     KeyedSummary overReported = values.with(summary.values());
     if (missing == 0) {
       return new TermResult(
-          instantUs, members, summary, MissingMembers.NONE, true, overReported, overReported);
+          instantUs,
+          members,
+          summary,
+          MissingMembers.NONE,
+          true,
+          overReported,
+          overReported,
+          values.countsWith(summary));
     }
     AssumedRanges assumed =
         assumedByKind.computeIfAbsent(
@@ -122,9 +128,11 @@ final class TermResults {
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
-          allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
-      IntStream.range(0, absence.sources().size())
-          .forEach(member -> values.add(ranges.apply(member), 1));
+          allowingForRuns(
+              term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
+      for (int place = 0; place < absence.sources().size(); place++) {
+        values.add(zone.member(absence.sources().get(place)), ranges.apply(place), true);
+      }
       parts.add(new Part(zone, absence.sources(), absence.reason(), term.assuming(ranges)));
       unlisted -= absence.sources().size();
       givenUp += absence.awaited() ? 0 : absence.sources().size();
@@ -137,7 +145,7 @@ final class TermResults {
       parts.addAll(addRuns(term, pending, values));
     }
     for (Part part : guests.parts()) {
-      values.add(Range.ALL, part.sources().size());
+      values.addSeries(Range.ALL, part.sources().size());
       Assumption none = term.assuming(member -> Range.ALL);
       parts.add(new Part(part.zone(), part.sources(), part.reason(), none));
     }
@@ -150,7 +158,8 @@ final class TermResults {
         all,
         givenUp == missing,
         values.with(summary.values()),
-        overReported);
+        overReported,
+        values.countsWith(summary));
   }
 
   private AssumedRanges assume(Kind kind) {
@@ -165,7 +174,9 @@ final class TermResults {
       Positions some = runs.where(position -> undescribed.isDuplicate(position) == isDuplicate);
       List<Range> ranges =
           some.stream().mapToObj(position -> rangeOf(term, undescribed.runsAt(position))).toList();
-      ranges.forEach(values::addUndescribed);
+      for (int place = 0; place < some.size(); place++) {
+        values.add(undescribed.zone().member(some.get(place)), ranges.get(place), false);
+      }
       Reason reason = isDuplicate ? Reason.DUPLICATE_SOURCE : Reason.NOT_ENROLLED;
       parts.add(new Part(undescribed.zone(), some, reason, term.assuming(ranges::get)));
     }
@@ -217,27 +228,28 @@ final class TermResults {
       return MissingMembers.NONE;
     }
     Range range = assumed.inSilentZones(term);
-    int gauges = term.countReadAsGauges(roster, zones);
-    Range ofGauge = gauges == 0 ? range : assumed.ofGaugesInSilentZones(term);
-    if (gauges > 0) {
-      values.add(ofGauge, gauges);
+    int series = term.countReadAsSeries(roster, zones);
+    Range ofSeries = series == 0 ? range : assumed.ofSeriesInSilentZones(term);
+    if (series > 0) {
+      values.addSeries(ofSeries, series);
     }
-    if (gauges < members) {
-      values.add(range, members - gauges);
+    if (series < members) {
+      values.add(range, members - series);
     }
     return MissingMembers.listedLater(
         members,
         Reason.ZONE_SILENT,
-        () -> scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofGauge)));
+        () ->
+            scope.slicesIn(zones).stream().map(slice -> silentPart(term, slice, range, ofSeries)));
   }
 
-  private static Part silentPart(ResolvedTerm term, Slice slice, Range ofSeries, Range ofGauge) {
+  private static Part silentPart(ResolvedTerm term, Slice slice, Range usual, Range ofSeries) {
 
     IntFunction<Range> ranges =
         member ->
-            term.isReadAsGauge(slice.zone().member(slice.positions().get(member)))
-                ? ofGauge
-                : ofSeries;
+            term.hasSeriesForGauge(slice.zone().member(slice.positions().get(member)))
+                ? ofSeries
+                : usual;
     return new Part(slice.zone(), slice.positions(), Reason.ZONE_SILENT, term.assuming(ranges));
   }
 
@@ -249,6 +261,7 @@ final class TermResults {
     BitSet accounted = merger.coveredZones();
     accounted.or(except);
     List<Absence> absences = new ArrayList<>(summary.absences());
+    absences.removeIf(Absence::haveNone);
     boolean awaited = absentZones == AbsentZones.AWAITED;
     for (Slice slice : scope.slicesOutside(accounted)) {
       int zone = slice.zone().number();

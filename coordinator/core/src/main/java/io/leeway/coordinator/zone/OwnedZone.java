@@ -407,7 +407,6 @@ public final class OwnedZone {
         member.metrics().former().stream()
             .filter(name -> metrics.stream().anyMatch(metric -> metric.name().equals(name)))
             .toList(),
-        member.metrics().series(),
         member.salt(),
         member.fingerprintOfLabels());
   }

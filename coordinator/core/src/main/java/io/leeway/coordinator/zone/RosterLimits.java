@@ -9,7 +9,6 @@ import io.leeway.protocol.wire.WireWriter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +47,7 @@ final class RosterLimits {
   /** Returns whether an agent's hello could have described this member. */
   static boolean fitsAHello(Member member) {
     WireWriter encoded = new WireWriter();
-    member.withSeries(List.of()).write(encoded);
+    member.write(encoded);
     return member.metrics().declared().size() <= Datagram.MAX_GAUGES
         && member.metrics().former().isEmpty()
         && encoded.toBytes().length <= Datagram.MAX_BYTES;
@@ -97,9 +96,7 @@ final class RosterLimits {
       Map<String, Double> limits = member.limits().byMetric();
       bytes += MEMBER_BYTES + member.id().length();
       bytes += (long) MAP_ENTRY_BYTES * (member.labels().size() + limits.size());
-      bytes +=
-          (long) REFERENCE_BYTES
-              * (member.metrics().declared().size() + member.metrics().series().size());
+      bytes += (long) REFERENCE_BYTES * member.metrics().declared().size();
       Stream.of(
               member.labels().keySet(),
               member.labels().values(),
