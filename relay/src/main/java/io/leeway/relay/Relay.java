@@ -257,7 +257,11 @@ public final class Relay implements StateMachine, Link.Listener {
 
   private static Member memberOf(Hello hello, long salt) {
     return new Member(
-        hello.source(), hello.labels(), hello.limits(), MemberMetrics.of(hello.gauges()).withInputs(hello.hasInputs()), salt);
+        hello.source(),
+        hello.labels(),
+        hello.limits(),
+        MemberMetrics.of(hello.gauges()).withInputs(hello.hasInputs()),
+        salt);
   }
 
   /** A standby keeps the address of an agent that greets it, to contact it on taking over. */
@@ -429,7 +433,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
-     sourceTable.assign(next.sources(), nowUs);
+    sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
@@ -438,10 +442,7 @@ public final class Relay implements StateMachine, Link.Listener {
     session =
         next.active()
             ? new Session(
-                next,
-                sourceTable.roster(),
-                slots(next),
-                checkerFor(next, continued), runs)
+                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs)
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
@@ -476,7 +477,7 @@ public final class Relay implements StateMachine, Link.Listener {
         : now.monotonicBefore(timetable.beatAfter(now.time().earliestUs()));
   }
 
- private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
+  private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
     return continued == null
         ? new DigestChecker(next, keys, budget)
         : continued.checker().reassigned(next);

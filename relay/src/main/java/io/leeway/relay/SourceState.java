@@ -44,8 +44,6 @@ final class SourceState {
           hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions());
     }
 
-    }
-
     Incarnation withoutExpressions() {
       return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions());
     }
@@ -284,17 +282,6 @@ final class SourceState {
   /** An agent cannot cancel leaving, so a later message without the flag was sent earlier. */
   void noteLeaving(boolean flagged) {
     leaving |= flagged;
-  }
-
-  /** Returns the declared metrics that it has as series, and is applying to be listed with. */
-  List<String> seriesBeyond(Assignment.Enrolled enrolled) {
-    if (current == null || leaving || current.fingerprint() != enrolled.fingerprint()) {
-
-      return List.of();
-    }
-    return current.member().metrics().series().stream()
-        .filter(name -> !enrolled.series().contains(name))
-        .toList();
   }
 
   /** Takes whether the run that is being served is ready. */

@@ -57,8 +57,6 @@ final class SourceTable {
     return byId.values();
   }
 
-
-
   /** Returns the sources by position. A vacant slot has one with no id, which is never heard. */
   List<SourceState> roster() {
     return roster;

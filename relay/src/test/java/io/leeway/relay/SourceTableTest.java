@@ -1,11 +1,11 @@
 package io.leeway.relay;
 
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberMetrics;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.link.Assignment.Enrolled;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.Timetable;
@@ -17,8 +17,6 @@ import org.junit.jupiter.api.Test;
 
 class SourceTableTest {
   private final SourceTable sourceTable = new SourceTable();
-
-
 
   @Test
   void aKeyThatLostTheRaceToEnrolIsNoLongerServed() {
@@ -39,10 +37,6 @@ class SourceTableTest {
     assertThat(List.of(0L, 7L, 8L)).filteredOn(state::admits).containsExactly(0L, 7L);
   }
 
-
-
-
-
   @Test
   void aRunThatReturnsAfterItsTwinWasForgottenIsSoonTrustedAgain() {
     Timetable timetable = Timetable.DEFAULT;
@@ -62,8 +56,6 @@ class SourceTableTest {
 
     assertThat(state.isTrusted(run.id(), laterUs)).isTrue();
   }
-
-
 
   private static Incarnation runOf(Hello hello, long salt) {
     Member member = new Member("s", hello.labels(), Limits.NONE, MemberMetrics.of(List.of()), salt);

@@ -1,6 +1,5 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.wire.Versions;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -23,6 +22,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,8 +59,8 @@ public final class Source implements StateMachine {
 
   private long incarnation;
 
- /** The incarnation that this process has stopped for the present one, or 0. */
- private long earlierIncarnation;
+  /** The incarnation that this process has stopped for the present one, or 0. */
+  private long earlierIncarnation;
 
   /** Whether this run has said hello as one without inputs. */
   private boolean deniedInputs;
@@ -254,8 +254,8 @@ public final class Source implements StateMachine {
   public long poll() {
     if (deniedInputs && series.hasInputs()) {
       // A run never changes what it has said of itself, so another takes its place.
- earlierIncarnation = incarnation;
- incarnation = random.nextLong();
+      earlierIncarnation = incarnation;
+      incarnation = random.nextLong();
       deniedInputs = false;
       expressions.onNewReader();
       sendHello(relays);
@@ -472,6 +472,9 @@ public final class Source implements StateMachine {
         leaving,
         config.labels(),
         config.gauges(),
-        config.limits(), Versions.CURRENT, !deniedInputs, earlierIncarnation);
+        config.limits(),
+        Versions.CURRENT,
+        !deniedInputs,
+        earlierIncarnation);
   }
 }

@@ -1,7 +1,5 @@
 package io.leeway.network;
 
-import io.leeway.model.membership.Pins;
-import io.leeway.link.RunClaims;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -12,6 +10,8 @@ import io.leeway.link.Link;
 import io.leeway.link.NewCertificate;
 import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.text.Notation;
 import io.leeway.security.Credentials;
@@ -55,7 +55,7 @@ class OpenLinksTest {
   private KeyFolder keys;
   private Authority authority;
   private String address;
- private volatile Pins lastPins = Pins.NONE;
+  private volatile Pins lastPins = Pins.NONE;
 
   @BeforeEach
   void startACoordinatorsPort() throws IOException {
@@ -203,9 +203,9 @@ class OpenLinksTest {
       @Override
       public void onFrame(Link link, Frame frame) {
         if (frame instanceof RunClaims) {
- lastPins = requireNonNull(link.pins());
- }
- onFrame.accept(frame);
+          lastPins = requireNonNull(link.pins());
+        }
+        onFrame.accept(frame);
       }
 
       @Override
@@ -232,7 +232,9 @@ class OpenLinksTest {
       assertThat(received.take()).isInstanceOf(RelayHello.class);
     }
 
-    /** Returns those of some sites that the coordinator's end of the link allows when a frame comes. */
+    /**
+     * Returns those of some sites that the coordinator's end of the link allows when a frame comes.
+     */
     List<String> admittedOf(String... sites) throws InterruptedException {
       runner.execute(() -> link.send(new RunClaims(List.of())));
       assertThat(received.take()).isInstanceOf(RunClaims.class);

@@ -1,14 +1,5 @@
 package io.leeway.network;
 
-import java.util.BitSet;
-import io.leeway.link.evidence.Digest;
-import java.util.Map;
-import io.leeway.model.membership.Pins;
-import io.leeway.link.evidence.Presence;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.link.RunClaims;
-import io.leeway.model.membership.UndescribedRuns;
-import io.leeway.link.evidence.Update;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +9,13 @@ import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
+import io.leeway.link.RunClaims;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.Update;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.wire.Versions;
@@ -32,8 +30,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -92,10 +92,17 @@ class RelayQuotaTest implements Link.Listener {
   @Test
   void aSmallFrameOfMillionsOfElementsCostsTheLink() throws Exception {
     List<String> empties = Collections.nCopies(RelayQuota.MAX_FRAME_ELEMENTS + 1, "");
-    UndescribedRuns list = new UndescribedRuns(List.of(), 1, new Pins(new TreeMap<>(Map.of("l", empties))), UndescribedRuns.Extent.WHOLE, false);
+    UndescribedRuns list =
+        new UndescribedRuns(
+            List.of(),
+            1,
+            new Pins(new TreeMap<>(Map.of("l", empties))),
+            UndescribedRuns.Extent.WHOLE,
+            false);
     BitSet none = new BitSet();
     Digest.Changes changes = new Digest.Changes(0, List.of(), Update.encode(List.of()), false, 0);
-    Digest digest = new Digest(0, 0, 0, true, new Presence(none, none, none, true), List.of(), changes, none);
+    Digest digest =
+        new Digest(0, 0, 0, true, new Presence(none, none, none, true), List.of(), changes, none);
     assertOnlyTheHostileZoneIsCutOff(List.of(digest.withUndescribed(list)));
   }
 

@@ -120,8 +120,6 @@ class BackupTest {
     }
   }
 
-
-
   @Test
   void longQueriesAndRetiredSourcesComeBackAsTheyWere() throws Exception {
     String backup;

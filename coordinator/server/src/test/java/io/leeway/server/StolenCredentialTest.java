@@ -116,7 +116,11 @@ class StolenCredentialTest {
           all -> all.members() == 2 && all.missingSources().equals(List.of("stray")));
       assertThat(cluster.admin.answer("all").reason()).isEqualTo("not_enrolled");
       assertThat(cluster.admin.answer("lon").members()).isZero();
-      await(cluster.admin::status, now -> now.warnings().stream().anyMatch(line -> line.matches("stray is missing .* pins .*")));
+      await(
+          cluster.admin::status,
+          now ->
+              now.warnings().stream()
+                  .anyMatch(line -> line.matches("stray is missing .* pins .*")));
 
       stray.close();
       startWithKey(cluster, "stray", ZONE);
@@ -141,7 +145,11 @@ class StolenCredentialTest {
               () -> cluster.admin.answer("all"),
               all -> all.members() == 2 && all.missingSources().equals(List.of("stray")));
       assertThat(missed.reason()).isEqualTo("value_unknown");
-      await(cluster.admin::status, now -> now.warnings().stream().anyMatch(line -> line.matches("stray is missing .* pins .*")));
+      await(
+          cluster.admin::status,
+          now ->
+              now.warnings().stream()
+                  .anyMatch(line -> line.matches("stray is missing .* pins .*")));
 
       second.close();
       startWithKey(cluster, "stray", ZONE);
@@ -165,11 +173,8 @@ class StolenCredentialTest {
     }
   }
 
-  
   @Test
-  
-  void aServerWhoseLabelsThePinsNoLongerAllowStaysAMemberThroughATwin()
-      throws Exception {
+  void aServerWhoseLabelsThePinsNoLongerAllowStaysAMemberThroughATwin() throws Exception {
     try (SecureCluster cluster = new SecureCluster(dir)) {
       cluster.admin.putQuery("all", "sum(load{site=\"%s\"}) within 1".formatted(ZONE));
       cluster.admin.putQuery("renamed", "sum(load{site=\"renamed\"}) within 1");
@@ -220,7 +225,8 @@ class StolenCredentialTest {
       startWithKey(cluster, "old", "lon");
       await(
           cluster.admin::status,
-          now -> now.warnings().stream().anyMatch(line -> line.matches("old is missing .* pins .*")));
+          now ->
+              now.warnings().stream().anyMatch(line -> line.matches("old is missing .* pins .*")));
     }
   }
 
@@ -239,7 +245,7 @@ class StolenCredentialTest {
   /** The two that are refused are missing where they claim to be, and their values are unheard. */
   private static boolean isOfOwnTwo(Answer answer) {
     Interval reported = answer.reported();
-    
+
     return answer.members() == 4
         && answer.missingSources().equals(List.of("lon-1", "lon-2"))
         && reported != null

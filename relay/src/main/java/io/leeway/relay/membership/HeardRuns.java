@@ -52,7 +52,7 @@ public final class HeardRuns {
 
   private long tookOverAtUs = Run.NEVER;
   private long lastTurnAtUs = Run.NEVER;
- private long fullAtUs = Run.NEVER;
+  private long fullAtUs = Run.NEVER;
   private long wrongTokenAtUs = Run.NEVER;
   private boolean hasNews;
 

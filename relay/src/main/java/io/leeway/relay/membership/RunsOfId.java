@@ -125,8 +125,12 @@ final class RunsOfId {
     }
     // Another relay may have heard the recorded run after this one began.
     boolean mayOverlapRecord =
-        recorded != RunId.UNKNOWN && run.replaces != recorded && run.firstHeardAtUs < servingSinceUs;
-    return mayOverlapRecord || others(run).anyMatch(run::overlaps) ? RunState.TWIN : RunState.JOINING;
+        recorded != RunId.UNKNOWN
+            && run.replaces != recorded
+            && run.firstHeardAtUs < servingSinceUs;
+    return mayOverlapRecord || others(run).anyMatch(run::overlaps)
+        ? RunState.TWIN
+        : RunState.JOINING;
   }
 
   /** Forgets the runs that are not recorded, and have ended in one of the ways that they can. */

@@ -138,7 +138,10 @@ public final class RecordedRuns {
     }
   }
 
-  /** Drops a source's record and ends all its runs. The recorded one may go on reporting until a time. */
+  /**
+   * Drops a source's record and ends all its runs. The recorded one may go on reporting until a
+   * time.
+   */
   void retire(String source, long untilUs, long nowUs) {
     record(RunId.anyOf(source), untilUs);
     end(RunId.anyOf(source), Math.min(untilUs, nowUs));

@@ -40,8 +40,6 @@ class ChangedServersTest {
     assertThat(members()).isEqualTo(2);
   }
 
-
-
   private void apply(Command command) {
     catalog.apply(new Request("", command), NOW_US);
   }

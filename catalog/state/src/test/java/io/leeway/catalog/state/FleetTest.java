@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.membership.RunId;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -86,7 +86,7 @@ class FleetTest {
     for (int attempt = 0; attempt < 2; attempt++) {
       apply(new FleetChange.RestoreSources("z0", List.of(saved)));
       assertThat(catalog.rosters().member("z0-0")).isEqualTo(saved);
- assertThat(catalog.fleet().runs().of("z0-0")).isEqualTo(RunId.anyOf("z0-0"));
+      assertThat(catalog.fleet().runs().of("z0-0")).isEqualTo(RunId.anyOf("z0-0"));
     }
   }
 
@@ -411,14 +411,6 @@ class FleetTest {
     assertThat(full.fleet().inventory()).containsOnlyKeys("z0-0");
     assertThat(full.rosters().isEnrolled("z0-2")).isTrue();
   }
-
-
-
-
-
-
-
-
 
   private Catalog withEveryZoneOpen() {
     RosterEdit edit = new RosterEdit(catalog.rosters());

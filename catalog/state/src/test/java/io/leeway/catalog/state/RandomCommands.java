@@ -1,8 +1,8 @@
 package io.leeway.catalog.state;
 
+import io.leeway.model.formula.Labels;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
-import io.leeway.model.formula.Labels;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
@@ -123,7 +123,9 @@ public final class RandomCommands {
         () -> new Command.RecordRelays(Map.of(zone(), some(() -> name("r")))),
         () -> new Command.ForgetRelay(zone(), name("r")),
         () -> new FleetChange.ExpireMaintenance(instantUs()),
-        () -> new FleetChange.RetireSilent(some(() -> new RunId(name("s"), random.nextInt(3))), instantUs()),
+        () ->
+            new FleetChange.RetireSilent(
+                some(() -> new RunId(name("s"), random.nextInt(3))), instantUs()),
         () -> new TimeChange.SettleRoster(revision(), instantUs()),
         () -> new TimeChange.SettleRoster(Long.MAX_VALUE, stampUs()),
         () ->
@@ -134,12 +136,12 @@ public final class RandomCommands {
         () ->
             new FleetChange.MarkOutliers(
                 some(() -> new OutlierMarks.Change(name("s"), marks(), marks()))),
-        () ->
-            new FleetChange.RecordRuns(zone(), some(this::claim)));
+        () -> new FleetChange.RecordRuns(zone(), some(this::claim)));
   }
 
   private RunClaim claim() {
-    return new RunClaim(member(), random.nextInt(1, 3), random.nextInt(3), instantUs(), random.nextInt(4) == 0);
+    return new RunClaim(
+        member(), random.nextInt(1, 3), random.nextInt(3), instantUs(), random.nextInt(4) == 0);
   }
 
   /** Begins, narrows or ends an episode of one of a catalog's queries. */

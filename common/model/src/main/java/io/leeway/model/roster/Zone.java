@@ -398,7 +398,7 @@ public final class Zone {
     List<Range> ranges = new ArrayList<>(Collections.nCopies(slots(), Range.ALL));
     for (int position : slotsById) {
       Member member = member(position);
-      Range range =  member.assumedRange(metric);
+      Range range = member.assumedRange(metric);
       ranges.set(position, distinct.computeIfAbsent(range, first -> first));
     }
     Range common = distinct.size() == 1 ? ranges.get(slotsById[0]) : null;

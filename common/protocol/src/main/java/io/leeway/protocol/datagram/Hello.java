@@ -26,7 +26,9 @@ public record Hello(
     List<String> gauges,
     Limits limits,
     int version,
-    boolean hasInputs, long predecessor) implements Datagram {
+    boolean hasInputs,
+    long predecessor)
+    implements Datagram {
   /** Creates the hello of an agent of this build. */
   public Hello(
       String source,
@@ -45,7 +47,9 @@ public record Hello(
         labels,
         gauges,
         limits,
-        Versions.CURRENT, hasInputs, 0);
+        Versions.CURRENT,
+        hasInputs,
+        0);
   }
 
   /** Of a source that declares no limits, and has no inputs. */
@@ -73,9 +77,9 @@ public record Hello(
     out.labels(labels).texts(gauges);
     limits.write(out);
     out.unsigned(version).flag(hasInputs);
- if (predecessor != 0) {
- out.fixed64(predecessor);
- }
+    if (predecessor != 0) {
+      out.fixed64(predecessor);
+    }
   }
 
   static Hello read(WireReader in) {
@@ -88,6 +92,7 @@ public record Hello(
         in.texts(),
         Limits.read(in),
         in.hasRemaining() ? in.index() : 0,
-        !in.hasRemaining() || in.flag(), in.hasRemaining() ? in.fixed64() : 0);
+        !in.hasRemaining() || in.flag(),
+        in.hasRemaining() ? in.fixed64() : 0);
   }
 }

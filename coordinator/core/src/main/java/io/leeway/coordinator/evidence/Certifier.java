@@ -180,7 +180,7 @@ public final class Certifier {
 
     private final Map<Expression, BitSet> moversByExpression = new IdentityHashMap<>();
 
-    /** By the applicants that they leave out. */
+    /** By the runs that they leave out. */
     private final Map<BitSet, Batch> withoutMovers = new HashMap<>();
 
     private Batch(Roster answeredBy, UndescribedMembers undescribed, AbsentZones absentZones) {
@@ -217,7 +217,8 @@ public final class Certifier {
       if (relabelled.isEmpty()) {
         return answer;
       }
-      // A relabelled server widens a query that only its new labels select, and is not counted there.
+      // A relabelled server widens a query that only its new labels select, and is not counted
+      // there.
       BitSet incoming = (BitSet) relabelled.clone();
       incoming.andNot(undescribed.movingBetweenGroupsOf(standing.query().expression()));
       return answer.notCounting(undescribed.zone(), incoming);

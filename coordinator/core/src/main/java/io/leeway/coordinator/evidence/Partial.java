@@ -22,7 +22,8 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent sources, its outliers for each metric that has any, and its undescribed runs.
+   * A zone, the positions of its silent sources, its outliers for each metric that has any, and its
+   * undescribed runs.
    */
   public record Covered(
       int zone, BitSet silent, List<Outliers> outliers, UndescribedRuns undescribed) {

@@ -128,8 +128,7 @@ final class TermResults {
     for (Absence absence : absences(summary, scope, assumed.silentZones())) {
       Zone zone = roster.zones().get(absence.zone());
       IntFunction<Range> ranges =
-          allowingForRuns(
-              term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
+          allowingForRuns(term, zone, absence.sources(), assumed.of(term, zone, absence.sources()));
       for (int place = 0; place < absence.sources().size(); place++) {
         values.add(zone.member(absence.sources().get(place)), ranges.apply(place), true);
       }

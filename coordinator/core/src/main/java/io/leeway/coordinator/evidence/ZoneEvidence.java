@@ -317,7 +317,6 @@ public final class ZoneEvidence {
         new ArrayList<>(
             List.of(
                 new Absence(number, silent, Reason.SOURCE_SILENT, awaited),
-                
                 new Absence(
                     number, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);

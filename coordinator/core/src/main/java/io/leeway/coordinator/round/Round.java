@@ -52,7 +52,7 @@ final class Round {
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
   private final Set<RelaySession> polled = new HashSet<>();
   private final BitSet darkZones = new BitSet();
- private LocalAggregator own;
+  private LocalAggregator own;
   private final AnswerTimes times;
   private List<Partial.Covered> publishedZones = List.of();
   private boolean begun;
@@ -158,7 +158,9 @@ final class Round {
     if (merger.counts(sender) && partial.rosterVersion() == roster().version()) {
       context.outliers().learn(partial, roster());
     }
-    partial.zones().stream().filter(covered -> merger.counts(sender) || !merger.covers(covered.zone())).forEach(this::learnList);
+    partial.zones().stream()
+        .filter(covered -> merger.counts(sender) || !merger.covers(covered.zone()))
+        .forEach(this::learnList);
     evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
   }
@@ -187,7 +189,7 @@ final class Round {
 
   void onDark(BitSet zones) {
     zones.stream().filter(zone -> !merger.covers(zone)).forEach(darkZones::set);
- evaluator.onDark(zones);
+    evaluator.onDark(zones);
   }
 
   /** Even after the beat has closed here, another coordinator may be waiting for the summaries. */

@@ -86,8 +86,6 @@ public final class OwnedZone {
   private @Nullable RelaySession relaySession;
   private Timetable timetable = Timetable.DEFAULT;
 
-  
-
   private long assignedAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 

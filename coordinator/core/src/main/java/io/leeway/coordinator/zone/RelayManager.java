@@ -73,7 +73,7 @@ public final class RelayManager {
   private final String self;
   private final long spreadUs;
   private final CatalogReplica replica;
-  private final Peers peers;
+
   private final Health health;
   private final Decisions decisions;
   private final RosterUpdater rosterUpdater;
@@ -107,7 +107,7 @@ public final class RelayManager {
     this.self = self;
     this.spreadUs = spreadUs;
     this.replica = replica;
-    this.peers = peers;
+
     this.health = health;
     this.decisions = decisions;
     this.rosterUpdater = rosterUpdater;
@@ -214,7 +214,7 @@ public final class RelayManager {
   }
 
   /** A command to retire these sources as of a time has been applied. */
- public void onRetired(List<String> sources, long atUs) {
+  public void onRetired(List<String> sources, long atUs) {
     for (OwnedZone ownedZone : ownedZones.values()) {
       List<String> gone =
           sources.stream()
@@ -479,7 +479,7 @@ public final class RelayManager {
     for (OwnedZone ownedZone : ownedZones.values()) {
       Zone zone = roster.versionOf(catalog.rosters().latest().zones().get(ownedZone.number()));
       shareRecords(ownedZone, false);
- boolean isNews =
+      boolean isNews =
           ownedZone.assign(zone, roster.metrics(), catalog.settings().timetable(), nowUs);
       RelaySession relaySession = ownedZone.relaySession();
       if (relaySession == null) {

@@ -152,8 +152,10 @@ public final class RosterUpdater {
   /** Returns the news that some of a zone's sources have been retired as of a time. */
   RunRecords describeRetirements(Zone zone, List<String> sources, long atUs, TimeFix now) {
     long soundUs = Math.min(atUs, soundUntilUs(now));
-    List<RunRecords.Ending> endings = sources.stream().map(id -> new RunRecords.Ending(RunId.anyOf(id), soundUs)).toList();
-    return new RunRecords(false, sources.stream().map(id -> recordOf(id, zone)).toList(), endings, List.of());
+    List<RunRecords.Ending> endings =
+        sources.stream().map(id -> new RunRecords.Ending(RunId.anyOf(id), soundUs)).toList();
+    return new RunRecords(
+        false, sources.stream().map(id -> recordOf(id, zone)).toList(), endings, List.of());
   }
 
   /** Returns all of a zone's records. */

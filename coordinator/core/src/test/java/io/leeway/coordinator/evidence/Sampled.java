@@ -1,6 +1,5 @@
 package io.leeway.coordinator.evidence;
 
-import io.leeway.coordinator.membership.UndescribedMembers;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.coordinator.ScriptedRelay;
@@ -8,6 +7,7 @@ import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
@@ -140,7 +140,13 @@ final class Sampled {
     }
     merger.choose(roster.version(), (coordinator, zone) -> true, null);
     return new TermResults(
-            0, roster, roster, UndescribedMembers.NONE, merger, outliers, Certifier.AbsentZones.SILENT)
+            0,
+            roster,
+            roster,
+            UndescribedMembers.NONE,
+            merger,
+            outliers,
+            Certifier.AbsentZones.SILENT)
         .of(term);
   }
 

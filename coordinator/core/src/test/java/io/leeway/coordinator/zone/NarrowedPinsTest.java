@@ -1,18 +1,18 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.catalog.state.FleetChange;
-import io.leeway.model.membership.Pins;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.model.membership.RunId;
-import io.leeway.model.roster.Zone;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.LoneReplica;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
@@ -34,7 +34,8 @@ class NarrowedPinsTest {
   NarrowedPinsTest() {
     replica.propose(new Command.Announce("c", "c:1", "c:2"));
     replica.propose(new Command.Enrol("z", List.of(SERVER)));
- replica.propose(new FleetChange.PinZone("z", new Pins(new TreeMap<>(Map.of("site", List.of("fra"))))));
+    replica.propose(
+        new FleetChange.PinZone("z", new Pins(new TreeMap<>(Map.of("site", List.of("fra"))))));
     applyAllEntries();
   }
 
@@ -48,7 +49,6 @@ class NarrowedPinsTest {
   }
 
   @Test
-  
   void norIsItIfItAppliesWhileItsRetirementIsBeingCommitted() {
     replica.propose(new Command.Retire(List.of("s")));
     applyWithANewGauge();
@@ -67,7 +67,8 @@ class NarrowedPinsTest {
   private void applyWithANewGauge() {
     Member restarted = SERVER.withMetrics(MemberMetrics.of(List.of("load")));
     Zone zone = requireNonNull(replica.catalog().rosters().zoneNamed("z"));
-    rosterUpdater.propose(zone, List.of(new RunClaim(restarted, 1, RunId.UNKNOWN, Long.MAX_VALUE, false)), NOW);
+    rosterUpdater.propose(
+        zone, List.of(new RunClaim(restarted, 1, RunId.UNKNOWN, Long.MAX_VALUE, false)), NOW);
     applyAllEntries();
   }
 

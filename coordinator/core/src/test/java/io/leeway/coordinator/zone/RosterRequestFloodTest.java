@@ -1,12 +1,12 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.model.membership.RunClaim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.LoneReplica;
+import io.leeway.model.membership.RunClaim;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -30,14 +30,14 @@ class RosterRequestFloodTest {
   @Test
   void aRelayThatAppliesWithoutEndDoesNotCrowdOutAnotherZone() {
     List.of("greedy", "modest").forEach(this::open);
- for (int number = 0; number < 60_000; number++) {
+    for (int number = 0; number < 60_000; number++) {
       apply("greedy", "g" + number, 0);
     }
     apply("modest", "m", 0);
     apply("greedy", "later", 1_000_000);
 
     replica.poll(0);
- replica.onEntry(3, lone.appended.get(2));
+    replica.onEntry(3, lone.appended.get(2));
 
     assertThat(replica.catalog().rosters().zoneOf("m")).isNotNull();
     assertThat(replica.catalog().rosters().zoneOf("later")).isNotNull();
@@ -67,7 +67,6 @@ class RosterRequestFloodTest {
             member("many", MemberMetrics.of(names)),
             member("former", new MemberMetrics(false, List.of(), List.of("g"))),
             member("long", MemberMetrics.of(longNames)),
-            
             member("honest", MemberMetrics.of(names.subList(0, 32))));
 
     propose("z", joining, at(0));
@@ -166,16 +165,15 @@ class RosterRequestFloodTest {
     applyAllEntries();
 
     // The first command opened the zone.
- assertThat(lone.commandsApplied).isEqualTo(2);
+    assertThat(lone.commandsApplied).isEqualTo(2);
   }
 
   @Test
   void aWholeFleetThatAppliesAtOnceIsEnrolledALittleAtATime() {
     IntStream.range(0, 50).forEach(zone -> open("z" + zone));
- for (int round = 1; round <= 10; round++) {
+    for (int round = 1; round <= 10; round++) {
       for (int zone = 0; zone < 50; zone++) {
-        propose(
-            "z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
+        propose("z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
       }
       applyAllEntries();
 
@@ -189,13 +187,10 @@ class RosterRequestFloodTest {
     long smallUs = replica.poll(0);
     replica.onEntry(++entriesApplied, lone.appended.get(1));
 
-    propose(
-        "z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), at(0));
+    propose("z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), at(0));
 
     assertThat(replica.poll(0)).isGreaterThan(smallUs + 1_000_000);
   }
-
-
 
   /** Proposes a run of each member, in a zone that is opened if need be. */
   private void propose(String zone, List<Member> joining, TimeFix now) {
@@ -218,8 +213,11 @@ class RosterRequestFloodTest {
     }
   }
 
-  private static List<Member> applications(String prefix, int count, SortedMap<String, String> labels) {
-    return IntStream.range(0, count).mapToObj(number -> new Member(prefix + number, labels)).toList();
+  private static List<Member> applications(
+      String prefix, int count, SortedMap<String, String> labels) {
+    return IntStream.range(0, count)
+        .mapToObj(number -> new Member(prefix + number, labels))
+        .toList();
   }
 
   /** Has as many labels and gauges as an agent may, whose names all begin with a prefix. */

@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.simulation.truth.ClaimedMembers;
-import java.util.stream.Stream;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
@@ -9,10 +7,12 @@ import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
+import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A missing member costs its own range. The interval allows for all of that range, whatever the
@@ -98,13 +98,20 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      return assumed.hi() <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(id, sum, instantUs), Math::max);
-    } else if (limitsOfRuns(id, metric, instantUs).anyMatch(limit -> truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, limit))) {
+      return assumed.hi()
+          <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(id, sum, instantUs), Math::max);
+    } else if (limitsOfRuns(id, metric, instantUs)
+        .anyMatch(
+            limit -> truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, limit))) {
       return true;
     }
     if (part.zone().isOfUnenrolled()
-        && truth.hearing().wasLastHeardAbove(ClaimedMembers.idOf(id), metric.name(), instantUs + 1, sum.maxOf(id))) {
-      // An undescribed run is compared with the instant's declaration, whose roster does not list it.
+        && truth
+            .hearing()
+            .wasLastHeardAbove(
+                ClaimedMembers.idOf(id), metric.name(), instantUs + 1, sum.maxOf(id))) {
+      // An undescribed run is compared with the instant's declaration, whose roster does not list
+      // it.
       return true;
     }
     return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
@@ -145,8 +152,13 @@ final class OwnRanges implements Invariant {
                         value -> value > limit));
   }
 
-  /** A record also stands for the runs of its id that may have come after the one that it describes. */
+  /**
+   * A record also stands for the runs of its id that may have come after the one that it describes.
+   */
   private Stream<Double> limitsOfRuns(String id, Metric metric, long instantUs) {
-    return truth.fleet().unsucceededAt(id, instantUs).map(config -> metric.assumedRange(config.limits()).hi());
+    return truth
+        .fleet()
+        .unsucceededAt(id, instantUs)
+        .map(config -> metric.assumedRange(config.limits()).hi());
   }
 }

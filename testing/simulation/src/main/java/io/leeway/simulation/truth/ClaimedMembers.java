@@ -1,14 +1,12 @@
 package io.leeway.simulation.truth;
 
-import java.util.stream.Collectors;
-import io.leeway.model.roster.Positions;
-import java.util.function.UnaryOperator;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import java.util.ArrayList;
@@ -17,6 +15,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -73,8 +73,14 @@ public final class ClaimedMembers {
   public Answer asModelled(Answer answer, FleetModel fleet) {
     UnaryOperator<Result> change = result -> asModelled(result, answer.timestampUs(), fleet);
     return new Answer(
-        answer.query(), answer.revision(), answer.timestampUs(), answer.expiresUs(), change.apply(answer.result()),
-        answer.groups().stream().map(group -> new Answer.Group(group.labels(), change.apply(group.result()))).toList(),
+        answer.query(),
+        answer.revision(),
+        answer.timestampUs(),
+        answer.expiresUs(),
+        change.apply(answer.result()),
+        answer.groups().stream()
+            .map(group -> new Answer.Group(group.labels(), change.apply(group.result())))
+            .toList(),
         answer.unlisted());
   }
 
@@ -91,13 +97,18 @@ public final class ClaimedMembers {
     }
     Roster roster = history.rostersAt(instantUs).get(0);
     MissingMembers all =
-        new MissingMembers(told.missing().count(), parts.stream().map(part -> renamed(part, roster, fleet)).toList());
-    return result.withCoverage(new Coverage(told.members(), all, told.tolerated(), told.excluded()));
+        new MissingMembers(
+            told.missing().count(),
+            parts.stream().map(part -> renamed(part, roster, fleet)).toList());
+    return result.withCoverage(
+        new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
-  private static MissingMembers.Part renamed(MissingMembers.Part part, Roster roster, FleetModel fleet) {
+  private static MissingMembers.Part renamed(
+      MissingMembers.Part part, Roster roster, FleetModel fleet) {
     Zone zone = part.zone();
-    if (zone.number() < roster.zones().size() || zone.members().stream().noneMatch(one -> hasTakenId(one, roster, fleet))) {
+    if (zone.number() < roster.zones().size()
+        || zone.members().stream().noneMatch(one -> hasTakenId(one, roster, fleet))) {
       return part;
     }
     List<Member> members = new ArrayList<>();
@@ -107,15 +118,23 @@ public final class ClaimedMembers {
       members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
     }
     Zone own = Zone.ofUndescribed(roster, members);
-    return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), part.assumed());
+    return new MissingMembers.Part(
+        own, Positions.of(own.occupied()), part.reason(), part.assumed());
   }
 
   private static boolean hasTakenId(Member member, Roster roster, FleetModel fleet) {
     Set<String> greeted =
-        fleet.runsOf(member.id()).stream().filter(run -> run.labels().equals(member.labels()))
-            .flatMap(run -> run.greetedUs.keySet().stream()).map(relay -> relay.host().zone()).collect(Collectors.toSet());
+        fleet.runsOf(member.id()).stream()
+            .filter(run -> run.labels().equals(member.labels()))
+            .flatMap(run -> run.greetedUs.keySet().stream())
+            .map(relay -> relay.host().zone())
+            .collect(Collectors.toSet());
     return roster.zones().stream()
-        .anyMatch(zone -> !zone.isOfUnenrolled() && zone.positionOf(member.id()) >= 0 && !greeted.contains(zone.name()));
+        .anyMatch(
+            zone ->
+                !zone.isOfUnenrolled()
+                    && zone.positionOf(member.id()) >= 0
+                    && !greeted.contains(zone.name()));
   }
 
   /** Returns the members that an answer or any of its groups lists as missing. */

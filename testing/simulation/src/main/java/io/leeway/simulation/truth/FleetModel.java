@@ -1,8 +1,8 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.agent.SourceConfig;
 import static io.leeway.simulation.truth.Biography.NEVER;
 
+import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.link.evidence.Digest;
@@ -159,10 +159,16 @@ public final class FleetModel implements Wiretap {
             .anyMatch(run -> run.labels().equals(labels) && !isOver(run, instantUs));
   }
 
-  /** Returns the configs of a server's runs, but for those that had a ready successor by an instant. */
+  /**
+   * Returns the configs of a server's runs, but for those that had a ready successor by an instant.
+   */
   public Stream<SourceConfig> unsucceededAt(String id, long instantUs) {
     return runsOf(id).stream()
-        .filter(one -> runsOf(id).stream().noneMatch(other -> precedes(one, other) && other.readyUs.lower(instantUs) != null))
+        .filter(
+            one ->
+                runsOf(id).stream()
+                    .noneMatch(
+                        other -> precedes(one, other) && other.readyUs.lower(instantUs) != null))
         .map(one -> one.run.config());
   }
 

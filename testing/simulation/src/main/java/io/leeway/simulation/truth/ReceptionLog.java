@@ -1,7 +1,5 @@
 package io.leeway.simulation.truth;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import io.leeway.coordinator.frame.Refresh;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Order;
@@ -16,6 +14,7 @@ import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Timeline;
 import io.leeway.simulation.world.Wiretap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 
 /**
  * When each source was heard by any relay, which timetables it was sent, and who was asked to
@@ -133,7 +133,10 @@ public final class ReceptionLog implements Wiretap {
       if (reading.isKnown()) {
         readings
             .computeIfAbsent(new Gauge(report.source(), metrics.get(index)), key -> new TreeMap<>())
-            .merge(Math.min(report.instantUs(), timeline.nowUs()), reading, BinaryOperator.maxBy(Comparator.comparingDouble(Reading::hi)));
+            .merge(
+                Math.min(report.instantUs(), timeline.nowUs()),
+                reading,
+                BinaryOperator.maxBy(Comparator.comparingDouble(Reading::hi)));
       }
     }
   }

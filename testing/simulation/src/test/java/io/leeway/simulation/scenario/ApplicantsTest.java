@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.model.membership.UndescribedRuns;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -13,6 +12,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
@@ -318,12 +318,10 @@ class ApplicantsTest {
     fleet.runBeats(3);
     assertThat(fleet.latest("site").missingSources()).containsExactly("brief");
 
- brief.kill();
+    brief.kill();
     fleet.runBeats(4);
     assertThat(fleet.latest("site")).matches(answer -> isBounded(answer) && answer.members() == 2);
   }
-
-
 
   @Test
   void aServerIsMissedWhileItsApplicationIsOnItsWay() {
@@ -350,7 +348,7 @@ class ApplicantsTest {
   @Test
   void aServerIsMissedThoughItsZonesListIsFull() {
     ExporterFleet fleet = withFullZone();
-    
+
     for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
       fleet.addServer("without" + index, "a", config -> config.gauges("other"));
     }
@@ -367,7 +365,7 @@ class ApplicantsTest {
     fleet.addServer("web", "b", config -> config.label("pool", "web").gauges("load")).set(0, 10);
     fleet.put("db", "sum(load{pool=\"db\"}) within 1");
     fleet.put("web", "sum(load{pool=\"web\"}) within 1");
-    
+
     for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
       fleet.addServer("idle" + index, "a", config -> config.label("pool", "idle").gauges("other"));
     }
@@ -391,7 +389,7 @@ class ApplicantsTest {
   @Test
   void anApplicationThatTheCatalogCannotTakeDoesNotSilenceItsZone() {
     ExporterFleet fleet = withFullZone();
-    
+
     fleet.addServer("late", "a", config -> config.gauges("other"));
     fleet.runBeats(4);
 

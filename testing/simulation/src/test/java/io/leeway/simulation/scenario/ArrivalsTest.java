@@ -65,7 +65,6 @@ class ArrivalsTest {
   }
 
   @Test
-  
   void itIsMissedWhileItsApplicationIsOnItsWayToItsOwner() {
     scene.runPastBeat(BEAT_US - 100_000);
     delayUplinksOfItsZone(300_000);
@@ -118,7 +117,6 @@ class ArrivalsTest {
   }
 
   @Test
-  
   void aRelabelledServerIsNeverAMemberUnderBothItsLabels() {
     SourceHost before = scene.startRun("a3", "a", 1);
     scene.put("first", "sum(load{run=\"r1\"}) within 1%");
@@ -191,7 +189,6 @@ class ArrivalsTest {
   }
 
   @Test
-  
   void itIsMissedBehindAHundredOthersThatAreApplying() {
     assertIsMissedBehind(100);
   }

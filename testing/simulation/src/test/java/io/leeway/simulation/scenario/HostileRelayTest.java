@@ -1,20 +1,17 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.catalog.state.FleetChange;
-import java.util.Map;
-import io.leeway.model.membership.Pins;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.link.RunClaims;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.coordinator.evidence.Partial;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.Moves;
+import io.leeway.link.RunClaims;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
@@ -22,6 +19,8 @@ import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Update;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.Key;
@@ -40,6 +39,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -100,7 +100,9 @@ class HostileRelayTest {
 
   @Test
   void aRelayThatKeepsReconnectingAndNeverReportsDelaysNoQueryBeyondItsPins() {
-    scene.submit(new FleetChange.PinZone(hostile, new Pins(new TreeMap<>(Map.of("site", List.of(hostile))))));
+    scene.submit(
+        new FleetChange.PinZone(
+            hostile, new Pins(new TreeMap<>(Map.of("site", List.of(hostile))))));
     for (RelayHost relay : scene.world.relaysOf(hostile)) {
       scene
           .world
@@ -261,8 +263,11 @@ class HostileRelayTest {
   /** Enrols a made-up source, and retires the last one. */
   private RunClaims churn() {
     List<RunClaim> claims = new ArrayList<>();
-    claims.add(new RunClaim(new Member("x" + serial++, new TreeMap<>()), 1, 1, scene.nowUs(), false));
-    zone().members().stream().skip(2).forEach(madeUp -> claims.add(new RunClaim(madeUp, 1, 1, scene.nowUs(), true)));
+    claims.add(
+        new RunClaim(new Member("x" + serial++, new TreeMap<>()), 1, 1, scene.nowUs(), false));
+    zone().members().stream()
+        .skip(2)
+        .forEach(madeUp -> claims.add(new RunClaim(madeUp, 1, 1, scene.nowUs(), true)));
     return new RunClaims(claims);
   }
 

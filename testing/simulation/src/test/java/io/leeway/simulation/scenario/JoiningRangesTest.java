@@ -120,7 +120,6 @@ class JoiningRangesTest {
   }
 
   @Test
-  
   void aRefusedServerThatIsInsideItsRangeCostsNoMore() {
     ScenarioCluster scene = new ScenarioCluster();
     SourceConfig.Builder config = SourceConfig.builder("a1").label("site", "b").gauges("load");

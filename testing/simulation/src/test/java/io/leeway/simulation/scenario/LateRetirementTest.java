@@ -1,8 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.Host;
-import io.leeway.model.membership.RunClaim;
-import io.leeway.link.RunClaims;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -12,9 +9,12 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.RunClaim;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network.Lie;
 import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
@@ -38,11 +38,14 @@ class LateRetirementTest {
     scene.put("own", "sum(load{run=\"r1\"}) within 1");
     scene.run(5 * BEAT_US);
     scene.runPastBeat(BEAT_US * 2 / 3);
-    scene.catalogHistory().follow(command -> {
- if (isRetirement(command)) {
- applied.add(command);
- }
- });
+    scene
+        .catalogHistory()
+        .follow(
+            command -> {
+              if (isRetirement(command)) {
+                applied.add(command);
+              }
+            });
   }
 
   /** To the catalog, an owner that is paused just before it writes is the same as a slow link. */
@@ -72,7 +75,6 @@ class LateRetirementTest {
   }
 
   @Test
-  
   void soIsOneWhoseRelayIsPausedAsTheRetirementArrives() {
     leave(7 * SECOND_US);
     startAndFallSilent();
@@ -150,7 +152,6 @@ class LateRetirementTest {
   }
 
   @Test
-  
   void itStandsIfTheCatalogForgetsItAtOnce() {
     retireJustAfterAComeback();
 
@@ -206,7 +207,10 @@ class LateRetirementTest {
     Lie undated =
         sent ->
             List.of(
-                sent instanceof RunClaims dated ? new RunClaims(dated.claims().stream().map(LateRetirementTest::undated).toList()) : sent);
+                sent instanceof RunClaims dated
+                    ? new RunClaims(
+                        dated.claims().stream().map(LateRetirementTest::undated).toList())
+                    : sent);
     scene.world.relaysOf("a").forEach(relay -> scene.world.network().corrupt(relay, undated));
   }
 
@@ -247,11 +251,13 @@ class LateRetirementTest {
   }
 
   private static RunClaim undated(RunClaim claim) {
-    return new RunClaim(claim.member(), claim.number(), claim.replaces(), Long.MAX_VALUE, claim.leaving());
+    return new RunClaim(
+        claim.member(), claim.number(), claim.replaces(), Long.MAX_VALUE, claim.leaving());
   }
 
   private static boolean isRetirement(Command command) {
     return command instanceof FleetChange.RetireSilent
-        || (command instanceof FleetChange.RecordRuns runs && runs.claims().stream().anyMatch(RunClaim::leaving));
+        || (command instanceof FleetChange.RecordRuns runs
+            && runs.claims().stream().anyMatch(RunClaim::leaving));
   }
 }

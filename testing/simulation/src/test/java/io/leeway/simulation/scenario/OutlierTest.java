@@ -135,7 +135,6 @@ class OutlierTest {
   }
 
   @Test
-  
   void aValueOutsideThatOnlyATwinReportsOpensTheRange() {
     scene.startRun("a3", "a", 1, 100);
     scene.run(4 * BEAT_US);

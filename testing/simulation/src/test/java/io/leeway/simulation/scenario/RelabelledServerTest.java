@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.protocol.time.RunTimes;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +10,7 @@ import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.SourceHost;
@@ -86,8 +86,9 @@ class RelabelledServerTest {
               assertThat(answer.missing()).isOne();
               assertThat(answer.groups())
                   .extracting(group -> group.result().missing())
-                  .containsExactly(1, 1, 0); });
- scene.run(2 * BEAT_US + RunTimes.successionUs(Timetable.DEFAULT));
+                  .containsExactly(1, 1, 0);
+            });
+    scene.run(2 * BEAT_US + RunTimes.successionUs(Timetable.DEFAULT));
     assertThat(answersTo("runs", scene.run(BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.status() == Status.BOUNDED && answer.groups().size() == 2);

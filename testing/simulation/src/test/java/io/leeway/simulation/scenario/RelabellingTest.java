@@ -262,7 +262,6 @@ class RelabellingTest {
   }
 
   @Test
-  
   void soDoesOneThatIsItsQuerysOnlyMemberInTheZone() {
     assertNoMemberIsLostToATwin(1);
   }
@@ -304,7 +303,6 @@ class RelabellingTest {
   }
 
   @Test
-  
   void tenTwinsAreMissingUnderAllTheirLabels() {
     startTwins(10);
 

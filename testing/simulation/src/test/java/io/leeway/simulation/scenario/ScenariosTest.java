@@ -78,7 +78,10 @@ class ScenariosTest {
     assertThat(scene.run(5 * BEAT_US))
         .filteredOn(one -> isOf(one, "all"))
         .allMatch(one -> one.answer().members() == 8)
-.extracting(one -> one.answer().reason()).contains(Reason.NOT_ENROLLED).last().isNull();
+        .extracting(one -> one.answer().reason())
+        .contains(Reason.NOT_ENROLLED)
+        .last()
+        .isNull();
   }
 
   @Test

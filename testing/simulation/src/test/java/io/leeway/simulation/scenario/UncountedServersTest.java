@@ -1,6 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import java.util.ArrayList;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.SECOND_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
@@ -19,6 +18,7 @@ import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -110,7 +110,6 @@ class UncountedServersTest {
   }
 
   @Test
-  
   void aServerThatOnlyItsRelayHasHeardNeverSaysThatItIsReady() {
     scene.world.coordinators().forEach(Host::kill);
     SourceHost source = scene.startRun("a3", "a", 1);
