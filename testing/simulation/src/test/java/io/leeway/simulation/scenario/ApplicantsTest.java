@@ -196,7 +196,7 @@ class ApplicantsTest {
     fleet.runBeats(4);
 
     for (String id : List.of("new1", "new2")) {
-      fleet.addServer(id, "a", config -> config.gauges(gauge)).set(0, 90);
+      fleet.addServerWithOnly(gauge, id, "a").set(0, 90);
     }
 
     Answer answer = fleet.answers("total", 1).get(0);
@@ -350,7 +350,7 @@ class ApplicantsTest {
     ExporterFleet fleet = withFullZone();
 
     for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
-      fleet.addServer("without" + index, "a", config -> config.gauges("other"));
+      fleet.addServerWithOnly("other", "without" + index, "a");
     }
     fleet.runBeats(1);
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
@@ -390,7 +390,7 @@ class ApplicantsTest {
   void anApplicationThatTheCatalogCannotTakeDoesNotSilenceItsZone() {
     ExporterFleet fleet = withFullZone();
 
-    fleet.addServer("late", "a", config -> config.gauges("other"));
+    fleet.addServerWithOnly("other", "late", "a");
     fleet.runBeats(4);
 
     fleet.world.coordinators().forEach(Host::kill);

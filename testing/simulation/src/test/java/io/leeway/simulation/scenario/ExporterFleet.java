@@ -68,6 +68,17 @@ final class ExporterFleet {
   }
 
   SourceHost addServer(String id, String site, Consumer<SourceConfig.Builder> configure) {
+    return addServer(id, site, configure, SourceHost::addInput);
+  }
+
+  /** Starts a server that has one gauge, and no input of series. */
+  SourceHost addServerWithOnly(String gauge, String id, String site) {
+    SourceHost host = addServer(id, site, config -> config.gauges(gauge), bare -> {});
+    pages.remove(host);
+    return host;
+  }
+
+  private SourceHost addServer(String id, String site, Consumer<SourceConfig.Builder> configure, Consumer<SourceHost> prepare) {
     if (world.relaysOf(site).isEmpty()) {
       world.addRelay(site, OptionalLong.empty()).start();
     }
@@ -75,9 +86,9 @@ final class ExporterFleet {
     configure.accept(config);
     SourceHost host =
         world.addSource(id, config.relay(world.relaysOf(site).get(0).address()).build());
-    host.addInput();
-    host.start();
-    pages.put(host, Scrape.EMPTY);
+    prepare.accept(host);
+ host.start();
+ pages.put(host, Scrape.EMPTY);
     return host;
   }
 
