@@ -156,9 +156,9 @@ class JoinTest {
       assertThat(check(config(cluster, "own.key"))).isEqualTo(Verdict.ID_IN_USE);
 
       writeToken(cluster, ID);
- await(startAndAwaitAnswer(cluster, 20)::isReady, Boolean::booleanValue);
+      await(startAndAwaitAnswer(cluster, 20)::isReady, Boolean::booleanValue);
 
- Files.delete(dir.resolve("join.token"));
+      Files.delete(dir.resolve("join.token"));
       assertThat(check(config(cluster, "lost.key"))).isEqualTo(Verdict.WRONG_KEY);
     }
   }

@@ -78,7 +78,11 @@ final class ExporterFleet {
     return host;
   }
 
-  private SourceHost addServer(String id, String site, Consumer<SourceConfig.Builder> configure, Consumer<SourceHost> prepare) {
+  private SourceHost addServer(
+      String id,
+      String site,
+      Consumer<SourceConfig.Builder> configure,
+      Consumer<SourceHost> prepare) {
     if (world.relaysOf(site).isEmpty()) {
       world.addRelay(site, OptionalLong.empty()).start();
     }
@@ -87,8 +91,8 @@ final class ExporterFleet {
     SourceHost host =
         world.addSource(id, config.relay(world.relaysOf(site).get(0).address()).build());
     prepare.accept(host);
- host.start();
- pages.put(host, Scrape.EMPTY);
+    host.start();
+    pages.put(host, Scrape.EMPTY);
     return host;
   }
 
