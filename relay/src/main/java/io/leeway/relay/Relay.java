@@ -8,11 +8,14 @@ import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
-import io.leeway.link.OutdatedApplications;
+import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.link.RosterRequests;
+import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Plan;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.Fragment;
@@ -24,6 +27,7 @@ import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.keyed.ReadingsDecoder;
 import io.leeway.protocol.seal.Expiry;
@@ -33,6 +37,7 @@ import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
+import io.leeway.protocol.time.Timetable;
 import io.leeway.relay.SourceState.Incarnation;
 import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.estimate.TrackedZone;
@@ -40,8 +45,11 @@ import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
 import io.leeway.relay.evidence.ZoneBudget;
 import io.leeway.relay.expression.ExpressionOrderer;
+import io.leeway.relay.membership.HeardRuns;
+import io.leeway.relay.membership.RunReporter;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +70,8 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ZoneBudget budget;
   private final ReportMemory memory;
   private final KeyPool keys = new KeyPool();
-  private final RosterBatcher rosterBatcher;
-  private final UnclaimedStandIns standIns;
+  private final HeardRuns runs;
+  private final RunReporter runReporter;
   private final StandbyCheck standbyCheck;
   private final StallWatch stalls;
 
@@ -92,8 +100,8 @@ public final class Relay implements StateMachine, Link.Listener {
     this.standbyCheck = new StandbyCheck(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
-    this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time, port);
-    this.standIns = new UnclaimedStandIns(zone, clock.monotonicUs());
+    this.runs = new HeardRuns(sourceTable::describes, clock.monotonicUs());
+    this.runReporter = new RunReporter(runs, uplink::send);
   }
 
   /** Takes a datagram whose key has no salt, or that is not sealed. */
@@ -107,8 +115,12 @@ public final class Relay implements StateMachine, Link.Listener {
     if (sender != null && !sender.limits().mayBeHeard(clock.monotonicUs())) {
       return;
     }
+    if (datagram instanceof Hello hello) {
+      runs.onHello(hello, memberOf(hello, salt), clock.monotonicUs());
+    }
     if (assignment != null && sender != null && !sender.admits(salt)) {
-      rosterBatcher.onOtherKey(sender, datagram, assignment, clock.monotonicUs());
+      // Someone has another key for this id, and the real server may be either of the two.
+      sender.twins().markTwinned(clock.monotonicUs(), assignment.timetable());
       return;
     }
     if (assignment != null && sender != null && sender.position() >= 0) {
@@ -122,8 +134,8 @@ public final class Relay implements StateMachine, Link.Listener {
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
       port.send(from, new StandbyReply(datagram.source()));
     }
-    if (!isActive()) {
-      rosterBatcher.onOverheard(from, datagram, salt, assignment, clock.monotonicUs());
+    if (!isActive() && datagram instanceof Hello) {
+      keepAddress(datagram.source(), from);
     }
     if (now == null || assignment == null || !assignment.active()) {
       return;
@@ -136,7 +148,7 @@ public final class Relay implements StateMachine, Link.Listener {
         port.send(from, new ReportRequest(datagram.source(), beatUs, true));
       }
     } else if (datagram instanceof Report report) {
-      onReport(from, report, assignment, now);
+      onReport(from, report, salt, assignment, now);
     } else if (datagram instanceof Fragment fragment) {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof Move move) {
@@ -171,19 +183,16 @@ public final class Relay implements StateMachine, Link.Listener {
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
-      nextUs =
-          Math.min(nextUs, collectors.poll(now, rosterBatcher.digestSender(assignment, nowUs)));
+      nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }
-    List<String> unclaimed =
-        assignment == null ? List.of() : standIns.poll(sourceTable, assignment, nowUs);
-    if (assignedOnThisLink && !unclaimed.isEmpty()) {
-      rosterBatcher.send(new RosterRequests(List.of(), unclaimed));
-    }
     if (assignment != null && assignedOnThisLink) {
-      nextUs = Math.min(nextUs, rosterBatcher.poll(assignment, nowUs));
+      nextUs = Math.min(nextUs, sourceTable.poll(assignment.timetable(), nowUs, uplink::send));
+    }
+    if (now != null && assignedOnThisLink) {
+      nextUs = Math.min(nextUs, runReporter.poll(now));
     }
     return stalls.expectPoll(Math.min(nextUs, time.nextReadAtUs()), nowUs);
   }
@@ -198,6 +207,23 @@ public final class Relay implements StateMachine, Link.Listener {
     boolean enrolled = source != null && source.position() >= 0;
     boolean reporting = source != null && source.isAwaited(now.monotonicUs());
     return new SourceStatus(now.time().latestUs(), isActive(), enrolled, reporting, saltOf(id));
+  }
+
+  /** Takes the authentic request of an agent that has a join token and no key. */
+  public void onKeyRequest(String id, SortedMap<String, String> labels, Verdict verdict) {
+    RunState state =
+        switch (verdict) {
+          case TOKEN_EXPIRED -> RunState.TOKEN_EXPIRED;
+          case ID_IN_USE -> RunState.TOKEN_REFUSED;
+          case LABELS_REFUSED -> RunState.LABELS_REFUSED;
+          default -> RunState.AWAITING_KEY;
+        };
+    runs.onKeyRequest(new Member(id, labels), state, clock.monotonicUs());
+  }
+
+  /** Notes a request with a join token that is not this zone's. */
+  public void onWrongToken() {
+    runs.onWrongToken(clock.monotonicUs());
   }
 
   /** Returns the salt of the key that a source enrolled with, or 0 if it is not enrolled. */
@@ -229,6 +255,23 @@ public final class Relay implements StateMachine, Link.Listener {
     uplink.closeLinks();
   }
 
+  private static Member memberOf(Hello hello, long salt) {
+    return new Member(
+        hello.source(),
+        hello.labels(),
+        hello.limits(),
+        MemberMetrics.of(hello.gauges()).withInputs(hello.hasInputs()),
+        salt);
+  }
+
+  /** A standby keeps the address of an agent that greets it, to contact it on taking over. */
+  private void keepAddress(String id, InetSocketAddress address) {
+    SourceState source = sourceTable.admit(id, clock.monotonicUs());
+    if (source != null) {
+      sourceTable.locate(source, address, clock.monotonicUs());
+    }
+  }
+
   private void onHello(
       InetSocketAddress from, Hello hello, long salt, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
@@ -238,26 +281,30 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     source.detectDuplicate(hello.incarnation(), nowUs, assigned.timetable());
     if (!source.isCurrent(hello.incarnation()) || source.saidHelloWithOtherKey(salt)) {
-      Incarnation newcomer = Incarnation.of(hello, sourceTable.intern(hello.gauges()), salt);
+      Incarnation newcomer =
+          Incarnation.of(hello, memberOf(hello, salt), sourceTable.intern(hello.gauges()));
       source.replaceIncarnation(newcomer, nowUs, assigned.timetable());
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(hello.sentAtUs(), nowUs);
     source.noteLeaving(hello.leaving());
-    source.awaitAgain(nowUs, assigned.timetable());
+    source.noteReady(runs.isReady(source.id(), hello.incarnation(), nowUs));
+    source.await(nowUs, assigned.timetable());
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     source.lease().renew(now, assigned.timetable());
     order(source, assigned, now);
-    rosterBatcher.onAgentHeard(source, assigned, nowUs);
   }
 
-  private void onReport(InetSocketAddress from, Report report, Assignment assigned, TimeFix now) {
+  private void onReport(
+      InetSocketAddress from, Report report, long salt, Assignment assigned, TimeFix now) {
     long nowUs = now.monotonicUs();
     SourceState source = sourceTable.find(report.source());
     if (source != null) {
       source.detectDuplicate(report.incarnation(), from, nowUs, assigned.timetable());
     }
-    if (source == null || !source.isCurrent(report.incarnation())) {
+    if (!runs.onReport(report, salt, nowUs)
+        || source == null
+        || !source.isCurrent(report.incarnation())) {
       port.send(from, new ReportRequest(report.source(), report.instantUs(), true));
       return;
     }
@@ -285,6 +332,10 @@ public final class Relay implements StateMachine, Link.Listener {
             incarnation.fingerprint(),
             incarnation.gauges(),
             readings);
+    if (runs.onValues(said, nowUs)) {
+      source.twins().markTwinned(nowUs, assigned.timetable());
+    }
+    source.noteReady(runs.isReady(source.id(), report.incarnation(), nowUs));
     boolean collected = collectors.onReport(source, said, now, stalls.stalledUs(nowUs));
     boolean credible = said.isCredible(now.time());
     boolean lags = source.keepsLagging(report.dating(), now.time());
@@ -295,8 +346,12 @@ public final class Relay implements StateMachine, Link.Listener {
         || report.orderId() != source.orderId(assigned)) {
       order(source, assigned, now);
     }
-    if (collected && !source.isTwinned(nowUs)) {
+    if (collected) {
       source.lastHeard().onReport(said);
+    }
+    if (collected && source.position() >= 0 && (source.isTwinned(nowUs) || !credible)) {
+      // A report that does not count may still show that a range is not to be assumed.
+      recall(source);
     }
     if (!credible) {
       collectors.askToDateAgain(source, report.instantUs(), uplink.roundTripUs());
@@ -308,7 +363,6 @@ public final class Relay implements StateMachine, Link.Listener {
     if (moves != null && counts && !source.isRelabelled(assigned.sources())) {
       moves.onReport(source.tracked(), incarnation.gauges(), report, now);
     }
-    rosterBatcher.onAgentHeard(source, assigned, nowUs);
   }
 
   private void onFragment(
@@ -321,7 +375,7 @@ public final class Relay implements StateMachine, Link.Listener {
     memory.onFragment(fragment, now.monotonicUs());
     Report report = source.reassembler().add(fragment, salt);
     if (report != null) {
-      onReport(from, report, assigned, now);
+      onReport(from, report, salt, assigned, now);
     }
   }
 
@@ -379,16 +433,16 @@ public final class Relay implements StateMachine, Link.Listener {
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
-    List<SourceState> dropped = sourceTable.assign(next.sources(), nowUs);
+    sourceTable.assign(next.sources(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
-      rosterBatcher.onTakeover(next.timetable(), nowUs);
     }
-    rosterBatcher.onRoster(next, dropped, nowUs);
+    runs.onAssignment(next, takingOver, nextBeatAtUs(next.timetable(), nowUs), nowUs);
     session =
         next.active()
-            ? Session.of(next, sourceTable, slots(next), checkerFor(next, continued))
+            ? new Session(
+                next, sourceTable.roster(), slots(next), checkerFor(next, continued), runs)
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
@@ -405,7 +459,7 @@ public final class Relay implements StateMachine, Link.Listener {
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
-      rosterBatcher.onNewOwner(next, nowUs);
+      sourceTable.onNewOwner(nowUs);
     }
     TimeFix now = time.read();
     if (takingOver && now != null) {
@@ -413,6 +467,14 @@ public final class Relay implements StateMachine, Link.Listener {
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
       sourceTable.all().forEach(source -> collectors.askToIntroduce(source, beatUs));
     }
+  }
+
+  /** Returns the first monotonic time at which the next beat may have come. */
+  private long nextBeatAtUs(Timetable timetable, long nowUs) {
+    TimeFix now = time.read();
+    return now == null
+        ? nowUs + timetable.beatUs()
+        : now.monotonicBefore(timetable.beatAfter(now.time().earliestUs()));
   }
 
   private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
@@ -462,6 +524,7 @@ public final class Relay implements StateMachine, Link.Listener {
     expressions = null;
     assignedOnThisLink = false;
     sourceTable.onOwnerChanged(clock.monotonicUs());
+    runs.onOwnerLost();
     collectors.attach(null);
     moves = null;
   }
@@ -498,10 +561,13 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onOwnerFrame(Frame frame) {
+      TimeFix now = time.read();
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
-      } else if (frame instanceof OutdatedApplications outdated) {
-        sourceTable.endComebacks(outdated.sources());
+      } else if (frame instanceof RunRecords records) {
+        runs.onRecords(records, now, clock.monotonicUs());
+      } else if (frame instanceof OverheardRuns overheard && now != null) {
+        runs.onOverheard(overheard, now);
       } else if (session != null) {
         onSessionFrame(session, frame);
       }

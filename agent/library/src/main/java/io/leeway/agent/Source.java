@@ -22,6 +22,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,6 +58,9 @@ public final class Source implements StateMachine {
   private final Runnable wakeUp;
 
   private long incarnation;
+
+  /** The incarnation that this process has stopped for the present one, or 0. */
+  private long earlierIncarnation;
 
   /** Whether this run has said hello as one without inputs. */
   private boolean deniedInputs;
@@ -147,6 +151,8 @@ public final class Source implements StateMachine {
     this.expressions = new ExpressionReporter(series, gaugeSeries);
     if (predecessor != null) {
       expressions.takeOver(predecessor.expressions);
+      earlierIncarnation = predecessor.incarnation;
+      enrolled = predecessor.isReady() && config.labels().equals(predecessor.config.labels());
     }
   }
 
@@ -169,9 +175,17 @@ public final class Source implements StateMachine {
     return series;
   }
 
-  /** Whether the relay last said that this source is on the roster. Any thread may ask. */
+  /** Returns whether the relay last said that this run counts. Any thread may ask. */
   public boolean isEnrolled() {
     return enrolled;
+  }
+
+  /**
+   * Returns whether the catalog's record names this run, and it has not said goodbye. Any thread
+   * may ask.
+   */
+  public boolean isReady() {
+    return enrolled && !leaving;
   }
 
   /** Whether it is enrolled, and its latest requests for the time were answered. Any thread. */
@@ -241,6 +255,7 @@ public final class Source implements StateMachine {
   public long poll() {
     if (deniedInputs && series.hasInputs()) {
       // A run never changes what it has said of itself, so another takes its place.
+      earlierIncarnation = incarnation;
       incarnation = random.nextLong();
       deniedInputs = false;
       expressions.onNewReader();
@@ -339,6 +354,9 @@ public final class Source implements StateMachine {
       if (wantsTime && ++unansweredBeats > (twinned ? 1 : UNANSWERED_BEATS_LIMIT)) {
         answered = false;
         sendHello(relays);
+      } else if (!isReady()) {
+        // A standby that takes over must know of this run, or of its goodbye.
+        sendHello(relays.stream().filter(other -> !other.equals(relay)).toList());
       }
     }
     long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
@@ -456,6 +474,8 @@ public final class Source implements StateMachine {
         config.labels(),
         config.gauges(),
         config.limits(),
-        !deniedInputs);
+        Versions.CURRENT,
+        !deniedInputs,
+        earlierIncarnation);
   }
 }

@@ -1,5 +1,8 @@
 package io.leeway.link;
 
+import io.leeway.model.membership.Pins;
+import org.jspecify.annotations.Nullable;
+
 /** One end of a connection. Frames arrive in order, until it breaks. */
 public interface Link {
   /** Never blocks. A link that cannot keep up is broken rather than left to drop a frame. */
@@ -7,6 +10,11 @@ public interface Link {
 
   /** Closes it after what was sent. The listener is not told, and hears nothing more from it. */
   void close();
+
+  /** Returns the pins in the other end's present certificate, or null if the link has no TLS. */
+  default @Nullable Pins pins() {
+    return null;
+  }
 
   /** Opens links. */
   interface Dialer {

@@ -2,8 +2,8 @@ package io.leeway.coordinator.evidence;
 
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.Frame;
-import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Outliers;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.BitSet;
@@ -22,22 +22,22 @@ public record Partial(
     implements Frame {
 
   /**
-   * A zone, the positions of its silent sources, its outliers for each metric that has any, and the
-   * servers that are joining it.
+   * A zone, the positions of its silent sources, its outliers for each metric that has any, and its
+   * undescribed runs.
    */
   public record Covered(
-      int zone, BitSet silent, List<Outliers> outliers, List<Newcomer> newcomers) {
+      int zone, BitSet silent, List<Outliers> outliers, UndescribedRuns undescribed) {
     public Covered(int zone, BitSet silent, List<Outliers> outliers) {
-      this(zone, silent, outliers, List.of());
+      this(zone, silent, outliers, UndescribedRuns.NONE);
     }
 
     void write(WireWriter out) {
       out.unsigned(zone).bits(silent).list(outliers, Outliers::write);
-      Newcomer.writeAll(newcomers, out);
+      undescribed.write(out);
     }
 
     static Covered read(WireReader in) {
-      return new Covered(in.index(), in.bits(), in.list(Outliers::read), Newcomer.readAll(in));
+      return new Covered(in.index(), in.bits(), in.list(Outliers::read), UndescribedRuns.read(in));
     }
   }
 

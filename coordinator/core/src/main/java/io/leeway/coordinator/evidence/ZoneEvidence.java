@@ -8,13 +8,16 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
-import io.leeway.link.evidence.Newcomer;
+import io.leeway.link.evidence.Outliers;
 import io.leeway.link.evidence.Presence;
 import io.leeway.link.evidence.RangeCheck;
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Tally;
+import io.leeway.model.membership.RunState;
+import io.leeway.model.membership.UndescribedRun;
+import io.leeway.model.membership.UndescribedRuns;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
-import io.leeway.model.roster.StandIns.Cause;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -150,8 +153,36 @@ public final class ZoneEvidence {
     return latest.instantUs();
   }
 
-  List<Newcomer> newcomers() {
-    return latest.newcomers();
+  /**
+   * Between beats the session may have the next roster, whose new records then belong on the list
+   * too.
+   */
+  UndescribedRuns undescribedIn(Zone inRoster) {
+    Zone inSession = zone();
+    if (inSession.version() == inRoster.version()) {
+      return latest.undescribed();
+    }
+    List<UndescribedRun> recordedSince = new ArrayList<>();
+    for (Member member : inSession.members()) {
+      int position = inRoster.positionOf(member.id());
+      if (position < 0 || !inRoster.member(position).equals(member)) {
+        recordedSince.add(asCompared(member, inSession.positionOf(member.id())));
+      }
+    }
+    return latest.undescribed().and(UndescribedRuns.of(recordedSince));
+  }
+
+  /**
+   * Returns a member of the session as an undescribed run, with the sides on which it is outside.
+   */
+  private UndescribedRun asCompared(Member member, int position) {
+    UndescribedRun run = new UndescribedRun(member, RunState.JOINING);
+    for (RangeCheck check : latest.ranges()) {
+      Outliers outliers = check.outliers().and(check.inMoves());
+      run.above().set(outliers.metric(), outliers.above().get(position));
+      run.below().set(outliers.metric(), outliers.below().get(position));
+    }
+    return run;
   }
 
   /** Returns the latest comparison of the sources with their assumed ranges, metric by metric. */
@@ -287,25 +318,17 @@ public final class ZoneEvidence {
             List.of(
                 new Absence(number, silent, Reason.SOURCE_SILENT, awaited),
                 new Absence(
-                    number, absent.where(this::hasRefusedLabels), Reason.NOT_ENROLLED, false),
-                new Absence(
                     number, absent.where(this::isDuplicate), Reason.DUPLICATE_SOURCE, false)));
     absences.removeIf(absence -> absence.sources().size() == 0);
     return absences;
   }
 
   private boolean isSilent(int absent) {
-    return !isDuplicate(absent) && !hasRefusedLabels(absent);
-  }
-
-  private boolean hasRefusedLabels(int source) {
-    Cause cause = zone().causeOfRefusal(source);
-    return !isDuplicate(source) && (cause == Cause.LABELS || cause == Cause.NEW_LABELS);
+    return !isDuplicate(absent);
   }
 
   private boolean isDuplicate(int source) {
-    return latest.presence().twins().get(source)
-        || zone().causeOfRefusal(source) == Cause.DUPLICATE;
+    return latest.presence().twins().get(source);
   }
 
   private TermSummary allMissing(Positions sources, Reason reason, boolean awaited) {
