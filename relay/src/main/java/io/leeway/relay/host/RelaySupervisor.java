@@ -4,6 +4,7 @@ import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.StateMachine;
@@ -11,6 +12,7 @@ import io.leeway.protocol.wire.MalformedMessageException;
 import io.leeway.relay.Relay;
 import io.leeway.relay.RelayState;
 import java.net.InetSocketAddress;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,14 @@ final class RelaySupervisor implements StateMachine, Link.Listener {
 
   void onDatagram(InetSocketAddress from, Datagram datagram, long salt) {
     deliver(running -> running.onDatagram(from, datagram, salt));
+  }
+
+  void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
+    deliver(running -> running.onKeyRequest(source, labels, verdict));
+  }
+
+  void onWrongToken() {
+    deliver(Relay::onWrongToken);
   }
 
   long saltOf(String source) {

@@ -1,13 +1,14 @@
 package io.leeway.catalog.state;
 
 import io.leeway.model.formula.Labels;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.CatalogTimes;
@@ -122,7 +123,9 @@ public final class RandomCommands {
         () -> new Command.RecordRelays(Map.of(zone(), some(() -> name("r")))),
         () -> new Command.ForgetRelay(zone(), name("r")),
         () -> new FleetChange.ExpireMaintenance(instantUs()),
-        () -> new FleetChange.RetireSilent(sources()),
+        () ->
+            new FleetChange.RetireSilent(
+                some(() -> new RunId(name("s"), random.nextInt(3))), instantUs()),
         () -> new TimeChange.SettleRoster(revision(), instantUs()),
         () -> new TimeChange.SettleRoster(Long.MAX_VALUE, stampUs()),
         () ->
@@ -133,9 +136,12 @@ public final class RandomCommands {
         () ->
             new FleetChange.MarkOutliers(
                 some(() -> new OutlierMarks.Change(name("s"), marks(), marks()))),
-        () ->
-            new Command.Enrol(
-                zone(), some(() -> StandIns.of(member(), zone(), StandIns.Cause.DUPLICATE))));
+        () -> new FleetChange.RecordRuns(zone(), some(this::claim)));
+  }
+
+  private RunClaim claim() {
+    return new RunClaim(
+        member(), random.nextInt(1, 3), random.nextInt(3), instantUs(), random.nextInt(4) == 0);
   }
 
   /** Begins, narrows or ends an episode of one of a catalog's queries. */

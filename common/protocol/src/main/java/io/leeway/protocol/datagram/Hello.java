@@ -14,6 +14,7 @@ import java.util.SortedMap;
  * @param leaving as in its reports, or a relay that first met it now would enrol it again
  * @param gauges metric names, in the order that its other messages use
  * @param hasInputs whether it has an input of series. One that does not say is taken to have one
+ * @param predecessor the incarnation that its own process has stopped for this one, or 0
  * @param version the agent's protocol version, or 0 if it is from before version 7 and does not say
  */
 public record Hello(
@@ -25,7 +26,8 @@ public record Hello(
     List<String> gauges,
     Limits limits,
     int version,
-    boolean hasInputs)
+    boolean hasInputs,
+    long predecessor)
     implements Datagram {
   /** Creates the hello of an agent of this build. */
   public Hello(
@@ -46,7 +48,8 @@ public record Hello(
         gauges,
         limits,
         Versions.CURRENT,
-        hasInputs);
+        hasInputs,
+        0);
   }
 
   /** Of a source that declares no limits, and has no inputs. */
@@ -74,6 +77,9 @@ public record Hello(
     out.labels(labels).texts(gauges);
     limits.write(out);
     out.unsigned(version).flag(hasInputs);
+    if (predecessor != 0) {
+      out.fixed64(predecessor);
+    }
   }
 
   static Hello read(WireReader in) {
@@ -86,6 +92,7 @@ public record Hello(
         in.texts(),
         Limits.read(in),
         in.hasRemaining() ? in.index() : 0,
-        !in.hasRemaining() || in.flag());
+        !in.hasRemaining() || in.flag(),
+        in.hasRemaining() ? in.fixed64() : 0);
   }
 }

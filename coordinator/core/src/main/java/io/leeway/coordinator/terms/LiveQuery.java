@@ -3,6 +3,7 @@ package io.leeway.coordinator.terms;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.membership.PinnedOutZones;
 import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Roster;
@@ -25,6 +26,7 @@ public final class LiveQuery {
 
   private final TermRegistry registry;
   private final int number;
+  private final PinnedOutZones pinnedOut;
   private Grouping grouping;
   private final Map<SortedMap<String, String>, LiveGroup> groups = new LinkedHashMap<>();
 
@@ -41,12 +43,17 @@ public final class LiveQuery {
     this.number = number;
     this.standing = standing;
     this.registry = registry;
+    this.pinnedOut = new PinnedOutZones(standing.query().expression());
     this.grouping = registry.newGrouping(expression());
   }
 
   /** Small, and no other query's while this one is registered. */
   public int number() {
     return number;
+  }
+
+  public PinnedOutZones pinnedOut() {
+    return pinnedOut;
   }
 
   public StandingQuery standing() {

@@ -1,17 +1,14 @@
 package io.leeway.coordinator.zone;
 
 import io.leeway.catalog.state.Catalog;
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.wire.WireWriter;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
@@ -47,13 +44,12 @@ final class RosterLimits {
     this.catalog = catalog;
   }
 
-  /** Whether an agent's hello could have led to this application. */
-  static boolean fitsAHello(Member applicant) {
+  /** Returns whether an agent's hello could have described this member. */
+  static boolean fitsAHello(Member member) {
     WireWriter encoded = new WireWriter();
-    applicant.write(encoded);
-    return !applicant.hasLongId()
-        && applicant.metrics().declared().size() <= Datagram.MAX_GAUGES
-        && applicant.metrics().former().isEmpty()
+    member.write(encoded);
+    return member.metrics().declared().size() <= Datagram.MAX_GAUGES
+        && member.metrics().former().isEmpty()
         && encoded.toBytes().length <= Datagram.MAX_BYTES;
   }
 
@@ -66,23 +62,6 @@ final class RosterLimits {
     return takesMoreThan(zone, MAX_ZONE_BYTES)
         || (takesMoreThan(zone, crowdedBytes / 2 / roster.zones().size())
             && bytesOf(roster) > crowdedBytes);
-  }
-
-  /**
-   * Returns the first of some stand-ins that fit a zone's annex. Annexes have equal shares of a
-   * further quarter.
-   */
-  List<Member> fittingAnnexOf(String zone, List<Member> standIns) {
-    RosterHistory rosters = catalog.get().rosters();
-    Zone annex = rosters.zoneNamed(StandIns.annexOf(zone));
-    long leftBytes =
-        crowdedBytes() / 4 / Math.max(1, rosters.latest().zones().size())
-            - (annex == null ? 0 : bytesOf(annex));
-    int fitting = 0;
-    while (fitting < standIns.size() && leftBytes > 0) {
-      leftBytes -= measure(List.of(standIns.get(fitting++)));
-    }
-    return standIns.subList(0, fitting);
   }
 
   private long crowdedBytes() {

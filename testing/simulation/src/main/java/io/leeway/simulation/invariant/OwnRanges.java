@@ -3,15 +3,16 @@ package io.leeway.simulation.invariant;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
-import io.leeway.model.roster.StandIns;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.CatalogHistory.Enrolment;
+import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.MemberValues;
 import io.leeway.simulation.truth.NarrowedRanges;
 import io.leeway.simulation.truth.Truth;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A missing member costs its own range. The interval allows for all of that range, whatever the
@@ -58,32 +59,7 @@ final class OwnRanges implements Invariant {
   private boolean assumesNoMore(Part part, MemberValues sum, long instantUs) {
     return sum.metric().name().equals(part.assumed().name())
         && IntStream.range(0, part.sources().size())
-            .allMatch(
-                member ->
-                    isUnchecked(part, member, instantUs)
-                        ? part.assumed().rangeOf(member).equals(Range.ALL)
-                        : assumesNoMore(part, member, sum, instantUs));
-  }
-
-  /**
-   * Nothing may be assumed of a stand-in, whose values nobody compares with a range. An applicant
-   * has its own range like any member, or none if its zone's evidence has not named it (bug 915).
-   */
-  private boolean isUnchecked(Part part, int member, long instantUs) {
-    return StandIns.isStandIn(part.id(member))
-        || (part.zone().isOfUnenrolled()
-            && part.assumed().rangeOf(member).equals(Range.ALL)
-            && (truth.catalogHistory().rostersAt(instantUs).stream()
-                    .anyMatch(roster -> roster.zone(part.zone().number()) == null)
-                || isAboutToCount(part.id(member), instantUs)));
-  }
-
-  /** Whether a server that the inventory expects is enrolled in a roster that counts later. */
-  private boolean isAboutToCount(String id, long instantUs) {
-    return truth.catalogHistory().enrolments().stream()
-        .filter(enrolment -> Math.max(enrolment.proposedUs(), enrolment.startUs()) > instantUs)
-        .flatMap(enrolment -> enrolment.roster().zones().stream())
-        .anyMatch(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0);
+            .allMatch(member -> assumesNoMore(part, member, sum, instantUs));
   }
 
   /** Between beats, a higher limit that counts from the next beat is allowed for too. */
@@ -122,11 +98,20 @@ final class OwnRanges implements Invariant {
       return false;
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
-      return assumed.hi() <= limitOf(id, sum, instantUs);
+      return assumed.hi()
+          <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(id, sum, instantUs), Math::max);
+    } else if (limitsOfRuns(id, metric, instantUs)
+        .anyMatch(
+            limit -> truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, limit))) {
+      return true;
     }
     if (part.zone().isOfUnenrolled()
-        && truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, sum.maxOf(id))) {
-      // An applicant is compared with the instant's declaration, whose roster does not list it.
+        && truth
+            .hearing()
+            .wasLastHeardAbove(
+                ClaimedMembers.idOf(id), metric.name(), instantUs + 1, sum.maxOf(id))) {
+      // An undescribed run is compared with the instant's declaration, whose roster does not list
+      // it.
       return true;
     }
     return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
@@ -165,5 +150,15 @@ final class OwnRanges implements Invariant {
                         metric,
                         new TimeInterval(enrolment.committedUs() - lifetimeUs, truth.nowUs()),
                         value -> value > limit));
+  }
+
+  /**
+   * A record also stands for the runs of its id that may have come after the one that it describes.
+   */
+  private Stream<Double> limitsOfRuns(String id, Metric metric, long instantUs) {
+    return truth
+        .fleet()
+        .unsucceededAt(id, instantUs)
+        .map(config -> metric.assumedRange(config.limits()).hi());
   }
 }

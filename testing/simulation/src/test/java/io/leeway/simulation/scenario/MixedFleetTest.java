@@ -36,7 +36,7 @@ class MixedFleetTest {
   private static final long SEEDS = Long.getLong("mixed.seeds", 12);
   private static final int CHANGES = 12;
   private static final int QUERIES_PER_CHANGE = 4;
-  private static final int BEATS_TO_SETTLE = 7;
+  private static final int BEATS_TO_SETTLE = 9;
   private static final List<String> IDS = List.of("s1", "s2", "s3", "s4");
 
   private final ExporterFleet fleet = new ExporterFleet(2);

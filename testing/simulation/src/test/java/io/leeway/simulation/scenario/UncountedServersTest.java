@@ -18,13 +18,13 @@ import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever should count and does not is named as missing, with the true reason, and nobody else. */
 class UncountedServersTest {
@@ -110,19 +110,24 @@ class UncountedServersTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 212: a server is known only once its application is in the catalog")
-  void aServerThatOnlyItsRelayHasHeardIsMissed() {
+  void aServerThatOnlyItsRelayHasHeardNeverSaysThatItIsReady() {
     scene.world.coordinators().forEach(Host::kill);
     SourceHost source = scene.startRun("a3", "a", 1);
+    List<Boolean> readiness = new ArrayList<>();
+    scene.world.timeline().every(10_000, () -> readiness.add(source.source().isReady()));
     scene.run(4 * BEAT_US);
-    scene.world.network().impair((from, to) -> from == source, Conditions.CUT);
+    Runnable mend = scene.world.network().impair((from, to) -> from == source, Conditions.CUT);
     scene.world.relays().forEach(Host::kill);
     scene.world.relays().forEach(Host::start);
     scene.world.coordinators().forEach(Host::start);
 
-    assertThat(answersTo("all", scene.run(10 * BEAT_US)))
-        .isNotEmpty()
-        .noneMatch(answer -> answer.status() == Status.BOUNDED && answer.members() < 9);
+    scene.run(10 * BEAT_US);
+    assertThat(readiness).containsOnly(false);
+
+    mend.run();
+    scene.run(6 * BEAT_US);
+    assertThat(source.source().isReady()).isTrue();
+    assertThat(scene.read(scene.ownerOf("a"), "all").members()).isEqualTo(9);
   }
 
   @Test
