@@ -10,17 +10,20 @@ import argparse
 import shutil
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import contents
-from cluster import ALERTMANAGER, HTTP, RELAYS, Cluster, request, wait_until
+from cluster import ALERTMANAGER, HTTP, LINKS, RELAYS, Cluster, address, request, wait_until
 
 NEW = Path(__file__).resolve().parents[2]
 PAGING = ("--alertmanager", f"http://{ALERTMANAGER}")
 AGENTS = ("a1", "a2", "f1", "resting")
 WATCH_S = 30
+WRITERS = 4
+MOST_WRITES = 4_000
 
 
 def check(promise: str, is_kept: bool, seen: object) -> None:
@@ -54,8 +57,7 @@ def stored(backup: Any) -> dict[str, object]:
 
 
 def holds(answer: Any, truth: float) -> bool:
-    low, high = answer.get("lo"), answer.get("hi")
-    return (low is None or low <= truth) and (high is None or truth <= high)
+    return float(answer.get("lo", "-inf")) <= truth <= float(answer.get("hi", "inf"))
 
 
 def watch(cluster: Cluster, pages: set[tuple[str, str]]) -> None:
@@ -99,7 +101,12 @@ def upgrade(cluster: Cluster, old: Path) -> None:
     check("old agents are missing from series", series.get("reason") == "agent_outdated", series)
     check("a count of none is still 0", contents.is_firing(cluster, "late-none"), None)
 
-    print("Starting an old coordinator", flush=True)
+    print("Starting an old relay and an old coordinator", flush=True)
+    cluster.start("old-relay", old / "leeway", "relay", "--zone", "old", "--listen", address(22),
+                  "--coordinators", LINKS["c1"])
+    wait_until("the log names the cure", lambda: "upgrade the process that wrote it"
+               in (cluster.folder / "c1.log").read_text())
+    cluster.stop("old-relay")
     cluster.stop("c2")
     cluster.start_coordinator(old, "c2")
     wait_until("the old coordinator stops", lambda: cluster.running["c2"].poll())
@@ -118,14 +125,45 @@ def upgrade(cluster: Cluster, old: Path) -> None:
         check(f"the {part} are as they were", after[part] == before[part], after[part])
 
 
+def upgrade_under_writes(cluster: Cluster, old: Path) -> None:
+    """Starts a new coordinator beside an old one that takes writes, and kills it at the cut."""
+    print("Converting under an old coordinator's writes", flush=True)
+    cluster.start_member(old)
+    cluster.start_coordinator(old, "c1")
+    wait_until("it takes writes",
+               lambda: cluster.send("PUT", "metrics/load", contents.metric(100)) == 200)
+    confirmed = set()
+
+    def write(writer: int) -> None:
+        for name in (f"q{writer}-{n}" for n in range(MOST_WRITES)):
+            if cluster.running["c1"].poll() is not None:
+                return
+            if cluster.send("PUT", f"queries/{name}", {"query": "sum(load) within 1"}) == 200:
+                confirmed.add(name)
+            time.sleep(0.02)
+
+    cluster.start_coordinator(NEW, "c2")
+    with ThreadPoolExecutor(WRITERS) as writers:
+        list(writers.map(write, range(WRITERS)))
+    check("the old coordinator stops", cluster.running["c1"].poll() is not None, "it running")
+    cluster.kill("c2", "member")
+    cluster.start_member(old)
+    cluster.start_coordinators_and_relays(NEW)
+    kept = {query["id"] for query in cluster.get("backup")["queries"]}
+    check("every confirmed write is kept", bool(confirmed) and confirmed <= kept, confirmed - kept)
+    print(f"All {len(confirmed)} confirmed writes are kept", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path)
     old = parser.parse_args().old.resolve()
     folder = Path(tempfile.mkdtemp(prefix="leeway-upgrade-"))
     print(f"The logs are in {folder}, which stays if the upgrade fails", flush=True)
-    with closing(Cluster(folder)) as cluster:
-        upgrade(cluster, old)
+    for trial in (upgrade, upgrade_under_writes):
+        (folder / trial.__name__).mkdir()
+        with closing(Cluster(folder / trial.__name__)) as cluster:
+            trial(cluster, old)
     shutil.rmtree(folder)
     print("The upgrade lost no query, source or page")
 

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
-import io.leeway.link.evidence.Newcomer;
 import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Presence;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.relay.evidence.InstantReports;
@@ -244,22 +244,22 @@ final class ReportCollector {
     } else if (nowUs >= askAtUs) {
       retry(nowUs, requester);
     }
-    if (nowUs >= digestAtUs && awaitsNewcomer(nowUs)) {
-      return Math.min(askAtUs, newcomersDueAtUs());
+    if (nowUs >= digestAtUs && awaitsUndescribedRun(nowUs)) {
+      return Math.min(askAtUs, undescribedDueAtUs());
     } else if (nowUs >= digestAtUs) {
       sendDigest(nowUs, uplink);
     }
     return Math.min(askAtUs, digestAtUs);
   }
 
-  /** A server that is joining has a slot too, and its first report may be outside its range. */
-  private boolean awaitsNewcomer(long nowUs) {
-    return nowUs < newcomersDueAtUs()
+  /** An undescribed run has a slot too, and its report may be outside its range. */
+  private boolean awaitsUndescribedRun(long nowUs) {
+    return nowUs < undescribedDueAtUs()
         && session().assignment().timetable().isBeat(instantUs)
-        && session().newcomers().isAnyAwaited(this::hasReportFrom, nowUs);
+        && session().runs().awaitsAny(atUs, nowUs);
   }
 
-  private long newcomersDueAtUs() {
+  private long undescribedDueAtUs() {
     return slotsEndAtUs + ReportTimes.SITE_ROUND_TRIP_US;
   }
 
@@ -404,8 +404,9 @@ final class ReportCollector {
         .forEach(likely::set);
     Presence presence = filed.presence(twins, complete);
     Digest digest = digests().next(presence, likely, nowUs);
-    List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
-    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));
+    UndescribedRuns undescribed =
+        session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
+    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

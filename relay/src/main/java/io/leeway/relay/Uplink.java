@@ -9,6 +9,7 @@ import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.Route;
+import io.leeway.link.RunRecords;
 import io.leeway.link.ShortAssignment;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
@@ -129,7 +130,7 @@ final class Uplink {
       onShortAssignment(link, brief);
     } else if (frame instanceof Reassignment change) {
       onReassignment(link, change);
-    } else if (link == assignedBy || (frame instanceof AgentAddresses && links.isToOwner(link))) {
+    } else if (link == assignedBy || (mayPrecedeAssignment(frame) && links.isToOwner(link))) {
       listener.onOwnerFrame(frame);
     }
   }
@@ -332,5 +333,9 @@ final class Uplink {
       assignedBy = null;
       listener.onOwnerLost();
     }
+  }
+
+  private static boolean mayPrecedeAssignment(Frame frame) {
+    return frame instanceof AgentAddresses || frame instanceof RunRecords;
   }
 }

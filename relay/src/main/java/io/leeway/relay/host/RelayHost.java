@@ -9,6 +9,7 @@ import io.leeway.network.TrafficMeter;
 import io.leeway.network.UdpPort;
 import io.leeway.protocol.join.JoinServer;
 import io.leeway.protocol.join.SourceStatus;
+import io.leeway.protocol.join.Verdict;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.text.Notation;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +154,16 @@ public final class RelayHost implements AutoCloseable {
     @Override
     public @Nullable SourceStatus statusOf(String source) {
       return relay.statusOf(source);
+    }
+
+    @Override
+    public void onKeyRequest(String source, SortedMap<String, String> labels, Verdict verdict) {
+      relay.onKeyRequest(source, labels, verdict);
+    }
+
+    @Override
+    public void onWrongToken() {
+      relay.onWrongToken();
     }
 
     @Override

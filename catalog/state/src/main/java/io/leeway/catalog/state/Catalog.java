@@ -319,7 +319,7 @@ public final class Catalog {
     } else if (command instanceof DeleteMetric delete) {
       return deleteMetric(delete.name(), effect);
     } else if (command instanceof Retire retire) {
-      return fleet.retire(retire.sources(), retire.askedUs(), effect);
+      return fleet.retire(retire.sources(), effect.beatUs(), effect);
     } else if (command instanceof Enrol enrol) {
       return fleet.enrol(enrol, effect);
     } else if (command instanceof RecordRelays seen) {
@@ -431,7 +431,6 @@ public final class Catalog {
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
     knownRelays.write(out);
-    fleet.writeExpectedLabels(out);
     writeOrder.write(out);
     readInstants.write(out);
     episodes.write(out);
@@ -460,7 +459,6 @@ public final class Catalog {
     catalog.leaseChange = in.optional(LeaseChange::read);
     catalog.fleet.read(in);
     catalog.knownRelays.read(in);
-    catalog.fleet.readExpectedLabels(in);
     catalog.writeOrder.read(in);
     catalog.readInstants.read(in);
     catalog.episodes.read(in);

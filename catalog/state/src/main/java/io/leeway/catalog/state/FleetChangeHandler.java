@@ -12,7 +12,6 @@ import io.leeway.catalog.state.FleetChange.RestoreSources;
 import io.leeway.catalog.state.FleetChange.RetireSilent;
 import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
-import io.leeway.catalog.state.FleetChange.TurnAway;
 import io.leeway.catalog.state.Outcome.Kind;
 import io.leeway.catalog.state.RosterHistory.Effect;
 import io.leeway.model.query.Selector;
@@ -47,7 +46,7 @@ final class FleetChangeHandler {
     } else if (command instanceof RestoreMaintenance restore) {
       return restore(restore.part(), effect);
     } else if (command instanceof RetireSilent retire) {
-      return fleet.retireSilent(retire.sources(), retire.silentAtUs(), effect);
+      return fleet.retireSilent(retire.runs(), retire.silentAtUs(), effect);
     } else if (command instanceof Expect expect) {
       return fleet.expect(expect.sources(), effect);
     } else if (command instanceof RestoreSources restore) {
@@ -56,8 +55,10 @@ final class FleetChangeHandler {
       return fleet.restoreRetired(restore.sources(), effect);
     } else if (command instanceof StopExpecting stop) {
       return fleet.stopExpecting(stop.sources(), effect);
-    } else if (command instanceof TurnAway full) {
-      return fleet.turnAway(full.zone(), full.applicants(), effect);
+    } else if (command instanceof FleetChange.RecordRuns runs) {
+      return fleet.recordRuns(runs.zone(), runs.claims(), effect);
+    } else if (command instanceof FleetChange.PinZone pin) {
+      fleet.runs().pin(pin.zone(), pin.pins());
     } else if (command instanceof MarkOutliers marks) {
       fleet.outliers().apply(marks.changes(), rosters);
     } else if (command instanceof RestoreOutliers restore) {

@@ -15,6 +15,7 @@ import io.leeway.catalog.state.FleetChange.StartMaintenance;
 import io.leeway.catalog.state.FleetChange.StopExpecting;
 import io.leeway.catalog.state.LogEntry.Request;
 import io.leeway.catalog.state.Outcome.Kind;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Selector;
@@ -23,7 +24,6 @@ import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Timetable;
 import java.util.List;
@@ -73,7 +73,7 @@ class FleetTest {
   }
 
   @Test
-  void aServerWhoseKeyARestoreShutsOutIsMissedUnderItsOwnLabels() {
+  void aRestoreReplacesTheRecordOfAServerWithAnotherKey() {
     apply(new Command.Announce("c1", "c:1", "c:2"));
     Member live = agent("z0-0", "z0", "load");
     apply(
@@ -85,7 +85,7 @@ class FleetTest {
     for (int attempt = 0; attempt < 2; attempt++) {
       apply(new FleetChange.RestoreSources("z0", List.of(saved)));
       assertThat(catalog.rosters().member("z0-0")).isEqualTo(saved);
-      assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
+      assertThat(catalog.fleet().runs().of("z0-0")).isEqualTo(RunId.anyOf("z0-0"));
     }
   }
 
@@ -212,7 +212,7 @@ class FleetTest {
   void aPartitionCannotTakeAZoneALittleAtATime() {
     for (String id : ids("z0", 0, 30)) {
       nowUs += 24 * 60 * MINUTE_US;
-      apply(new RetireSilent(List.of(id)));
+      apply(retireSilent(List.of(id)));
       restart();
     }
     assertThat(members("sum(load)")).isEqualTo(995);
@@ -226,7 +226,7 @@ class FleetTest {
 
   @Test
   void theFleetHasALimitOfItsOwn() {
-    IntStream.range(0, 10).forEach(zone -> apply(new RetireSilent(ids("z" + zone, 0, 2))));
+    IntStream.range(0, 10).forEach(zone -> apply(retireSilent(ids("z" + zone, 0, 2))));
 
     assertThat(members("sum(load)")).isEqualTo(990);
   }
@@ -400,51 +400,15 @@ class FleetTest {
     assertThat(full.rosters().isEnrolled("z0-2")).isTrue();
   }
 
-  @Test
-  void aStandInForRefusedNewLabelsReplacesItsServerUntilThatEnrols() {
-    apply(new Command.Announce("c", "c:1", "c:2"));
-    Member standIn = StandIns.of(agent("z0-0", "new", "load"), "z0", StandIns.Cause.NEW_LABELS);
-
-    apply(new Enrol("z0", List.of(standIn)));
-    assertThat(members("sum(load{site='z0'})")).isEqualTo(99);
-    assertThat(members("sum(load{site='new'})")).isOne();
-
-    apply(new Enrol("z0", List.of(agent("z0-0", "z0", "load"))));
-    apply(new FleetChange.RestoreSources("z0", List.of(standIn)));
-    assertThat(members("sum(load{site='z0'})")).isEqualTo(100);
-    assertThat(members("sum(load{site='new'})")).isZero();
-  }
-
-  @Test
-  void aStandInIsSelectedByItsServersId() {
-    apply(new Command.Announce("c", "c:1", "c:2"));
-    for (StandIns.Cause cause : StandIns.Cause.values()) {
-      String server = "me@" + cause;
-      apply(new Enrol("z0", List.of(StandIns.of(agent(server, "z0", "load"), "z0", cause))));
-
-      assertThat(members("sum(load{instance='" + server + "'})")).isOne();
-      assertThat(members("sum(load{id=~'z0-1|" + server + "'})")).isEqualTo(2);
-    }
-  }
-
-  @Test
-  void aServerKeepsItsGaugesThroughARefusalOfItsLabels() {
-    apply(new Command.Announce("c", "c:1", "c:2"));
-    apply(new Enrol("z0", List.of(agent("one", "new", "load"))));
-    Member without = agent("one", "new", "other");
-
-    apply(new Enrol("z0", List.of(StandIns.of(without, "z0", StandIns.Cause.NEW_LABELS))));
-    assertThat(members("sum(load{site='new'})")).isOne();
-
-    apply(new Enrol("z0", List.of(without)));
-    assertThat(members("sum(load{site='new'})")).isOne();
-  }
-
   private Catalog withEveryZoneOpen() {
     RosterEdit edit = new RosterEdit(catalog.rosters());
     IntStream.range(0, Roster.MAX_ZONES).forEach(number -> edit.open("empty" + number));
     catalog.rosters().commit(edit, Map.of(), new RosterHistory.Effect(99, 0, nowUs));
     return catalog;
+  }
+
+  private RetireSilent retireSilent(List<String> sources) {
+    return new RetireSilent(sources.stream().map(catalog.fleet().runs()::of).toList(), nowUs);
   }
 
   private void restart() {

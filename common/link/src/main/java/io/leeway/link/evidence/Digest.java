@@ -3,6 +3,7 @@ package io.leeway.link.evidence;
 import static io.leeway.protocol.wire.WireReader.require;
 
 import io.leeway.link.Frame;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.protocol.wire.Bytes;
 import io.leeway.protocol.wire.WireReader;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
  *     gives, or else is inside its filters
  * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
- *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
- * @param newcomers the servers that have lately asked to join
+ *     null if a heartbeat has shown since the instant that those did not lag
+ * @param undescribed the runs that the relay had heard by the instant, and its roster does not
+ *     describe
  */
 public record Digest(
     long session,
@@ -33,7 +35,7 @@ public record Digest(
     Changes changes,
     BitSet covered,
     @Nullable Long latestSentUs,
-    List<Newcomer> newcomers)
+    UndescribedRuns undescribed)
     implements Frame {
   /** Of reports whose time is not in doubt. */
   public Digest(
@@ -45,7 +47,17 @@ public record Digest(
       List<RangeCheck> ranges,
       Changes changes,
       BitSet covered) {
-    this(session, sentAtUs, instantUs, first, presence, ranges, changes, covered, null, List.of());
+    this(
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        null,
+        UndescribedRuns.NONE);
   }
 
   /**
@@ -87,10 +99,19 @@ public record Digest(
 
   public Digest withLatestSentUs(@Nullable Long timeUs) {
     return new Digest(
-        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs, newcomers);
+        session,
+        sentAtUs,
+        instantUs,
+        first,
+        presence,
+        ranges,
+        changes,
+        covered,
+        timeUs,
+        undescribed);
   }
 
-  public Digest withNewcomers(List<Newcomer> heard) {
+  public Digest withUndescribed(UndescribedRuns heard) {
     return new Digest(
         session,
         sentAtUs,
@@ -115,7 +136,7 @@ public record Digest(
     changes.write(out.list(ranges, RangeCheck::write));
     Runs.write(covered, out);
     out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
-    Newcomer.writeAll(newcomers, out);
+    undescribed.write(out);
   }
 
   public static Digest read(WireReader in) {
@@ -129,6 +150,6 @@ public record Digest(
         Changes.read(in),
         Runs.read(in, Layout.MAX_SUBJECTS),
         in.optional(WireReader::signed),
-        Newcomer.readAll(in));
+        UndescribedRuns.read(in));
   }
 }

@@ -119,7 +119,7 @@ final class MissingValues {
         || root.by().equals(LabelChoice.NONE);
   }
 
-  /** Only an aggregation of series, or an applicant, can come to nothing. */
+  /** Only an aggregation of series, or an undescribed run, can come to nothing. */
   private int certainOf(Assumed assumed, int members) {
     return term.term().expression() instanceof Aggregation || !assumed.surelyCounts() ? 0 : members;
   }

@@ -10,6 +10,8 @@ import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
 import io.leeway.coordinator.frame.Refresh;
+import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.model.roster.Roster;
@@ -97,6 +99,17 @@ public final class Rounds {
   /** This coordinator has begun to answer the queries with these numbers. */
   public void onSubscribed(BitSet queries) {
     rounds.values().forEach(round -> round.onSubscribed(queries));
+  }
+
+  public void onUnservedZones(UnservedZones unserved, TimeFix now) {
+    Round round = open(unserved.instantUs(), now);
+    if (round != null) {
+      round.onUnserved(unserved.zones());
+    }
+  }
+
+  public ZoneLists zoneLists() {
+    return context.zoneLists();
   }
 
   public void onDarkZones(DarkZones dark) {

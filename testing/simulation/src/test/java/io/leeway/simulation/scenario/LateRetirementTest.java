@@ -9,10 +9,12 @@ import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.link.RosterRequests;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.RunClaim;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
+import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.Network.Lie;
 import io.leeway.simulation.world.SimulatedLog.Way;
 import io.leeway.simulation.world.SourceHost;
@@ -22,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server comes back while its retirement is on its way to the roster. */
 class LateRetirementTest {
@@ -37,7 +38,14 @@ class LateRetirementTest {
     scene.put("own", "sum(load{run=\"r1\"}) within 1");
     scene.run(5 * BEAT_US);
     scene.runPastBeat(BEAT_US * 2 / 3);
-    scene.catalogHistory().follow(applied::add);
+    scene
+        .catalogHistory()
+        .follow(
+            command -> {
+              if (isRetirement(command)) {
+                applied.add(command);
+              }
+            });
   }
 
   /** To the catalog, an owner that is paused just before it writes is the same as a slow link. */
@@ -48,23 +56,25 @@ class LateRetirementTest {
 
     startAndFallSilent();
 
-    assertMissingUntilItReports(heldForSeconds * SECOND_US, Command.Retire.class);
+    assertMissingUntilItReports(heldForSeconds * SECOND_US, FleetChange.RecordRuns.class);
   }
 
   @Test
   void soIsOneThatComesBackThroughAnotherRelay() {
+    // The standby would otherwise have the goodbye honoured before the server comes back.
+    Host standby = scene.world.relaysOf("a").get(0);
+    scene.world.network().impair((from, to) -> from == first && to == standby, Conditions.CUT);
     leave(15 * SECOND_US);
     scene.world.relaysOf("a").get(1).kill();
     scene.run(4 * BEAT_US);
 
     startAndFallSilent();
 
-    assertThat(hasApplied(Command.Retire.class)).isFalse();
-    assertMissingUntilItReports(8 * SECOND_US, Command.Retire.class);
+    assertThat(hasApplied(FleetChange.RecordRuns.class)).isFalse();
+    assertMissingUntilItReports(8 * SECOND_US, FleetChange.RecordRuns.class);
   }
 
   @Test
-  @ExpectedToFail("Bug 1362: only that relay knows that the server has come back")
   void soIsOneWhoseRelayIsPausedAsTheRetirementArrives() {
     leave(7 * SECOND_US);
     startAndFallSilent();
@@ -97,14 +107,14 @@ class LateRetirementTest {
     leave(0);
     scene.run(3 * BEAT_US);
     Command retirement =
-        applied.stream().filter(Command.Retire.class::isInstance).findFirst().orElseThrow();
+        applied.stream().filter(FleetChange.RecordRuns.class::isInstance).findFirst().orElseThrow();
     scene.run(5 * BEAT_US);
     startAndFallSilent();
     scene.run(3 * BEAT_US);
 
     scene.ownerOf("a").request(api -> api.submit("again", retirement, outcome -> {}));
 
-    assertMissingUntilItReports(0, Command.Retire.class);
+    assertMissingUntilItReports(0, FleetChange.RecordRuns.class);
   }
 
   @Test
@@ -114,7 +124,7 @@ class LateRetirementTest {
     scene.startRun(ID, "a", 1);
 
     assertAMemberOf(scene.run(10 * BEAT_US));
-    assertThat(hasApplied(Command.Retire.class)).isTrue();
+    assertThat(hasApplied(FleetChange.RecordRuns.class)).isTrue();
     assertBounded(1);
   }
 
@@ -142,7 +152,6 @@ class LateRetirementTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1360: the relay was never told of the retirement")
   void itStandsIfTheCatalogForgetsItAtOnce() {
     retireJustAfterAComeback();
 
@@ -198,8 +207,9 @@ class LateRetirementTest {
     Lie undated =
         sent ->
             List.of(
-                sent instanceof RosterRequests dated
-                    ? new RosterRequests(dated.joining(), dated.leaving())
+                sent instanceof RunClaims dated
+                    ? new RunClaims(
+                        dated.claims().stream().map(LateRetirementTest::undated).toList())
                     : sent);
     scene.world.relaysOf("a").forEach(relay -> scene.world.network().corrupt(relay, undated));
   }
@@ -238,5 +248,16 @@ class LateRetirementTest {
     assertThat(answersTo("own", scene.run(2 * BEAT_US)))
         .isNotEmpty()
         .allMatch(answer -> answer.status() == Status.BOUNDED && answer.members() == members);
+  }
+
+  private static RunClaim undated(RunClaim claim) {
+    return new RunClaim(
+        claim.member(), claim.number(), claim.replaces(), Long.MAX_VALUE, claim.leaving());
+  }
+
+  private static boolean isRetirement(Command command) {
+    return command instanceof FleetChange.RetireSilent
+        || (command instanceof FleetChange.RecordRuns runs
+            && runs.claims().stream().anyMatch(RunClaim::leaving));
   }
 }

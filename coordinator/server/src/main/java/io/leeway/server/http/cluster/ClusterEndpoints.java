@@ -11,8 +11,8 @@ import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
@@ -146,7 +146,7 @@ public final class ClusterEndpoints {
 
   private Future<Reply> retire(ApiRequest request) {
     String id = request.pathPart("id");
-    StandIns.checkId(id);
+    Names.checkText("source id", id);
     return gateway
         .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
