@@ -31,7 +31,7 @@ public record Assignment(
    *
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
    * @param salt that of the key that it enrolled with
-   * @param fingerprintOfLabels zero if the zone's owner has version 5, and so does not tell it
+   * @param fingerprintOfLabels that of its labels alone, or zero if it is not given
    */
   public record Enrolled(
       String id,

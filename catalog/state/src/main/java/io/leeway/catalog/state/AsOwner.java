@@ -26,11 +26,11 @@ public record AsOwner(List<Tenure> tenures, Command command) implements Command 
 
   /** Binds a command to the present tenures of zones, which its caller owns by this catalog. */
   public static Command ofZones(Collection<Zone> zones, Command command, Catalog catalog) {
-    return during(zones.stream().map(catalog.placement()::tenureOf).toList(), command, catalog);
+    return during(zones.stream().map(catalog.placement()::tenureOf).toList(), command);
   }
 
-  /** Returns the command alone if the catalog is too old to check tenures. */
-  public static Command during(Collection<Tenure> tenures, Command command, Catalog catalog) {
+  /** Binds a command to these tenures, if there are any. */
+  public static Command during(Collection<Tenure> tenures, Command command) {
     return tenures.isEmpty() ? command : new AsOwner(tenures.stream().distinct().toList(), command);
   }
 

@@ -73,7 +73,7 @@ public final class RecordedOutliers {
     isProposing = true;
     replica.submit(
         "",
-        AsOwner.during(tenures, new MarkOutliers(batch), replica.catalog()),
+        AsOwner.during(tenures, new MarkOutliers(batch)),
         outcome -> {
           isProposing = false;
           if (outcome.kind() != Outcome.Kind.DONE) {

@@ -280,7 +280,7 @@ public final class OwnedZone {
     }
   }
 
-  /** A standby of version 5 enrols no agents, so a deaf active relay would keep a zone empty. */
+  /** Returns whether the active relay has long heard no agent, while a standby hears some. */
   private boolean doesOnlyAStandbyHearAgents(long nowUs) {
     long activeHeardAtUs = Math.max(enrollingSinceUs, choice.sourcesHeardAtUs());
     return doesAStandbyHearAgents()
