@@ -249,11 +249,13 @@ class MissingMember:
     metric: str
     reason: str
     assumed: Interval
+    failing_inputs: tuple[str, ...] = ()
 
     @staticmethod
     def from_json(body: Json) -> MissingMember:
+        inputs = tuple(body.get("failing_inputs", ()))
         return MissingMember(
-            body["id"], body["zone"], body["metric"], body["reason"], _ends_in(body)
+            body["id"], body["zone"], body["metric"], body["reason"], _ends_in(body), inputs
         )
 
 

@@ -1,5 +1,6 @@
 package io.leeway.relay;
 
+import io.leeway.protocol.datagram.FailingInputs;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.AgentAddresses;
@@ -61,6 +62,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ReportCollectors collectors;
   private final ZoneBudget budget;
   private final ReportMemory memory;
+  private final FailingInputLog failingInputs = new FailingInputLog();
   private final KeyPool keys = new KeyPool();
   private final RosterBatcher rosterBatcher;
   private final UnclaimedStandIns standIns;
@@ -139,6 +141,8 @@ public final class Relay implements StateMachine, Link.Listener {
       onReport(from, report, assignment, now);
     } else if (datagram instanceof Fragment fragment) {
       onFragment(from, fragment, salt, assignment, now);
+    } else if (datagram instanceof FailingInputs failing && sender != null) {
+      failingInputs.onHeard(failing, now.monotonicUs());
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     }
@@ -174,6 +178,7 @@ public final class Relay implements StateMachine, Link.Listener {
       nextUs =
           Math.min(nextUs, collectors.poll(now, rosterBatcher.digestSender(assignment, nowUs)));
     }
+    failingInputs.poll(nowUs, uplink::send);
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }

@@ -76,6 +76,7 @@ final class Collector {
   void stop() {
     synchronized (this) {
       stopped = true;
+      noteFailing(false);
     }
     input.close();
     thread.interrupt();
@@ -110,6 +111,12 @@ final class Collector {
     }
     input.metrics().forEach(metric -> agent.get().gauge(metric).set(sample.get(metric)));
     input.publish(sample);
+    noteFailing(!working);
+  }
+
+  /** A URL's query stays on the server, since it may hold a secret. */
+  private void noteFailing(boolean isFailing) {
+    agent.get().noteInput(input.name().split("\\?", 2)[0], isFailing);
   }
 
   private InputSample takeSample() {

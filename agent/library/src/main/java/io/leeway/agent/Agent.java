@@ -138,6 +138,11 @@ public final class Agent implements AutoCloseable {
     startThread(new InstrumentSampler(instrument, feed, scheduler), "leeway-agent-sampler");
   }
 
+  /** Says whether one of a program's own inputs is failing, so that operators are told its name. */
+  public void noteInput(String name, boolean isFailing) {
+    source.noteInput(name, isFailing);
+  }
+
   /** For a thread that polls for values, at least as often as the interval. */
   public SamplingScheduler samplingScheduler(Duration interval) {
     return new SamplingScheduler(source::beatPhase, interval);

@@ -1,5 +1,9 @@
 package io.leeway.agent;
 
+import io.leeway.protocol.datagram.FailingInputs;
+import io.leeway.protocol.time.LivenessTimes;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
@@ -51,6 +55,8 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
+  private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
+  private long failingInputsDueAtUs = Long.MIN_VALUE;
 
   private final long lookAheadUs;
 
@@ -236,6 +242,15 @@ public final class Source implements StateMachine {
     }
   }
 
+  /** Any thread may call. */
+  void noteInput(String name, boolean isFailing) {
+    if (isFailing) {
+      failingInputs.add(name);
+    } else {
+      failingInputs.remove(name);
+    }
+  }
+
   @Override
   public long poll() {
     if (deniedInputs && series.hasInputs()) {
@@ -253,6 +268,7 @@ public final class Source implements StateMachine {
       return pollHello();
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
+    nameFailingInputs(now.monotonicUs());
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
     long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
     return Math.min(workAtUs, time.nextReadAtUs());
@@ -443,6 +459,13 @@ public final class Source implements StateMachine {
 
   private void sendHello(List<InetSocketAddress> addresses) {
     addresses.forEach(address -> port.send(address, hello()));
+  }
+
+  private void nameFailingInputs(long nowUs) {
+    if (!failingInputs.isEmpty() && nowUs >= failingInputsDueAtUs) {
+      failingInputsDueAtUs = nowUs + LivenessTimes.FAILING_INPUTS_US;
+      port.send(relay, new FailingInputs(id(), List.copyOf(failingInputs)));
+    }
   }
 
   private Hello hello() {

@@ -120,14 +120,14 @@ public final class QueryCommand {
       @Parameters(paramLabel = "ID", description = "The query's id.") String id,
       @Mixin ClientOptions options) {
     MissingMembers missing = options.client().listMissing(id);
-    Table table = new Table("SOURCE", "ZONE", "METRIC", "REASON", "ASSUMED");
+    Table table = new Table("SOURCE", "ZONE", "METRIC", "REASON", "ASSUMED", "FAILING INPUTS");
     for (MissingMembers.Source source : missing.sources()) {
       table.row(
           source.id(),
           source.zone(),
           source.metric(),
           source.reason(),
-          AnswerText.interval(source.lo(), source.hi()));
+          AnswerText.interval(source.lo(), source.hi()), source.failingInputs().isEmpty() ? "-" : String.join(", ", source.failingInputs()));
     }
     options.print(missing, () -> table.isEmpty() ? "No member is missing." : table.toString());
   }

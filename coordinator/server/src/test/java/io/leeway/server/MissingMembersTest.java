@@ -1,5 +1,9 @@
 package io.leeway.server;
 
+import java.util.List;
+import java.time.Duration;
+import io.leeway.agent.Agent;
+import io.leeway.agent.series.FeedConfig;
 import static io.leeway.server.Cluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +69,27 @@ class MissingMembersTest {
       assertThat(http.get("/v1/queries?stale=true").text()).contains("total");
       assertThat(http.get("/v1/queries/total/answer?stale=true").status()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aMissingMembersFailingInputIsNamedUntilItWorks() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      Agent agent = cluster.agent("s1", cluster.relay("ams", host).address(), 500);
+      agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(2))).fail();
+      agent.noteInput("prometheus http://127.0.0.1:9121/metrics", true);
+      client.putQuery("total", "sum(redis_keys) within 1%");
+      await(() -> client.answer("total"), seen -> "value_unknown".equals(seen.reason()));
+
+      await(() -> failingInputs(client), List.of("prometheus http://127.0.0.1:9121/metrics")::equals);
+      agent.noteInput("prometheus http://127.0.0.1:9121/metrics", false);
+      await(() -> failingInputs(client), List::isEmpty);
+    }
+  }
+
+  private static List<String> failingInputs(LeewayClient client) {
+    return client.listMissing("total").sources().get(0).failingInputs();
   }
 
   private static String backupOfDeadServers() {

@@ -12,6 +12,7 @@ public sealed interface Datagram extends MessageCodec.Message
         StandbyReply,
         Move,
         MovePause,
+        FailingInputs,
         ExpressionOrder,
         Fragment {
   /** Leaves room in a 1,500-byte packet for IPv6 and UDP (48 bytes) and the seal (41). */
@@ -29,6 +30,7 @@ public sealed interface Datagram extends MessageCodec.Message
           .with(6, StandbyReply.class, StandbyReply::read)
           .with(10, Move.class, Move::read)
           .with(12, MovePause.class, MovePause::read)
+          .with(13, FailingInputs.class, FailingInputs::read)
           .with(20, ExpressionOrder.class, ExpressionOrder::read)
           .with(21, Fragment.class, Fragment::read);
 

@@ -62,6 +62,12 @@ public record LivenessTimes(long roundTripUs) {
   /** TCP waits at least this much more than a round trip before it sends a segment again. */
   private static final long RETRANSMIT_MARGIN_US = 200_000;
 
+  /** Agents and relays name their failing inputs this often, while there are any. */
+  public static final long FAILING_INPUTS_US = 5_000_000;
+
+  /** A relay forgets an agent's failing inputs if they have not been named for this long. */
+  public static final long FAILING_INPUTS_KEPT_US = 3 * FAILING_INPUTS_US;
+
   public static LivenessTimes of(RoundTrip roundTrip) {
     return new LivenessTimes(roundTrip.leastUs());
   }

@@ -86,7 +86,8 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.just(3),
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
-        id.map(MovePause::new));
+        combine(id, name.list().ofMaxSize(9)).as(FailingInputs::new),
+id.map(MovePause::new));
   }
 
   private Arbitrary<MoveRule> rules() {

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.frame;
 
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.link.Frame;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.wire.WireReader;
@@ -10,9 +11,10 @@ import java.util.List;
  * What only one coordinator knows: its health, its keys, and the relays of the zones that it owns.
  *
  * @param healthy whether its clock is sound and its catalog current
+ * @param failingInputs those of some of the servers of its zones
  */
 public record SurveyReply(
-    long requestId, boolean healthy, List<Expiry> keys, List<ZoneRelays> zones) implements Frame {
+    long requestId, boolean healthy, List<Expiry> keys, List<ZoneRelays> zones, List<FailingInputs> failingInputs) implements Frame {
   /** The relays of a zone that its owner hears from. */
   public record ZoneRelays(String zone, List<RelayReport> relays) {
     void write(WireWriter out) {
@@ -49,9 +51,10 @@ public record SurveyReply(
   @Override
   public void write(WireWriter out) {
     out.unsigned(requestId).flag(healthy).list(keys, Expiry::write).list(zones, ZoneRelays::write);
+    out.list(failingInputs, FailingInputs::write);
   }
 
   static SurveyReply read(WireReader in) {
-    return new SurveyReply(in.unsigned(), in.flag(), Expiry.readAll(in), in.list(ZoneRelays::read));
+    return new SurveyReply(in.unsigned(), in.flag(), Expiry.readAll(in), in.list(ZoneRelays::read), in.list(FailingInputs::read));
   }
 }

@@ -1,5 +1,9 @@
 package io.leeway.coordinator.survey;
 
+import io.leeway.protocol.datagram.FailingInputs;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
@@ -28,4 +32,12 @@ public record Survey(String coordinator, List<Coordinator> coordinators, List<Zo
    */
   public record Zone(
       String name, int sources, List<String> known, @Nullable List<RelayReport> connected) {}
+
+  /** Returns the names of the inputs that agents have lately been unable to read, by server. */
+  public Map<String, List<String>> failingInputs() {
+    return coordinators.stream()
+        .flatMap(coordinator -> Stream.ofNullable(coordinator.reply()))
+        .flatMap(reply -> reply.failingInputs().stream())
+        .collect(Collectors.toMap(FailingInputs::source, FailingInputs::inputs, (first, later) -> first));
+  }
 }

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.survey;
 
+import io.leeway.protocol.datagram.FailingInputs;
 import static io.leeway.protocol.time.LivenessTimes.SURVEY_WAIT_US;
 import static java.util.Objects.requireNonNull;
 
@@ -32,6 +33,8 @@ import java.util.stream.Stream;
 public final class Surveyor {
   /** With the longest names, this many still fit in one entry of the log. */
   private static final int ZONES_RECORDED_AT_ONCE = 10;
+
+  private static final int MAX_FAILING_SOURCES = 1_000;
 
   private record Pending(
       long deadlineUs, Map<String, SurveyReply> replies, Consumer<Survey> done) {}
@@ -124,12 +127,19 @@ public final class Surveyor {
   }
 
   private SurveyReply replyTo(SurveyRequest request, long nowUs) {
-    return new SurveyReply(request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs));
+    return new SurveyReply(request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs), failingInputs());
+  }
+
+  private List<FailingInputs> failingInputs() {
+    return ownZones().flatMap(relayManager::failingInputsOf).limit(MAX_FAILING_SOURCES).toList();
+  }
+
+  private Stream<Zone> ownZones() {
+    return zones().filter(zone -> replica.catalog().placement().owns(self, zone.number()));
   }
 
   private List<ZoneRelays> ownRelays(long nowUs) {
-    return zones()
-        .filter(zone -> replica.catalog().placement().owns(self, zone.number()))
+    return ownZones()
         .map(zone -> new ZoneRelays(zone.name(), relayManager.describeRelays(zone, nowUs)))
         .toList();
   }

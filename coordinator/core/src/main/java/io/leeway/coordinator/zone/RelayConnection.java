@@ -1,5 +1,6 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
@@ -27,6 +28,7 @@ final class RelayConnection {
   private @Nullable RelayHeartbeat heartbeat;
   private @Nullable Route route;
   private List<Expiry> keys = List.of();
+  private List<FailingInputs> failingInputs = List.of();
 
   RelayConnection(Link link, RelayHello hello, long nowUs) {
     this.link = link;
@@ -90,6 +92,14 @@ final class RelayConnection {
 
   List<Expiry> keys() {
     return keys;
+  }
+
+  List<FailingInputs> failingInputs() {
+    return failingInputs;
+  }
+
+  void onFailingInputs(List<FailingInputs> latest) {
+    failingInputs = latest;
   }
 
   void onKeys(List<Expiry> expiries) {

@@ -1,5 +1,8 @@
 package io.leeway.coordinator.zone;
 
+import io.leeway.protocol.datagram.FailingInputs;
+import io.leeway.link.InputFailures;
+import java.util.stream.Stream;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -130,6 +133,13 @@ public final class RelayManager {
     return ownedZone != null && ownedZone.mayStandbyHear(source, nowUs);
   }
 
+  /** Returns what the relays of a zone say of the failing inputs of its own members. */
+  public Stream<FailingInputs> failingInputsOf(Zone zone) {
+    return connections.of(zone.name()).stream()
+        .flatMap(relay -> relay.failingInputs().stream())
+        .filter(failing -> zone.positionOf(failing.source()) >= 0);
+  }
+
   /** By zone number. */
   public Map<Integer, RelaySession> relaySessions() {
     return relaySessions;
@@ -187,6 +197,8 @@ public final class RelayManager {
       connection.sendHeartbeat(now, health.trustsClock());
     } else if (frame instanceof RelayKeys keys) {
       connection.onKeys(keys.expiries());
+    } else if (frame instanceof InputFailures failures) {
+      connection.onFailingInputs(failures.sources());
     } else {
       OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
       if (ownedZone != null && ownedZone.relays().contains(connection)) {

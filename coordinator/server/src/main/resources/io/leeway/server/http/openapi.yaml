@@ -1031,6 +1031,10 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         lo: {$ref: "#/components/schemas/End"}
         hi: {$ref: "#/components/schemas/End"}
+        failing_inputs:
+          type: array
+          description: The inputs that its agent has lately been unable to read in full, as far as they are known.
+          items: {type: string}
 
     Ranking:
       type: array

@@ -1,5 +1,6 @@
 package io.leeway.server.http.answers;
 
+import io.leeway.coordinator.survey.Survey;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import io.leeway.coordinator.CoordinatorApi;
@@ -89,8 +90,17 @@ public final class AnswerEndpoints {
                 throw ApiException.unavailable(
                     "the query's answer does not say who is missing, since it is unavailable");
               }
-              return routes.offLoop(request, () -> Reply.json(MissingJson.of(answer)));
+              return failingInputs(answer).compose(inputs -> routes.offLoop(request, () -> Reply.json(MissingJson.of(answer, inputs))));
             });
+  }
+
+  /** The inputs are only advice, so the members are listed even if the survey fails. */
+  private Future<Map<String, List<String>>> failingInputs(Answer answer) {
+    if (answer.missing() == 0) {
+      return Future.succeededFuture(Map.of());
+    }
+    Future<Survey> survey = gateway.visit(CoordinatorApi::survey);
+    return survey.map(Survey::failingInputs).otherwise(Map.of());
   }
 
   /** The answer of a coordinator that is cut off, or of a suspended query, counts nobody. */

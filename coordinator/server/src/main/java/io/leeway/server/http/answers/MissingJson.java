@@ -1,5 +1,6 @@
 package io.leeway.server.http.answers;
 
+import java.util.Map;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
@@ -11,8 +12,8 @@ import java.util.stream.Stream;
 /** Every member that is missing from one answer. The list is made as it is written. */
 record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources) {
   /** From lo to hi is where the answer takes its value to be. */
-  record SourceJson(String id, String zone, String metric, Reason reason, double lo, double hi) {
-    static SourceJson of(Part part, int member) {
+  record SourceJson(String id, String zone, String metric, Reason reason, double lo, double hi, List<String> failingInputs) {
+    static SourceJson of(Part part, int member, Map<String, List<String>> failingInputs) {
       Range assumed = part.assumed().rangeOf(member);
       return new SourceJson(
           part.id(member),
@@ -20,20 +21,20 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
           part.assumed().name(),
           part.reason(),
           assumed.lo(),
-          assumed.hi());
+          assumed.hi(), failingInputs.getOrDefault(part.id(member), List.of()));
     }
   }
 
-  static MissingJson of(Answer answer) {
+  static MissingJson of(Answer answer, Map<String, List<String>> failingInputs) {
     List<Part> parts = answer.result().coverage().missing().parts();
     return new MissingJson(
         answer.query(),
         answer.timestampUs(),
-        () -> parts.stream().flatMap(MissingJson::sourcesOf).iterator());
+        () -> parts.stream().flatMap(part -> sourcesOf(part, failingInputs)).iterator());
   }
 
-  private static Stream<SourceJson> sourcesOf(Part part) {
+  private static Stream<SourceJson> sourcesOf(Part part, Map<String, List<String>> failingInputs) {
     return IntStream.range(0, part.sources().size())
-        .mapToObj(member -> SourceJson.of(part, member));
+        .mapToObj(member -> SourceJson.of(part, member, failingInputs));
   }
 }
