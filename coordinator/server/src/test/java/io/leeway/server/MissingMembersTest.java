@@ -77,10 +77,10 @@ class MissingMembersTest {
       CoordinatorHost host = cluster.coordinator("c1");
       LeewayClient client = cluster.client(host);
       Agent agent = cluster.agent("s1", cluster.relay("ams", host).address(), 500);
-      agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(2))).fail();
+      agent.series().addFeed(FeedConfig.of(Duration.ofSeconds(2)));
       agent.noteInput("prometheus http://127.0.0.1:9121/metrics", true);
       client.putQuery("total", "sum(redis_keys) within 1%");
-      await(() -> client.answer("total"), seen -> "value_unknown".equals(seen.reason()));
+      await(() -> client.answer("total"), seen -> seen.missingSources().contains("s1"));
 
       await(() -> failingInputs(client), List.of("prometheus http://127.0.0.1:9121/metrics")::equals);
       agent.noteInput("prometheus http://127.0.0.1:9121/metrics", false);
