@@ -1,5 +1,7 @@
 package io.leeway.daemon;
 
+import java.util.List;
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.Agent;
@@ -29,7 +31,9 @@ final class Collector {
   private static final int WARNINGS_IN_A_BURST = 5;
   private static final double WARNINGS_PER_SECOND = 1 / 60.0;
 
-  /** The scheduler has a time in every beat, so it is left only the end of a longer interval. */
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(1);
+
+  /** The scheduler waits for one step at most, so it is left only the end of a longer interval. */
   private static final long SCHEDULED_US = 950_000;
 
   private final Input input;
@@ -101,7 +105,7 @@ final class Collector {
   }
 
   private SamplingScheduler scheduler() {
-    return agent.get().samplingScheduler(interval);
+    return agent.get().samplingScheduler(Collections.min(List.of(interval, LONGEST_STEP)));
   }
 
   /** Once it has been stopped, the gauges may be another input's. */
