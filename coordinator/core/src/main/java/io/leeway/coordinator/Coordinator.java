@@ -27,11 +27,11 @@ import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
 import io.leeway.coordinator.evidence.Claims;
 import io.leeway.coordinator.evidence.OutlierRegistry;
-import io.leeway.coordinator.evidence.PendingApplications;
 import io.leeway.coordinator.evidence.RecordedOutliers;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.explain.StatisticsRequests;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
 import io.leeway.coordinator.probe.SubjectNumbers;
@@ -93,6 +93,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
+  private final ZoneLists zoneLists = new ZoneLists();
   private final Retries retries;
   private final LeaseChangeTimer leaseChangeTimer;
   private final MaintenanceTimer maintenanceTimer;
@@ -183,7 +184,6 @@ public final class Coordinator implements StateMachine, Link.Listener {
             replica,
             peers,
             rounds,
-            relayManager.pendingApplications(),
             sharing,
             estimator,
             spikeGate,
@@ -259,7 +259,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
     nextUs =
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
-    relayManager.pendingApplications().poll(replica.catalog(), now);
+
     nextUs = Math.min(nextUs, rounds.poll(now));
     nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
@@ -423,8 +423,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
     }
 
     @Override
-    public PendingApplications pendingApplications() {
-      return relayManager.pendingApplications();
+    public ZoneLists zoneLists() {
+      return zoneLists;
     }
 
     @Override

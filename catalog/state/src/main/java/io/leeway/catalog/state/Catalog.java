@@ -93,6 +93,16 @@ public final class Catalog {
     this.placement = placement;
   }
 
+  /**
+   * Returns an empty catalog that numbers its revisions and writes after those of an earlier one.
+   */
+  static Catalog continuing(long revision, long writeSequence, RosterScanner scanner) {
+    Catalog catalog = new Catalog(scanner);
+    catalog.revision = revision;
+    catalog.writeOrder.startAfter(writeSequence);
+    return catalog;
+  }
+
   /** Rises with each command that is applied. */
   public long revision() {
     return revision;
@@ -309,7 +319,7 @@ public final class Catalog {
     } else if (command instanceof DeleteMetric delete) {
       return deleteMetric(delete.name(), effect);
     } else if (command instanceof Retire retire) {
-      return fleet.retire(retire.sources(), retire.askedUs(), effect);
+      return fleet.retire(retire.sources(), effect.beatUs(), effect);
     } else if (command instanceof Enrol enrol) {
       return fleet.enrol(enrol, effect);
     } else if (command instanceof RecordRelays seen) {

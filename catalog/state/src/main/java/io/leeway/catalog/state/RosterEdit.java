@@ -122,10 +122,6 @@ final class RosterEdit {
     return open(unenrolledZone()) && put(unenrolledZone(), member);
   }
 
-  boolean hasPlaced(String source) {
-    return placed.containsKey(source);
-  }
-
   void remove(String source) {
     Draft home = homeOf(source);
     if (home != null && home.set(source, null)) {

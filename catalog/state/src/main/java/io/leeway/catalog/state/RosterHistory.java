@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * {@link RosterSchedule} says what happens if they do not.
  */
 public final class RosterHistory {
-  private final RosterSchedule schedule;
+  private RosterSchedule schedule;
   private final Map<String, Integer> zoneByName = new HashMap<>();
   private final Map<String, Integer> zoneBySource = new HashMap<>();
 
@@ -129,20 +129,6 @@ public final class RosterHistory {
     return zone == null ? null : zone.member(zone.positionOf(source));
   }
 
-  /**
-   * Whether the latest roster lacks a source, or is known to have it as that of an instant does.
-   */
-  boolean isUnchangedSince(String source, long instantUs) {
-    Roster then = at(instantUs);
-    Zone zone = zoneOf(source);
-    if (then == null || zone == null) {
-      return zone == null;
-    }
-    Zone earlier = then.versionOf(zone);
-    int position = earlier.positionOf(source);
-    return position >= 0 && earlier.member(position).equals(member(source));
-  }
-
   /** Whether it is in the latest roster because its agent applied, and not only as expected. */
   public boolean isEnrolled(String source) {
     Zone zone = zoneOf(source);
@@ -185,6 +171,11 @@ public final class RosterHistory {
       advance(latest().withZones(effect.revision(), zones), effect);
     }
     return done(effect);
+  }
+
+  /** Settles the latest roster, and leaves the instants before its start without one. */
+  void keepOnlyLatest() {
+    schedule = new RosterSchedule(latestStartUs(), latest());
   }
 
   void settle(long revision, long seenUs, Timetable timetable) {

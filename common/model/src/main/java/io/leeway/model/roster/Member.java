@@ -12,7 +12,6 @@ import io.leeway.protocol.datagram.Names;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ public record Member(
     String id, SortedMap<String, String> labels, Limits limits, MemberMetrics metrics, long salt) {
 
   public Member {
-    StandIns.checkId(id);
+    Names.checkText("source id", id);
     Names.checkLabels(labels);
     SortedMap<String, String> shared = new TreeMap<>();
     // A large fleet repeats a few thousand strings a million times.
@@ -66,13 +65,13 @@ public record Member(
     return metric.assumedRange(limits);
   }
 
-  /**
-   * The labels {@code id} and {@code instance} are its id, whatever labels it claims. A stand-in
-   * has its server's, so that it is missed wherever that would count.
-   */
+  /** The labels {@code id} and {@code instance} are its id, whatever labels it claims. */
   public String label(String name) {
-    boolean isId = name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
-    return isId ? StandIns.serverOf(id) : labels.getOrDefault(name, "");
+    return isIdLabel(name) ? id : labels.getOrDefault(name, "");
+  }
+
+  public static boolean isIdLabel(String name) {
+    return name.equals(Schema.ID) || name.equals(Schema.INSTANCE);
   }
 
   public boolean passes(Matcher test) {
@@ -130,11 +129,6 @@ public record Member(
     CRC32C checksum = new CRC32C();
     checksum.update(out.toBytes());
     return checksum.getValue();
-  }
-
-  /** Whether its id is longer than a server's can be. Version 5 cannot read such a member. */
-  public boolean hasLongId() {
-    return id.getBytes(StandardCharsets.UTF_8).length > Names.MAX_LENGTH;
   }
 
   public void write(WireWriter out) {

@@ -12,6 +12,7 @@ import io.leeway.link.evidence.Plan;
 import io.leeway.link.evidence.Rule;
 import io.leeway.link.evidence.Subject;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Expression;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyedValue;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class ZonePlan {
   private static final int PARTS_OF_THE_ROOM = 100;
 
   private final RelaySession session;
+  private final Warmups warmups = new Warmups();
   private final Map<Subject, PlannedSubject> subjects = new HashMap<>();
   private final Map<LiveTerm, PlannedSubject> byTerm = new HashMap<>();
   private final List<@Nullable PlannedSubject> byNumber = new ArrayList<>();
@@ -256,6 +259,7 @@ public final class ZonePlan {
    * earlier changes must have been sent.
    */
   void dropUnused() {
+    warmups.onSweep();
     byTerm.keySet().removeIf(term -> term.groups().isEmpty());
     for (int number = 0; number < byNumber.size(); number++) {
       PlannedSubject planned = byNumber.get(number);
@@ -290,6 +294,11 @@ public final class ZonePlan {
     }
   }
 
+  /** Adds to the next plan any change in what the servers in maintenance are to evaluate. */
+  void planWarmups(Supplier<Set<Expression>> queriesLookingBack) {
+    warmups.follow(zone, queriesLookingBack);
+  }
+
   void onRuleChanged(PlannedSubject subject) {
     withNewRules.set(subject.number(), byNumber.get(subject.number()) != null);
   }
@@ -309,6 +318,7 @@ public final class ZonePlan {
    * them.
    */
   @Nullable Plan takeChanges() {
+    List<Plan.Warmup> newWarmups = warmups.takeChanges();
     List<Plan.NewRule> rules = new ArrayList<>();
     withNewRules.stream()
         .forEach(
@@ -319,10 +329,17 @@ public final class ZonePlan {
               }
             });
     withNewRules.clear();
-    if (hasSentAny && removed.isEmpty() && added.isEmpty() && rules.isEmpty() && moves == null) {
+    if (hasSentAny
+        && removed.isEmpty()
+        && added.isEmpty()
+        && rules.isEmpty()
+        && moves == null
+        && newWarmups == null) {
       return null;
     }
-    Plan plan = new Plan(session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves);
+    Plan plan =
+        new Plan(
+            session.nextPlan(), removed, regrouped, added, addedSinceUs, rules, moves, newWarmups);
     moves = null;
     removed = new BitSet();
     regrouped = new ArrayList<>();

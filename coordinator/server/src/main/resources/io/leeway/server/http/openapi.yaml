@@ -883,9 +883,6 @@ components:
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations: {$ref: "#/components/schemas/AlertAnnotations"}
         warnings: {$ref: "#/components/schemas/Warnings"}
-        outdated:
-          type: boolean
-          description: The fleet has changed so that putting it again would read its names differently. Absent if false.
 
     AlertLabels:
       type: object
@@ -1284,11 +1281,18 @@ components:
           type: array
           items:
             type: object
-            required: [source, metric, mark]
+            required: [sources, marks]
             properties:
-              source: {type: string}
-              metric: {type: string}
-              mark: {type: string, enum: [above, below, was_above, was_below]}
+              sources: {type: array, items: {type: string}}
+              marks:
+                type: object
+                description: The marks that all of these sources have, by metric.
+                additionalProperties:
+                  type: array
+                  items:
+                    type: string
+                    enum: [above, below, was_above, was_below, unchecked_above, unchecked_below,
+                           unheard_above, unheard_below]
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
         episodes:
           type: array

@@ -77,9 +77,11 @@ class ScenariosTest {
 
     assertThat(scene.run(5 * BEAT_US))
         .filteredOn(one -> isOf(one, "all"))
-        .extracting(one -> one.answer().members())
-        .contains(7)
-        .endsWith(8);
+        .allMatch(one -> one.answer().members() == 8)
+        .extracting(one -> one.answer().reason())
+        .contains(Reason.NOT_ENROLLED)
+        .last()
+        .isNull();
   }
 
   @Test
