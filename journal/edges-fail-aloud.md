@@ -19,3 +19,7 @@ It fails at a past instant too, since a client's clock may be behind by any amou
 **Discovery (1404, 1444).** One empty file, or one label that no agent could have, failed the whole load, so no new server was missed from then on. Such a file now adds nothing, and
 the guards against a large change still catch one that was cut off. A label or a target that no agent could have is left out with a warning. The password of a URL is sent,
 and redirects are followed by our own loop, so that it goes to no other host. A pattern is matched at each load.
+
+**Retiring by the inventory.** An autoscaler's crashed servers stayed missing until an operator retired them. With `--retire`, a load retires those that were listed, no longer are, and are silent.
+Retiring every silent server that is not listed would also take a static server that the autoscaler never knew. A server that leaves the list while it still reports simply stays in the stored inventory until
+a later load finds it silent or gone, so the catalog needs no new state, and the limit of a tenth at a load covers it. It was decided by argument.

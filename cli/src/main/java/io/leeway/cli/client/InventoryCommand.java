@@ -25,7 +25,7 @@ public final class InventoryCommand {
       name = "load",
       description = "Replace the inventory, from Prometheus's file or HTTP service discovery.",
       footer = {
-        "%nAn inventory never removes or relabels a source that has enrolled.",
+        "%nAn inventory never relabels a source that has enrolled, and removes one only with --retire.",
         "%nExamples:",
         "  leeway inventory load '/etc/prometheus/targets/*.yml' --every 1m",
         "  leeway inventory load https://cmdb.example.com/targets --every 1m"
@@ -53,6 +53,15 @@ public final class InventoryCommand {
         description =
             "Load it even if it removes many sources, or adds many that are not enrolled.")
     boolean force;
+
+    // This ends the widening that an autoscaler's crashed servers cause, with no operator. It is
+    // off
+    // by default because a list that is kept by hand proves nothing of a silent server. Turn it on
+    // for an inventory that follows the autoscaler. See journal/edges-fail-aloud.md.
+    @Option(
+        names = "--retire",
+        description = "Retire each source that was listed and no longer is, once it is silent.")
+    boolean retire;
 
     @Option(
         names = "--every",
@@ -99,7 +108,7 @@ public final class InventoryCommand {
       return client
           .fleet()
           .loadInventory(
-              new Inventory(files.read(places), idLabel),
+              new Inventory(files.read(places), idLabel, retire),
               force ? Inventory.LargeChange.FORCE : Inventory.LargeChange.REFUSE);
     }
 
@@ -108,12 +117,13 @@ public final class InventoryCommand {
           loaded,
           () ->
               "Expecting %d sources (%d added, %d removed). Not enrolled: %d. Enrolled and not listed: %d."
-                  .formatted(
-                      loaded.sources(),
-                      loaded.added(),
-                      loaded.removed(),
-                      loaded.notEnrolled(),
-                      loaded.unlisted()));
+                      .formatted(
+                          loaded.sources(),
+                          loaded.added(),
+                          loaded.removed(),
+                          loaded.notEnrolled(),
+                          loaded.unlisted())
+                  + (retire ? " Retired: " + loaded.retired() + "." : ""));
       loaded.warnings().forEach(warning -> options.remark("warning: " + warning));
     }
   }

@@ -48,6 +48,7 @@ public final class FleetClient {
     String path =
         "/v1/inventory?force="
             + (largeChange == Inventory.LargeChange.FORCE)
+            + (inventory.retires() ? "&retire=true" : "")
             + (idLabel == null ? "" : "&id_label=" + LeewayClient.escape(idLabel));
     return requests.upload(path, inventory.json(), Inventory.Loaded.class);
   }

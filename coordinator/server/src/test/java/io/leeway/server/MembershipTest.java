@@ -1,9 +1,12 @@
 package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.agent.Agent;
 import io.leeway.client.Answer;
 import io.leeway.client.FleetClient;
 import io.leeway.client.Inventory;
@@ -66,6 +69,37 @@ class MembershipTest {
 
       assertThatNoException().isThrownBy(() -> fleet.endMaintenance("w"));
     }
+  }
+
+  @Test
+  void anInventoryRetiresOnlySilentSourcesThatItNoLongerLists() throws Exception {
+    try (Cluster cluster = new Cluster(dir)) {
+      CoordinatorHost host = cluster.coordinator("c1");
+      LeewayClient client = cluster.client(host);
+      client.restore(Backups.ofIdleSources(9));
+      Agent running = cluster.agent("s1", cluster.builtInRelay("ams", host).address(), 10);
+      await(client::status, status -> status.sources() == 10 && status.silentSources() == 9);
+      retireBy(client, 8, ",\"s1\"");
+
+      assertThatThrownBy(() -> retireBy(client, 1, "")).hasMessageContaining("leaves out 8");
+      assertThat(retireBy(client, 7, "").retired()).isOne();
+      await(client::status, status -> status.sources() == 9 && status.silentSources() == 8);
+
+      running.close();
+      await(() -> retireBy(client, 7, ""), loaded -> loaded.retired() == 1);
+      await(client::status, status -> status.sources() == 8);
+      assertThat(new Http(host.httpAddress()).get("/v1/sources").text())
+          .contains("idle-6", "idle-8")
+          .doesNotContain("idle-7", "s1");
+      assertThat(client.fleet().listInventory()).hasSize(7);
+    }
+  }
+
+  private static Inventory.Loaded retireBy(LeewayClient client, int idleSources, String others) {
+    String idle =
+        IntStream.range(0, idleSources).mapToObj("\"idle-%d\""::formatted).collect(joining(","));
+    Inventory listed = new Inventory("[{\"targets\":[" + idle + others + "]}]", null, true);
+    return client.fleet().loadInventory(listed, Inventory.LargeChange.REFUSE);
   }
 
   @Test

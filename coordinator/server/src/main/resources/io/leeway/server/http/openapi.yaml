@@ -490,6 +490,10 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/AfterSequence"
         - {name: force, in: query, schema: {type: boolean}}
+        - name: retire
+          in: query
+          description: Retire each source that was listed and no longer is, once a load finds it silent.
+          schema: {type: boolean}
         - name: id_label
           in: query
           description: The label that holds a source's id. By default that is the target, without its port.
@@ -801,13 +805,14 @@ components:
         application/json:
           schema:
             type: object
-            required: [sources, added, removed, not_enrolled, unlisted, warnings]
+            required: [sources, added, removed, not_enrolled, unlisted, retired, warnings]
             properties:
               sources: {type: integer}
               added: {type: integer}
               removed: {type: integer}
               not_enrolled: {type: integer}
               unlisted: {type: integer, description: The enrolled sources that it does not have.}
+              retired: {type: integer}
               warnings: {type: array, items: {type: string}}
     Draining:
       description: The order is recorded. /v1/status shows when the zones have moved.

@@ -3,6 +3,7 @@ package io.leeway.server.http.catalog;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
+import io.leeway.coordinator.ClusterOverview;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,17 +43,34 @@ final class InventoryChange {
    * @param unlisted how many enrolled sources it does not have
    */
   record Summary(
-      int sources, int added, int removed, int notEnrolled, int unlisted, List<String> warnings) {}
+      int sources,
+      int added,
+      int removed,
+      int notEnrolled,
+      int unlisted,
+      int retired,
+      List<String> warnings) {}
 
   private final Current current;
   private final SortedMap<String, Member> listed;
   private final Map<String, Member> enrolled = new HashMap<>();
   private final Map<String, Member> unenrolled = new HashMap<>();
   private final List<String> removed;
+  private final List<String> retired;
+
+  /** These are no longer listed, and stay in the inventory until a later load finds them silent. */
+  private final Set<String> lingering;
+
   private final List<String> leftOut;
   private final boolean listsTheSame;
 
-  InventoryChange(Current current, TargetGroups groups) {
+  /**
+   * Compares the two inventories.
+   *
+   * @param silence says who is silent if the load retires those that it no longer lists, and is
+   *     otherwise null
+   */
+  InventoryChange(Current current, TargetGroups groups, @Nullable ClusterOverview silence) {
     this.current = current;
     for (Zone zone : current.roster().zones()) {
       Map<String, Member> byId = zone.isOfUnenrolled() ? unenrolled : enrolled;
@@ -69,6 +88,18 @@ final class InventoryChange {
             .filter(id -> !listed.containsKey(id))
             .sorted()
             .toList();
+    Set<String> silent = silence == null ? Set.of() : silentIn(silence);
+    List<String> due =
+        silence == null ? List.of() : removed.stream().filter(enrolled::containsKey).toList();
+    this.retired = due.stream().filter(silent::contains).toList();
+    this.lingering = due.stream().filter(id -> !silent.contains(id)).collect(Collectors.toSet());
+  }
+
+  private static Set<String> silentIn(ClusterOverview overview) {
+    return overview.zones().stream()
+        .flatMap(state -> state.silent().stream().mapToObj(state.zone()::member))
+        .map(Member::id)
+        .collect(Collectors.toSet());
   }
 
   boolean listsTheSame() {
@@ -122,8 +153,12 @@ final class InventoryChange {
     if (!changed.isEmpty()) {
       commands.addAll(Batches.of(changed, Batches.SOURCES_PER_COMMAND, FleetChange.Expect::new));
     }
-    if (!removed.isEmpty()) {
-      commands.addAll(Batches.of(removed, Batches.IDS_PER_COMMAND, FleetChange.StopExpecting::new));
+    if (!retired.isEmpty()) {
+      commands.addAll(Batches.of(retired, Batches.IDS_PER_COMMAND, Command.Retire::new));
+    }
+    List<String> gone = removed.stream().filter(id -> !lingering.contains(id)).toList();
+    if (!gone.isEmpty()) {
+      commands.addAll(Batches.of(gone, Batches.IDS_PER_COMMAND, FleetChange.StopExpecting::new));
     }
     return commands;
   }
@@ -133,9 +168,10 @@ final class InventoryChange {
     return new Summary(
         listed.size(),
         listed.size() - (current.inventory().size() - removed.size()),
-        removed.size(),
+        removed.size() - lingering.size(),
         listed.size() - listedAndEnrolled,
         enrolled.size() - listedAndEnrolled,
+        retired.size(),
         warnings());
   }
 

@@ -5,6 +5,7 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.leeway.catalog.state.Command.BeginWrite;
+import io.leeway.coordinator.ClusterOverview;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.request.ApiException;
 import io.leeway.server.http.request.ApiRequest;
@@ -13,12 +14,15 @@ import io.leeway.server.http.request.Routes.Reply;
 import io.vertx.core.Future;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The sources that are expected. A load that broke off can be repeated. */
 public final class InventoryEndpoints {
   /** A load needs several times its size: once as it is read, and again as it is compared. */
   private static final long MAX_BODY_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+  private record Load(TargetGroups listed, boolean isForced, boolean retires) {}
 
   private final CoordinatorGateway gateway;
   private final Routes routes;
@@ -31,7 +35,10 @@ public final class InventoryEndpoints {
   public void addRoutes() {
     routes.add(GET, "/v1/inventory", this::list);
     routes.add(PUT, "/v1/inventory", this::load);
-    routes.add(DELETE, "/v1/inventory", request -> replace(request, new TargetGroups(), true));
+    routes.add(
+        DELETE,
+        "/v1/inventory",
+        request -> replace(request, new Load(new TargetGroups(), true, false)));
   }
 
   private Future<Reply> list(ApiRequest request) {
@@ -44,19 +51,23 @@ public final class InventoryEndpoints {
     // force lets a large change through; there is no figure for that gain. It is off by default
     // because an inventory that is cut off looks the same. Turn it on for one load that has been
     // checked. See journal/bug-213-yaml-inventory.md.
-    boolean forced = request.allowing("force", "id_label").flag("force");
+    boolean forced = request.allowing("force", "id_label", "retire").flag("force");
+    // retire ends the widening that an autoscaler's crashed servers cause. It is off by default
+    // because a list that is kept by hand proves nothing of a silent server. Turn it on for an
+    // inventory that follows the autoscaler. See journal/edges-fail-aloud.md.
+    boolean retires = request.flag("retire");
     String idLabel = request.parameter("id_label");
     return request.stream(MAX_BODY_BYTES)
         .compose(
             json -> routes.offLoop(request, () -> requireSome(new TargetGroups(json, idLabel))))
-        .compose(listed -> replace(request, listed, forced));
+        .compose(listed -> replace(request, new Load(listed, forced, retires)));
   }
 
   /** A load is judged before it begins, so that one that is refused overtakes no other. */
-  private Future<Reply> replace(ApiRequest request, TargetGroups listed, boolean forced) {
-    return compare(request, listed)
-        .compose(change -> routes.offLoop(request, () -> judge(request, change, forced)))
-        .compose(seen -> begin(request, listed, seen));
+  private Future<Reply> replace(ApiRequest request, Load load) {
+    return compare(request, load)
+        .compose(change -> routes.offLoop(request, () -> judge(request, change, load.isForced())))
+        .compose(seen -> begin(request, load, seen));
   }
 
   /**
@@ -72,12 +83,12 @@ public final class InventoryEndpoints {
         : request.sequenceSeen();
   }
 
-  private Future<Reply> begin(ApiRequest request, TargetGroups listed, OptionalLong seen) {
+  private Future<Reply> begin(ApiRequest request, Load load, OptionalLong seen) {
     return gateway
         .begin(request, BeginWrite.Scope.INVENTORY, seen)
         .compose(
             begun ->
-                compare(request, listed)
+                compare(request, load)
                     .compose(
                         change -> {
                           if (!seen.equals(request.sequenceSeen()) && !change.listsTheSame()) {
@@ -89,10 +100,20 @@ public final class InventoryEndpoints {
                         }));
   }
 
-  private Future<InventoryChange> compare(ApiRequest request, TargetGroups listed) {
-    return gateway
-        .readCostly(request, InventoryChange.Current::of)
-        .compose(current -> routes.offLoop(request, () -> new InventoryChange(current, listed)));
+  private Future<InventoryChange> compare(ApiRequest request, Load load) {
+    Future<Optional<ClusterOverview>> overview =
+        load.retires()
+            ? gateway.overviewOfSilence().map(Optional::of)
+            : Future.succeededFuture(Optional.empty());
+    return overview.compose(
+        seen ->
+            gateway
+                .readCostly(request, InventoryChange.Current::of)
+                .compose(
+                    current ->
+                        routes.offLoop(
+                            request,
+                            () -> new InventoryChange(current, load.listed(), seen.orElse(null)))));
   }
 
   /**

@@ -4,7 +4,6 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
-import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.ClusterOverview;
@@ -119,15 +118,8 @@ public final class ClusterEndpoints {
             request.flag("silent"), request.parameter("zone"), request.parameter("without_metric"));
     long limit = Math.min(request.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
-        .read(Catalog::revision)
-        .compose(current -> gateway.ask(CoordinatorApi::knowsWhoIsSilent))
-        .compose(knows -> knows ? gateway.overview() : Future.failedFuture(cannotTell()))
+        .overviewOfSilence()
         .compose(seen -> routes.offLoop(request, () -> Reply.json(page(seen, filter, limit))));
-  }
-
-  private static ApiException cannotTell() {
-    return ApiException.unavailable(
-        "it cannot tell who is silent until it has been in touch with the others for a beat");
   }
 
   private static SourcePage page(ClusterOverview overview, Filter filter, long limit) {

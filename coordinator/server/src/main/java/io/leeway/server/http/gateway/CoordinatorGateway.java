@@ -121,6 +121,18 @@ public final class CoordinatorGateway {
     return overview.ask();
   }
 
+  /** Like {@link #overview}, but it fails while this coordinator may be the one that is cut off. */
+  public Future<ClusterOverview> overviewOfSilence() {
+    return read(Catalog::revision)
+        .compose(current -> ask(CoordinatorApi::knowsWhoIsSilent))
+        .compose(knows -> knows ? overview() : Future.failedFuture(cannotTellWhoIsSilent()));
+  }
+
+  private static ApiException cannotTellWhoIsSilent() {
+    return ApiException.unavailable(
+        "it cannot tell who is silent until it has been in touch with the others for a beat");
+  }
+
   /** No ids means all. */
   public Future<Snapshot> snapshot(Set<String> ids) {
     return ids.isEmpty() ? allAnswers.ask() : readAnswers(ids);
