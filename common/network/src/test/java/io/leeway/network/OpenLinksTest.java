@@ -1,5 +1,6 @@
 package io.leeway.network;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +10,8 @@ import io.leeway.link.Link;
 import io.leeway.link.NewCertificate;
 import io.leeway.link.PeerHello;
 import io.leeway.link.RelayHello;
-import io.leeway.link.RosterRequests;
+import io.leeway.link.RunClaims;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.text.Notation;
 import io.leeway.security.Credentials;
@@ -53,6 +55,7 @@ class OpenLinksTest {
   private KeyFolder keys;
   private Authority authority;
   private String address;
+  private volatile Pins lastPins = Pins.NONE;
 
   @BeforeEach
   void startACoordinatorsPort() throws IOException {
@@ -195,10 +198,13 @@ class OpenLinksTest {
     return new TcpLinks(Frame.relayCodec(), loops, runner, new Counts(), credentials);
   }
 
-  private static Link.Listener listener(Consumer<Frame> onFrame, Consumer<Link> onClosed) {
+  private Link.Listener listener(Consumer<Frame> onFrame, Consumer<Link> onClosed) {
     return new Link.Listener() {
       @Override
       public void onFrame(Link link, Frame frame) {
+        if (frame instanceof RunClaims) {
+          lastPins = requireNonNull(link.pins());
+        }
         onFrame.accept(frame);
       }
 
@@ -226,14 +232,15 @@ class OpenLinksTest {
       assertThat(received.take()).isInstanceOf(RelayHello.class);
     }
 
-    /** Applies for a server of each site, and returns the sites that get past the link. */
+    /**
+     * Returns those of some sites that the coordinator's end of the link allows when a frame comes.
+     */
     List<String> admittedOf(String... sites) throws InterruptedException {
-      List<Member> joining =
-          Stream.of(sites)
-              .map(site -> new Member(site, new TreeMap<>(Map.of("site", site))))
-              .toList();
-      runner.execute(() -> link.send(new RosterRequests(joining, List.of())));
-      return ((RosterRequests) received.take()).joining().stream().map(Member::id).toList();
+      runner.execute(() -> link.send(new RunClaims(List.of())));
+      assertThat(received.take()).isInstanceOf(RunClaims.class);
+      return Stream.of(sites)
+          .filter(site -> lastPins.allows(new Member(site, new TreeMap<>(Map.of("site", site)))))
+          .toList();
     }
   }
 }

@@ -10,7 +10,6 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.roster.StandIns;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,20 +37,6 @@ class ChangedServersTest {
     apply(new FleetChange.RestoreSources("z", List.of(saved)));
 
     assertThat(catalog.rosters().member("s0")).isEqualTo(server("s0", "new"));
-    assertThat(members()).isEqualTo(2);
-  }
-
-  @Test
-  void maintenanceCoversTheStandInThatHasReplacedItsServer() {
-    apply(TO_VERSION_6);
-    Command start = new FleetChange.StartMaintenance("w", List.of("s0"), null, 60_000_000, "");
-    apply(start);
-
-    Member standIn = StandIns.of(server("s0", "refused"), "z", StandIns.Cause.NEW_LABELS);
-    apply(new Enrol("z", List.of(standIn)));
-    assertThat(members()).isOne();
-
-    apply(new FleetChange.EndMaintenance("w", ""));
     assertThat(members()).isEqualTo(2);
   }
 

@@ -151,6 +151,25 @@ public final class Zone {
     }
   }
 
+  /**
+   * Returns a zone that is in no roster, and holds the runs that a roster does not describe.
+   *
+   * @param runs in order of id, which gives their positions. An id may be repeated
+   */
+  public static Zone ofUndescribed(Roster roster, List<Member> runs) {
+    return new Zone(roster.zones().size(), NOT_ENROLLED, roster.version(), runs, Map.of());
+  }
+
+  /** Returns the positions of a term's members here, as a new set. It remembers nothing. */
+  public BitSet findMembers(Term term) {
+    BitSet found = new BitSet();
+    Positions selected = select(term.selector());
+    if (selected != null) {
+      selected.within(countingFor(MemberSet.metricOf(term))).addTo(found);
+    }
+    return found;
+  }
+
   /** Returns a zone as it is before it is opened. */
   public static Zone empty(int number, String name) {
     return new Zone(number, name, 0, List.of(), Map.of());
@@ -333,11 +352,6 @@ public final class Zone {
     return slotsById.length;
   }
 
-  /** Returns null unless the member at a position {@linkplain StandIns stands in} for a server. */
-  public StandIns.@Nullable Cause causeOfRefusal(int position) {
-    return StandIns.causeOf(member(position).id());
-  }
-
   /** Whether its members are known only from the inventory. Such a zone has no relays. */
   public boolean isOfUnenrolled() {
     return name.startsWith(NOT_ENROLLED);
@@ -368,7 +382,7 @@ public final class Zone {
     return counting;
   }
 
-  /** Each member's {@link Member#assumedRange}, by position. Nothing is assumed of a stand-in. */
+  /** Each member's {@link Member#assumedRange}, by position. */
   public List<Range> assumedRanges(Metric metric) {
     return assumedRanges.computeIfAbsent(metric, this::findAssumedRanges).byPosition();
   }
@@ -384,7 +398,7 @@ public final class Zone {
     List<Range> ranges = new ArrayList<>(Collections.nCopies(slots(), Range.ALL));
     for (int position : slotsById) {
       Member member = member(position);
-      Range range = StandIns.isStandIn(member.id()) ? Range.ALL : member.assumedRange(metric);
+      Range range = member.assumedRange(metric);
       ranges.set(position, distinct.computeIfAbsent(range, first -> first));
     }
     Range common = distinct.size() == 1 ? ranges.get(slotsById[0]) : null;

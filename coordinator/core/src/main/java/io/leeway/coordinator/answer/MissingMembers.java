@@ -5,7 +5,6 @@ import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Positions;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import java.util.BitSet;
 import java.util.Collections;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +45,15 @@ public final class MissingMembers {
       return new Part(zone, rest, reason, assumed);
     }
 
+    private Part besides(BitSet positions) {
+      int[] places =
+          IntStream.range(0, sources.size())
+              .filter(place -> !positions.get(sources.get(place)))
+              .toArray();
+      Assumption ofRest = new Assumption(assumed.name(), place -> assumed.rangeOf(places[place]));
+      return new Part(zone, sources.where(position -> !positions.get(position)), reason, ofRest);
+    }
+
     private Stream<String> ids() {
       return IntStream.range(0, sources.size()).mapToObj(this::id);
     }
@@ -55,11 +62,10 @@ public final class MissingMembers {
   private final int count;
   private final @Nullable Reason gravest;
   private final Supplier<Stream<Part>> parts;
+  private final @Nullable MissingMembers counted;
 
   /** By the id of each member that is listed, the metrics and expressions that it lacks. */
   private volatile @Nullable Map<String, Set<String>> lacking;
-
-  private volatile @Nullable Set<String> servers;
 
   /**
    * Lists them at once.
@@ -72,6 +78,15 @@ public final class MissingMembers {
   }
 
   private MissingMembers(int count, @Nullable Reason gravest, Supplier<Stream<Part>> parts) {
+    this(count, gravest, parts, null);
+  }
+
+  private MissingMembers(
+      int count,
+      @Nullable Reason gravest,
+      Supplier<Stream<Part>> parts,
+      @Nullable MissingMembers counted) {
+    this.counted = counted;
     this.count = count;
     this.gravest = gravest;
     this.parts = parts;
@@ -109,20 +124,9 @@ public final class MissingMembers {
         : parts.get().flatMap(part -> part.ids().sorted()).distinct().limit(MAX_NAMES).toList();
   }
 
-  /**
-   * Whether a source or its stand-in is among them, or could be one of those that are not listed.
-   */
+  /** Whether a source is among them, or could be one of those that are not listed. */
   public boolean mayInclude(String source) {
-    return !areAllListed() || servers().contains(source);
-  }
-
-  private Set<String> servers() {
-    Set<String> known = servers;
-    if (known == null) {
-      known = sources().stream().map(StandIns::serverOf).collect(Collectors.toSet());
-      servers = known;
-    }
-    return known;
+    return !areAllListed() || sources().contains(source);
   }
 
   /** A partial may count a member without naming it. */
@@ -196,6 +200,35 @@ public final class MissingMembers {
   @Override
   public String toString() {
     return count + " of " + parts();
+  }
+
+  /** Returns the same members, of which some in one zone are left out of {@link #counted}. */
+  MissingMembers notCounting(Zone zone, BitSet positions) {
+    List<Part> all = parts();
+    if (all.stream().noneMatch(part -> part.zone() == zone && part.sources().anyIn(positions))) {
+      return this;
+    }
+    List<Part> rest =
+        all.stream()
+            .map(part -> part.zone() == zone ? part.besides(positions) : part)
+            .filter(part -> part.sources().size() > 0)
+            .toList();
+    Map<Zone, BitSet> distinct = new IdentityHashMap<>();
+    rest.forEach(
+        part -> part.sources().addTo(distinct.computeIfAbsent(part.zone(), first -> new BitSet())));
+    int left = distinct.values().stream().mapToInt(BitSet::cardinality).sum();
+    return new MissingMembers(count, gravest, parts, new MissingMembers(left, rest));
+  }
+
+  /**
+   * Returns those that the answer counts and names: all but the servers that its labels are new to.
+   */
+  MissingMembers counted() {
+    return counted == null ? this : counted;
+  }
+
+  int countedElsewhere() {
+    return counted == null ? 0 : sources().size() - counted.sources().size();
   }
 
   /** The gravest reason. There must be some missing. */

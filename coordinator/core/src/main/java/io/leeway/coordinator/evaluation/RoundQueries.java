@@ -7,6 +7,7 @@ import io.leeway.coordinator.terms.TermRegistry;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -54,6 +55,11 @@ public final class RoundQueries {
     return beat
         ? registry.terms()
         : wantedQueries().flatMap(query -> query.terms().stream()).distinct().toList();
+  }
+
+  /** Returns the queries that have asked for this instant between beats. */
+  public List<LiveQuery> asking() {
+    return wantedQueries().toList();
   }
 
   private Stream<LiveQuery> wantedQueries() {

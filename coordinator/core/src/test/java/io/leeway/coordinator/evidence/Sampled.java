@@ -7,6 +7,7 @@ import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.coordinator.membership.UndescribedMembers;
 import io.leeway.link.evidence.Slack;
 import io.leeway.link.evidence.Tally;
 import io.leeway.link.evidence.Update;
@@ -15,7 +16,6 @@ import io.leeway.model.keyed.Listing;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Term;
-import io.leeway.model.roster.Applicants;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.MemberSetCache;
@@ -140,7 +140,13 @@ final class Sampled {
     }
     merger.choose(roster.version(), (coordinator, zone) -> true, null);
     return new TermResults(
-            0, roster, roster, Applicants.NONE, merger, outliers, Certifier.AbsentZones.SILENT)
+            0,
+            roster,
+            roster,
+            UndescribedMembers.NONE,
+            merger,
+            outliers,
+            Certifier.AbsentZones.SILENT)
         .of(term);
   }
 

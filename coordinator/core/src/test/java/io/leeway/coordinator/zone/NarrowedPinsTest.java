@@ -1,22 +1,25 @@
 package io.leeway.coordinator.zone;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.LoneReplica;
-import io.leeway.link.RosterRequests;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server enrolled in site ams, and its zone's pins now allow only fra. */
 class NarrowedPinsTest {
@@ -31,6 +34,8 @@ class NarrowedPinsTest {
   NarrowedPinsTest() {
     replica.propose(new Command.Announce("c", "c:1", "c:2"));
     replica.propose(new Command.Enrol("z", List.of(SERVER)));
+    replica.propose(
+        new FleetChange.PinZone("z", new Pins(new TreeMap<>(Map.of("site", List.of("fra"))))));
     applyAllEntries();
   }
 
@@ -44,7 +49,6 @@ class NarrowedPinsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1340: the catalog knows no pins, and takes the application for a new one")
   void norIsItIfItAppliesWhileItsRetirementIsBeingCommitted() {
     replica.propose(new Command.Retire(List.of("s")));
     applyWithANewGauge();
@@ -52,21 +56,19 @@ class NarrowedPinsTest {
     assertThat(replica.catalog().rosters().isEnrolled("s")).isFalse();
   }
 
-  /** The link refuses its labels, and the owner admits it while its roster has them. */
+  @Test
+  void itMayChangeItsGaugesWhileItIsEnrolled() {
+    applyWithANewGauge();
+
+    assertThat(replica.catalog().fleet().runs().of("s").number()).isOne();
+  }
+
+  /** The owner proposes the claim for as long as its copy of the roster has the server's labels. */
   private void applyWithANewGauge() {
-    MemberMetrics gauges = MemberMetrics.of(List.of("load"));
-    RosterRequests refused =
-        new RosterRequests(
-            List.of(),
-            List.of(),
-            Map.of(),
-            0,
-            List.of(),
-            Map.of("site", Set.of("fra")),
-            List.of(inSite("fra").withMetrics(gauges)),
-            List.of(SERVER.withMetrics(gauges)));
-    rosterUpdater.onApplications(
-        "z", refused.admitting(member -> replica.catalog().rosters().isEnrolled(member.id())), NOW);
+    Member restarted = SERVER.withMetrics(MemberMetrics.of(List.of("load")));
+    Zone zone = requireNonNull(replica.catalog().rosters().zoneNamed("z"));
+    rosterUpdater.propose(
+        zone, List.of(new RunClaim(restarted, 1, RunId.UNKNOWN, Long.MAX_VALUE, false)), NOW);
     applyAllEntries();
   }
 

@@ -1,11 +1,12 @@
 package io.leeway.coordinator.zone;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.LoneReplica;
-import io.leeway.link.RosterRequests;
+import io.leeway.model.membership.RunClaim;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Zone;
@@ -28,6 +29,7 @@ class RosterRequestFloodTest {
 
   @Test
   void aRelayThatAppliesWithoutEndDoesNotCrowdOutAnotherZone() {
+    List.of("greedy", "modest").forEach(this::open);
     for (int number = 0; number < 60_000; number++) {
       apply("greedy", "g" + number, 0);
     }
@@ -35,7 +37,7 @@ class RosterRequestFloodTest {
     apply("greedy", "later", 1_000_000);
 
     replica.poll(0);
-    replica.onEntry(1, lone.appended.get(0));
+    replica.onEntry(3, lone.appended.get(2));
 
     assertThat(replica.catalog().rosters().zoneOf("m")).isNotNull();
     assertThat(replica.catalog().rosters().zoneOf("later")).isNotNull();
@@ -48,7 +50,7 @@ class RosterRequestFloodTest {
     IntStream.range(0, 12).forEach(label -> labels.put("l" + label, "x".repeat(100)));
     for (int repeat = 0; repeat < 200; repeat++) {
       labels.put("repeat", String.valueOf(repeat));
-      rosterUpdater.onApplications("greedy", applications("g", 300, labels), at(0));
+      propose("greedy", applications("g", 300, labels), at(0));
       applyAllEntries();
     }
 
@@ -65,10 +67,9 @@ class RosterRequestFloodTest {
             member("many", MemberMetrics.of(names)),
             member("former", new MemberMetrics(false, List.of(), List.of("g"))),
             member("long", MemberMetrics.of(longNames)),
-            member("x".repeat(400) + "~full", MemberMetrics.of(List.of())),
             member("honest", MemberMetrics.of(names.subList(0, 32))));
 
-    rosterUpdater.onApplications("z", new RosterRequests(joining, List.of()), at(0));
+    propose("z", joining, at(0));
     applyAllEntries();
 
     assertThat(replica.catalog().rosters().latest().zones())
@@ -85,7 +86,7 @@ class RosterRequestFloodTest {
             IntStream.range(from, from + 1_000)
                 .mapToObj(n -> heavy(zone + n, zone.equals("odd") ? "x" + n : "x"))
                 .toList();
-        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
+        propose(zone, joining, at(0));
         applyAllEntries();
       }
     }
@@ -104,7 +105,7 @@ class RosterRequestFloodTest {
       for (String zone : List.of("a", "b", "c", "d", "e", "f")) {
         List<Member> joining =
             IntStream.range(from, from + 50).mapToObj(n -> heavy(zone + n, zone + n)).toList();
-        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
+        propose(zone, joining, at(0));
         applyAllEntries();
       }
     }
@@ -124,7 +125,7 @@ class RosterRequestFloodTest {
       for (int from = 0; from < (zone.equals("greedy") ? 1_000 : 400); from += 50) {
         List<Member> joining =
             IntStream.range(from, from + 50).mapToObj(n -> heavy(zone + n, zone + n)).toList();
-        rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
+        propose(zone, joining, at(0));
         applyAllEntries();
       }
     }
@@ -146,7 +147,7 @@ class RosterRequestFloodTest {
         joining.add(new Member("s" + n, labels));
       }
       String zone = from < 20_000 ? "largest" : "z" + from;
-      rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(0));
+      propose(zone, joining, at(0));
       applyAllEntries();
     }
 
@@ -159,19 +160,20 @@ class RosterRequestFloodTest {
   @Test
   void aSourceThatAppliesAgainIsProposedOnce() {
     for (int repeat = 0; repeat < 5; repeat++) {
-      rosterUpdater.onApplications("z", applications("s", 100, new TreeMap<>()), at(0));
+      propose("z", applications("s", 100, new TreeMap<>()), at(0));
     }
     applyAllEntries();
 
-    assertThat(lone.commandsApplied).isOne();
+    // The first command opened the zone.
+    assertThat(lone.commandsApplied).isEqualTo(2);
   }
 
   @Test
   void aWholeFleetThatAppliesAtOnceIsEnrolledALittleAtATime() {
+    IntStream.range(0, 50).forEach(zone -> open("z" + zone));
     for (int round = 1; round <= 10; round++) {
       for (int zone = 0; zone < 50; zone++) {
-        rosterUpdater.onApplications(
-            "z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
+        propose("z" + zone, applications(zone + "-", 200, new TreeMap<>()), at(0));
       }
       applyAllEntries();
 
@@ -183,37 +185,39 @@ class RosterRequestFloodTest {
   void aLargeEntryIsGivenLongerBeforeItIsAppendedAgain() {
     apply("z", "first", 0);
     long smallUs = replica.poll(0);
-    replica.onEntry(++entriesApplied, lone.appended.get(0));
+    replica.onEntry(++entriesApplied, lone.appended.get(1));
 
-    rosterUpdater.onApplications(
-        "z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), at(0));
+    propose("z", applications("s", 1_000, new TreeMap<>(Map.of("rack", "x".repeat(50)))), at(0));
 
     assertThat(replica.poll(0)).isGreaterThan(smallUs + 1_000_000);
   }
 
-  @Test
-  void aRequestToLeaveThatHasWaitedIsIgnoredUntilItIsRepeated() {
-    apply("z", "s", 0);
-    applyAllEntries();
-
-    rosterUpdater.onApplications("z", leaving("s", 1_000_000), at(8_000_000));
-    applyAllEntries();
-    assertThat(replica.catalog().rosters().isEnrolled("s")).isTrue();
-
-    rosterUpdater.onApplications("z", leaving("s", 9_000_000), at(9_200_000));
-    applyAllEntries();
-    assertThat(replica.catalog().rosters().isEnrolled("s")).isFalse();
+  /** Proposes a run of each member, in a zone that is opened if need be. */
+  private void propose(String zone, List<Member> joining, TimeFix now) {
+    open(zone);
+    rosterUpdater.propose(
+        requireNonNull(replica.catalog().rosters().zoneNamed(zone)),
+        joining.stream().map(this::claimOf).toList(),
+        now);
   }
 
-  private static RosterRequests leaving(String id, long askedUs) {
-    return new RosterRequests(List.of(), List.of(id), Map.of(id, askedUs), 0).split().get(0);
+  private RunClaim claimOf(Member member) {
+    long recorded = replica.catalog().fleet().runs().of(member.id()).number();
+    return new RunClaim(member, member.fingerprint(), recorded, 0, false);
   }
 
-  private static RosterRequests applications(
+  private void open(String zone) {
+    if (replica.catalog().rosters().zoneNamed(zone) == null) {
+      rosterUpdater.open(zone);
+      applyAllEntries();
+    }
+  }
+
+  private static List<Member> applications(
       String prefix, int count, SortedMap<String, String> labels) {
-    return new RosterRequests(
-        IntStream.range(0, count).mapToObj(number -> new Member(prefix + number, labels)).toList(),
-        List.of());
+    return IntStream.range(0, count)
+        .mapToObj(number -> new Member(prefix + number, labels))
+        .toList();
   }
 
   /** Has as many labels and gauges as an agent may, whose names all begin with a prefix. */
@@ -237,7 +241,7 @@ class RosterRequestFloodTest {
 
   private void apply(String zone, String id, long nowUs) {
     List<Member> joining = List.of(new Member(id, new TreeMap<>()));
-    rosterUpdater.onApplications(zone, new RosterRequests(joining, List.of()), at(nowUs));
+    propose(zone, joining, at(nowUs));
   }
 
   private static TimeFix at(long nowUs) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.model.roster.StandIns;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Agents with one id and different labels come and go. The query "r1" selects the first run. */
 class RelabellingTest {
@@ -177,21 +175,21 @@ class RelabellingTest {
     first.kill();
     scene.startRun(ID, "a", 2);
     scene.run(3 * BEAT_US);
-    List<Boolean> hasStandIn = new ArrayList<>();
+    List<Boolean> isCountedTwice = new ArrayList<>();
     scene
         .catalogHistory()
         .follow(
             command -> {
               RosterHistory rosters = scene.catalog().rosters();
               if (requireNonNull(rosters.member(ID)).label("run").equals("r2")) {
-                hasStandIn.add(rosters.latest().sources() > 9);
+                isCountedTwice.add(rosters.latest().sources() > 9);
               }
             });
 
     scene.world.coordinators().forEach(Host::start);
 
     scene.run(6 * BEAT_US);
-    assertThat(hasStandIn).containsOnly(false);
+    assertThat(isCountedTwice).containsOnly(false);
     assertBoundedOverOne("r2");
   }
 
@@ -264,7 +262,6 @@ class RelabellingTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1243: a query with no member in a zone does not wait for its news")
   void soDoesOneThatIsItsQuerysOnlyMemberInTheZone() {
     assertNoMemberIsLostToATwin(1);
   }
@@ -293,7 +290,7 @@ class RelabellingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 1 + StandIns.MAX_TWINS})
+  @ValueSource(ints = {3, 9})
   void manyTwinsAreMissingUnderAllTheirLabelsUntilOneIsLeft(int twins) {
     List<SourceHost> others = startTwins(twins);
 
@@ -306,7 +303,6 @@ class RelabellingTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 1012: a source has only eight stand-ins in its zone")
   void tenTwinsAreMissingUnderAllTheirLabels() {
     startTwins(10);
 
