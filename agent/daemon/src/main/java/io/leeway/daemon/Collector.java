@@ -1,7 +1,5 @@
 package io.leeway.daemon;
 
-import java.util.List;
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.leeway.agent.Agent;
@@ -14,6 +12,8 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.slf4j.Logger;

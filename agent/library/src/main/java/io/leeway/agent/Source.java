@@ -1,14 +1,11 @@
 package io.leeway.agent;
 
-import io.leeway.protocol.datagram.FailingInputs;
-import io.leeway.protocol.time.LivenessTimes;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import io.leeway.agent.Filter.Held;
 import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
@@ -21,6 +18,7 @@ import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
@@ -30,6 +28,8 @@ import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

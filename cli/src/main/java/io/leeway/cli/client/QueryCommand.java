@@ -127,7 +127,8 @@ public final class QueryCommand {
           source.zone(),
           source.metric(),
           source.reason(),
-          AnswerText.interval(source.lo(), source.hi()), source.failingInputs().isEmpty() ? "-" : String.join(", ", source.failingInputs()));
+          AnswerText.interval(source.lo(), source.hi()),
+          source.failingInputs().isEmpty() ? "-" : String.join(", ", source.failingInputs()));
     }
     options.print(missing, () -> table.isEmpty() ? "No member is missing." : table.toString());
   }

@@ -23,11 +23,16 @@ class AgentCommandTest {
     noPages.start();
     try (DatagramSocket silentRelay = new DatagramSocket(new InetSocketAddress("127.0.0.1", 0))) {
       String url = "http://127.0.0.1:" + noPages.getAddress().getPort() + "/metrics";
-      String config = "id='s'\nrelays=['127.0.0.1:%d']\n[[prometheus]]\nurl='%s'".formatted(silentRelay.getLocalPort(), url);
+      String config =
+          "id='s'\nrelays=['127.0.0.1:%d']\n[[prometheus]]\nurl='%s'"
+              .formatted(silentRelay.getLocalPort(), url);
       Path file = Files.writeString(folder.resolve("agent.toml"), config);
       StringWriter out = new StringWriter();
 
-      int status = new CommandLine(new AgentCommand()).setOut(new PrintWriter(out)).execute("--check", "--config", file.toString());
+      int status =
+          new CommandLine(new AgentCommand())
+              .setOut(new PrintWriter(out))
+              .execute("--check", "--config", file.toString());
 
       assertThat(out.toString()).contains(url + " does not answer", "status 404", "metrics = ");
       assertThat(status).isEqualTo(Exit.UNAVAILABLE.code());

@@ -1,7 +1,7 @@
 package io.leeway.client;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 
 /** Every member that is missing from a query's answer for one instant. */
 public record MissingMembers(String query, long timestampUs, List<Source> sources) {
@@ -12,9 +12,15 @@ public record MissingMembers(String query, long timestampUs, List<Source> source
    * @param failingInputs the inputs that its agent has lately been unable to read in full
    */
   public record Source(
-      String id, String zone, String metric, String reason, double lo, double hi, List<String> failingInputs) {
- public Source {
- failingInputs = Objects.requireNonNullElse(failingInputs, List.of());
-}
-}
+      String id,
+      String zone,
+      String metric,
+      String reason,
+      double lo,
+      double hi,
+      List<String> failingInputs) {
+    public Source {
+      failingInputs = Objects.requireNonNullElse(failingInputs, List.of());
+    }
+  }
 }

@@ -1,18 +1,18 @@
 package io.leeway.server;
 
-import java.util.List;
-import java.time.Duration;
-import io.leeway.agent.Agent;
-import io.leeway.agent.series.FeedConfig;
 import static io.leeway.server.Cluster.await;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.Agent;
+import io.leeway.agent.series.FeedConfig;
 import io.leeway.client.Answer;
 import io.leeway.client.Basis;
 import io.leeway.client.Interval;
 import io.leeway.client.LeewayClient;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,8 @@ class MissingMembersTest {
       client.putQuery("total", "sum(redis_keys) within 1%");
       await(() -> client.answer("total"), seen -> seen.missingSources().contains("s1"));
 
-      await(() -> failingInputs(client), List.of("prometheus http://127.0.0.1:9121/metrics")::equals);
+      await(
+          () -> failingInputs(client), List.of("prometheus http://127.0.0.1:9121/metrics")::equals);
       agent.noteInput("prometheus http://127.0.0.1:9121/metrics", false);
       await(() -> failingInputs(client), List::isEmpty);
     }

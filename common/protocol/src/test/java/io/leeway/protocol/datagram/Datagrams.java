@@ -87,7 +87,7 @@ final class Datagrams implements ArbitrarySupplier<Datagram> {
                 Arbitraries.bytes().array(byte[].class).map(Bytes::of))
             .as(Fragment::new),
         combine(id, name.list().ofMaxSize(9)).as(FailingInputs::new),
-id.map(MovePause::new));
+        id.map(MovePause::new));
   }
 
   private Arbitrary<MoveRule> rules() {

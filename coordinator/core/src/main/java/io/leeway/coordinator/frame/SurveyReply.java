@@ -1,7 +1,7 @@
 package io.leeway.coordinator.frame;
 
-import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.link.Frame;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
@@ -14,7 +14,12 @@ import java.util.List;
  * @param failingInputs those of some of the servers of its zones
  */
 public record SurveyReply(
-    long requestId, boolean healthy, List<Expiry> keys, List<ZoneRelays> zones, List<FailingInputs> failingInputs) implements Frame {
+    long requestId,
+    boolean healthy,
+    List<Expiry> keys,
+    List<ZoneRelays> zones,
+    List<FailingInputs> failingInputs)
+    implements Frame {
   /** The relays of a zone that its owner hears from. */
   public record ZoneRelays(String zone, List<RelayReport> relays) {
     void write(WireWriter out) {
@@ -55,6 +60,11 @@ public record SurveyReply(
   }
 
   static SurveyReply read(WireReader in) {
-    return new SurveyReply(in.unsigned(), in.flag(), Expiry.readAll(in), in.list(ZoneRelays::read), in.list(FailingInputs::read));
+    return new SurveyReply(
+        in.unsigned(),
+        in.flag(),
+        Expiry.readAll(in),
+        in.list(ZoneRelays::read),
+        in.list(FailingInputs::read));
   }
 }

@@ -1,13 +1,13 @@
 package io.leeway.coordinator.survey;
 
-import io.leeway.protocol.datagram.FailingInputs;
-import java.util.Map;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyReply.RelayReport;
+import io.leeway.protocol.datagram.FailingInputs;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +38,8 @@ public record Survey(String coordinator, List<Coordinator> coordinators, List<Zo
     return coordinators.stream()
         .flatMap(coordinator -> Stream.ofNullable(coordinator.reply()))
         .flatMap(reply -> reply.failingInputs().stream())
-        .collect(Collectors.toMap(FailingInputs::source, FailingInputs::inputs, (first, later) -> first));
+        .collect(
+            Collectors.toMap(
+                FailingInputs::source, FailingInputs::inputs, (first, later) -> first));
   }
 }

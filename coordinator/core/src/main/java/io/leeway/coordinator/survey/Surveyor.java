@@ -1,6 +1,5 @@
 package io.leeway.coordinator.survey;
 
-import io.leeway.protocol.datagram.FailingInputs;
 import static io.leeway.protocol.time.LivenessTimes.SURVEY_WAIT_US;
 import static java.util.Objects.requireNonNull;
 
@@ -16,6 +15,7 @@ import io.leeway.coordinator.frame.SurveyReply.ZoneRelays;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
 import java.util.HashMap;
 import java.util.List;
@@ -127,7 +127,8 @@ public final class Surveyor {
   }
 
   private SurveyReply replyTo(SurveyRequest request, long nowUs) {
-    return new SurveyReply(request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs), failingInputs());
+    return new SurveyReply(
+        request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs), failingInputs());
   }
 
   private List<FailingInputs> failingInputs() {

@@ -1,12 +1,12 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;

@@ -1,8 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.protocol.datagram.FailingInputs;
-import io.leeway.link.InputFailures;
-import java.util.stream.Stream;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -20,6 +17,7 @@ import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
+import io.leeway.link.InputFailures;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.OverheardRuns;
@@ -35,6 +33,7 @@ import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -48,6 +47,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Every relay that is connected: those of this coordinator's zones, and those held in reserve. */
 public final class RelayManager {

@@ -1,12 +1,12 @@
 package io.leeway.server.http.answers;
 
-import io.leeway.coordinator.survey.Survey;
 import static io.vertx.core.http.HttpMethod.GET;
 
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.coordinator.survey.Survey;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.server.http.gateway.CoordinatorGateway;
@@ -90,7 +90,11 @@ public final class AnswerEndpoints {
                 throw ApiException.unavailable(
                     "the query's answer does not say who is missing, since it is unavailable");
               }
-              return failingInputs(answer).compose(inputs -> routes.offLoop(request, () -> Reply.json(MissingJson.of(answer, inputs))));
+              return failingInputs(answer)
+                  .compose(
+                      inputs ->
+                          routes.offLoop(
+                              request, () -> Reply.json(MissingJson.of(answer, inputs))));
             });
   }
 

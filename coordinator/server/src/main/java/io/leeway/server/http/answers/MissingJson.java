@@ -1,18 +1,25 @@
 package io.leeway.server.http.answers;
 
-import java.util.Map;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.protocol.number.Range;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Every member that is missing from one answer. The list is made as it is written. */
 record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources) {
   /** From lo to hi is where the answer takes its value to be. */
-  record SourceJson(String id, String zone, String metric, Reason reason, double lo, double hi, List<String> failingInputs) {
+  record SourceJson(
+      String id,
+      String zone,
+      String metric,
+      Reason reason,
+      double lo,
+      double hi,
+      List<String> failingInputs) {
     static SourceJson of(Part part, int member, Map<String, List<String>> failingInputs) {
       Range assumed = part.assumed().rangeOf(member);
       return new SourceJson(
@@ -21,7 +28,8 @@ record MissingJson(String query, long timestampUs, Iterable<SourceJson> sources)
           part.assumed().name(),
           part.reason(),
           assumed.lo(),
-          assumed.hi(), failingInputs.getOrDefault(part.id(member), List.of()));
+          assumed.hi(),
+          failingInputs.getOrDefault(part.id(member), List.of()));
     }
   }
 
