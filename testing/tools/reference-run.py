@@ -14,7 +14,6 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 SHARED = ROOT.parent / "shared"
-WARMUP_S = 40
 PROFILES = ["white_noise", "spikes", "near_zero", "lockstep"]
 FIGURES = [
     "offences_total", "operations_unacked", "bounded_share", "bounded_share_calm", "age_p50_s", "age_p99_s",
@@ -32,6 +31,7 @@ def main():
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--sources", type=int, default=60_000)
     parser.add_argument("--seconds", type=int, help="default: the workload's usual length")
+    parser.add_argument("--warmup", type=int, default=160, help="lengthen the 40 s of warm-up to this, and the run with it")
     parser.add_argument("--far", action="store_true", help="over planet's network")
     parser.add_argument("--worst-loss", type=float, metavar="PERCENT", help="the loss on planet's 1%% links")
     parser.add_argument("--cut-leader", action="store_true", help="have the catalog's leader in the region that is cut")
@@ -41,10 +41,11 @@ def main():
         folder = options.keep or Path(scratch)
         workload, record = folder / "workload", folder / "record"
         generate(options, workload)
-        bench = output_of(ROOT / "leeway", "bench", "--workload", workload, "--record", record)
+        bench = output_of(ROOT / "leeway", "bench", "--workload", workload, "--record", record, "--warmup", options.warmup)
+        workload = record / "workload"
         print(options.name, "seed", options.seed, "bench exit", bench.returncode)
-        print(*(" ".join(line.split()) for line in bench.stdout.splitlines() if "catalog, coordinators, relays" in line))
-        print(*(line for line in bench.stderr.splitlines() if "the catalog's leader was in" in line))
+        print("".join(bench.stdout.partition("Roles")[1:]))
+        print(*(line for line in bench.stderr.splitlines() if "the catalog's leader was in" in line or "lone relays" in line))
         judged = output_of(sys.executable, "-B", SHARED / "referee/referee.py", workload, record, "--json")
         if not judged.stdout:
             sys.exit(bench.stderr[-1000:] + judged.stderr[-500:])
@@ -56,7 +57,8 @@ def generate(options, workload):
     size = ["--sources", options.sources, "--seed", options.seed]
     size += ["--seconds", options.seconds] if options.seconds else []
     if options.name in PROFILES:
-        made = output_of(ROOT / "leeway", "bench", "generate", workload, "--profile", options.name, *size)
+        made = output_of(ROOT / "leeway", "bench", "generate", workload, "--profile", options.name, *size,
+                         "--warmup", options.warmup)
     else:
         made = output_of(sys.executable, "-B", SHARED / "workloads/make.py", options.name, workload, *size)
     if made.returncode:
@@ -98,7 +100,7 @@ def report(name, figures, workload, record):
         print(*OF_A_FAULT)
         for fault in figures["faults"]:
             print(fault["fault"], *(brief(fault[figure]) for figure in OF_A_FAULT))
-        print("seconds with under 98% of answers bounded:", *poor_seconds(record))
+        print("seconds with under 98% of answers bounded:", *poor_seconds(workload, record))
     show_all(SHARED / "referee/tracking.py", workload, record)
     if name in ("kestrel", "noisy"):
         show_all(SHARED / "referee/spikes.py", workload, record)
@@ -118,7 +120,9 @@ def show_worst_second(figures, fault):
             for counter in ("source_messages", "coordinator_messages")))
 
 
-def poor_seconds(record):
+def poor_seconds(workload, record):
+    outline = json.loads((workload / "workload.json").read_text())
+    warmup_s = outline["warmup_steps"] * outline["step_ms"] / 1000
     start_us = json.loads((record / "run.json").read_text())["start_us"]
     received, bounded = Counter(), Counter()
     with open(record / "answers.jsonl") as lines:
@@ -127,7 +131,7 @@ def poor_seconds(record):
             received[second] += 1
             bounded[second] += answer["status"] == "bounded"
     return [f"{second}:{count - bounded[second]}" for second, count in sorted(received.items())
-            if second >= WARMUP_S and count > 500 and bounded[second] < 0.98 * count]
+            if second >= warmup_s and count > 500 and bounded[second] < 0.98 * count]
 
 
 def show(figures, names):

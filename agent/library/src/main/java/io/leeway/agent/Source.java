@@ -229,7 +229,7 @@ public final class Source implements StateMachine {
    * Whether a relay that knew of its leaving has said that it is no longer enrolled. Until it has
    * been enrolled, that may yet happen. Any thread may ask.
    */
-  boolean isRetired() {
+  public boolean isRetired() {
     return retired;
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.bench;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.local.Child;
@@ -11,7 +12,6 @@ import io.leeway.bench.local.RollingRestart;
 import io.leeway.bench.local.Sizing;
 import io.leeway.bench.local.Starvation;
 import io.leeway.bench.network.RouterReport;
-import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Merger;
 import io.leeway.bench.role.MeterRole;
 import io.leeway.bench.role.Parts;
@@ -136,9 +136,16 @@ public final class Bench {
               .formatted(
                   shape.coordinators(),
                   shape.catalogMembers(),
-                  workload.fleet().size(),
+                  workload.fleet().originalSize(),
                   cluster.relays().zones().size(),
                   secrets.folder().isPresent() ? "on" : "off"));
+      cluster
+          .loneZone()
+          .ifPresent(
+              zone ->
+                  progress.accept(
+                      "The lone relays serve %s, of %d sources"
+                          .formatted(zone.name(), zone.sources().size())));
       try (Opening opening = fromCold ? openCold(cluster, launcher) : open(cluster, launcher)) {
         starvation.checkNames(launcher.children());
         usage = replay(cluster, launcher, opening);
@@ -165,7 +172,8 @@ public final class Bench {
     cluster.startRelays(workloadFolder);
     long firstPuts =
         workload.operations().stream().filter(operation -> operation.step() == 0).count();
-    Timeline timeline = startingIn(sizing.leadUs(firstPuts), cluster);
+    Timeline timeline =
+        startingIn(sizing.leadUs(firstPuts, workload.outline().warmupUs()), cluster);
     RoleLauncher starter =
         new RoleLauncher(cluster, launcher, workloadFolder, workload, timeline, parts);
     List<Child> roles = starter.startFleet();
@@ -211,7 +219,7 @@ public final class Bench {
         Background<?> telling = Background.run("progress", teller::tell)) {
       Usage.Reading warm = superviseUntil(timeline.warmUs(), launcher);
       Usage.Reading end = superviseUntil(timeline.endUs(), launcher);
-      List<Usage> usage = Usage.between(warm, end, launcher.children());
+      List<Usage> usage = Usage.between(warm, end, launcher);
       recordFaults(processFaults.await());
       restarting.await();
       metering.await();

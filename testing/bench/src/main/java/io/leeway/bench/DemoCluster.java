@@ -1,5 +1,6 @@
 package io.leeway.bench;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
@@ -11,7 +12,6 @@ import io.leeway.bench.local.Placement;
 import io.leeway.bench.local.Sizing;
 import io.leeway.bench.local.Starvation;
 import io.leeway.bench.local.TemporaryFolder;
-import io.leeway.bench.role.Background;
 import io.leeway.bench.role.Setup;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Shard;
@@ -98,7 +98,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
           LeewayClient client = LeewayClient.builder(cluster.urls()).build()) {
         Setup setup = new Setup(client, workload, Timeline.nowUs() + STARTUP_US);
         setup.declareMetrics();
-        setup.awaitFleet();
+        setup.awaitFleet(new Timeline(Timeline.nowUs(), workload.outline()));
         servers.kill(DEAD_SERVER);
         EXAMPLES.forEach(client::putQuery);
         launcher.check();
@@ -116,7 +116,8 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
         OptionalInt.of(port),
         Optional.empty(),
         ClockErrors.everywhere(CLOCK_ERROR),
-        ZONE_SIZE);
+        ZONE_SIZE,
+        /* hasLoneZone= */ false);
   }
 
   private static SimulatedFleet startFleet(Workload workload, LocalCluster cluster)
@@ -128,7 +129,7 @@ public record DemoCluster(int port, int sources, Consumer<String> out) {
     return new SimulatedFleet(workload, timeline, options);
   }
 
-  private static void playForEver(SimulatedFleet fleet) throws InterruptedException {
+  private static void playForEver(SimulatedFleet fleet) throws IOException, InterruptedException {
     fleet.play(Integer.MAX_VALUE, (step, source, beforeUs, afterUs) -> {});
   }
 

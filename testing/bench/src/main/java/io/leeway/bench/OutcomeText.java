@@ -51,6 +51,9 @@ public final class OutcomeText {
     pair("within the bound", share(missing.inBoundShare()));
     pair("  large sums", share(missing.largeSumsInBoundShare()));
     pair("usable", share(missing.usableShare()));
+    pair("  in the worst 10 s", share(missing.usableShareWorst10s()));
+    pair("  where any reported", share(missing.usableShareWhereReported()));
+    missing.usableShareByKind().forEach((kind, usable) -> pair("  " + kind, share(usable)));
     pair("missing without cause", share(missing.missingWithoutCause()));
     pair("off the present truth", offShares(figures.tracked()));
     pair("age on arrival", delays(figures.age()));
@@ -126,18 +129,28 @@ public final class OutcomeText {
       return;
     }
     line(
-        "%n%-20s %9s %15s %8s %22s",
-        "Roles", "processes", "cores together", "busiest", "peak memory of one");
+        "%n%-20s %9s %15s %8s %10s %11s %13s %22s",
+        "Roles",
+        "processes",
+        "cores together",
+        "busiest",
+        "compiling",
+        "collecting",
+        "allocated",
+        "peak memory of one");
     for (Usage role : roles) {
       line(
-          "  %-18s %9d %15.2f %8.3f %19d MB",
+          "  %-18s %9d %15.3f %8.3f %10.3f %11.3f %8.1f MB/s %19d MB",
           role.role().text(),
           role.processes(),
           role.cores(),
           role.busiestCores(),
+          role.compilingCores(),
+          role.collectingCores(),
+          role.allocatedMegabytesPerS(),
           role.peakMegabytes());
     }
-    line("  %-29s %14.2f", "catalog, coordinators, relays", Usage.centralCores(roles));
+    line("  %-29s %14.3f", "catalog, coordinators, relays", Usage.centralCores(roles));
   }
 
   private void coldStart(@Nullable ColdStart start) {

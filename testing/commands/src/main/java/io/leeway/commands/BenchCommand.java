@@ -9,8 +9,10 @@ import io.leeway.workload.Network;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
+import io.leeway.workload.generator.LongerWarmup;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,6 +43,7 @@ import picocli.CommandLine.Spec;
       "  leeway bench",
       "  leeway bench --sources 6000 --seconds 150 --faults",
       "  leeway bench --series --seconds 90",
+      "  leeway bench --series --living --sources 12000",
       "  leeway bench --planet --seconds 90 --faults",
       "  leeway bench --workload kestrel --record run1 --json"
     },
@@ -54,6 +57,11 @@ import picocli.CommandLine.Spec;
       JudgeCommand.class
     })
 public final class BenchCommand implements Callable<Integer> {
+  /**
+   * A smaller fleet has no zone of the usual size, and its run is better off with fewer processes.
+   */
+  private static final int LEAST_SOURCES_FOR_A_LONE_ZONE = 2_000;
+
   @Spec CommandSpec spec;
 
   @Option(
@@ -145,12 +153,7 @@ public final class BenchCommand implements Callable<Integer> {
       Workload played = asSeries.applyTo(WorkloadFolder.read(workloadFolder));
       Bench bench =
           new Bench(
-              workloadFolder,
-              played,
-              recordFolder,
-              shape(played.network()),
-              !noSecurity,
-              progress::println);
+              workloadFolder, played, recordFolder, shape(played), !noSecurity, progress::println);
       if (rollingRestart) {
         bench.addRollingRestart();
       }
@@ -167,7 +170,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private LocalCluster.Shape shape(Optional<Network> network) {
+  private LocalCluster.Shape shape(Workload played) {
+    Optional<Network> network = played.network();
     for (String option : List.of("--coordinators", "--catalog-members")) {
       if (network.isPresent() && spec.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new IllegalArgumentException("the workload's network.json decides " + option);
@@ -182,21 +186,30 @@ public final class BenchCommand implements Callable<Integer> {
         OptionalInt.empty(),
         Optional.ofNullable(allocator),
         fleet.clockErrors(network),
-        fleet.zoneSize);
+        fleet.zoneSize,
+        played.fleet().size() >= LEAST_SOURCES_FOR_A_LONE_ZONE);
   }
 
   private Path workloadFolder(Path recordFolder) throws IOException {
+    Path generated = recordFolder.resolve("workload");
     if (workload == null) {
-      Path generated = recordFolder.resolve("workload");
       recipe.write(Shard.WHOLE, generated);
       return generated;
     }
     for (var option : spec.commandLine().getParseResult().matchedOptions()) {
-      if (option.group() != null) {
+      if (option.group() != null && !option.longestName().equals(RecipeOptions.WARMUP)) {
         throw new IllegalArgumentException(
             option.longestName() + " describes the built-in workload: leave it or --workload out");
       }
     }
-    return workload;
+    if (recipe.warmupSeconds == null) {
+      return workload;
+    }
+    if (Files.exists(generated) && Files.isSameFile(generated, workload)) {
+      throw new IllegalArgumentException(
+          "--warmup would overwrite " + workload + ": give another --record");
+    }
+    LongerWarmup.write(WorkloadFolder.read(workload), recipe.warmupSeconds, generated);
+    return generated;
   }
 }

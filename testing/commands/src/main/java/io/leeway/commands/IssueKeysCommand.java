@@ -2,6 +2,7 @@ package io.leeway.commands;
 
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.cli.Exit;
+import io.leeway.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,8 @@ final class IssueKeysCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Secrets.in(folder).issue(hosts, workload.read().zones(fleet.zoneSize));
+    Workload played = workload.read();
+    Secrets.in(folder).issue(hosts, played.fleet(), played.zones(fleet.zoneSize));
     return Exit.OK.code();
   }
 }

@@ -21,14 +21,33 @@ import picocli.CommandLine.Option;
 
 /** What the built-in generator is to make. */
 final class RecipeOptions {
+  static final String WARMUP = "--warmup";
+
+  /**
+   * A fleet of this size is run for its figures, so by default it waits until compiling has ended.
+   */
+  private static final int LARGE_SOURCES = 10_000;
+
+  private static final int COMPILING_SECONDS = 160;
+  private static final int SECONDS_OF_A_SMALL_FLEET = 60;
+  private static final int SECONDS_OF_A_LARGE_FLEET = 120;
+
   @Option(names = "--sources", paramLabel = "N", description = "Default: 2000.")
   int sources = 2_000;
 
   @Option(
       names = "--seconds",
       paramLabel = "N",
-      description = "A third of it, up to 40 s, is warm-up. Default: 60.")
-  int seconds = 60;
+      description =
+          "A third of it, up to 40 s, is warm-up. Default: 60, or 120 from 10,000 sources on.")
+  @Nullable Integer seconds;
+
+  @Option(
+      names = WARMUP,
+      paramLabel = "SECONDS",
+      description =
+          "Lengthen the warm-up to this, and the run with it. Compiling takes up to 160 s, which is the default from 10,000 sources on, unless --seconds or --workload is given.")
+  @Nullable Integer warmupSeconds;
 
   @Option(names = "--queries", paramLabel = "N", description = "Default: one for 12 sources.")
   @Nullable Integer queries;
@@ -78,14 +97,21 @@ final class RecipeOptions {
               + " and alerts. Full windows take 80 s, and all --faults 100 s.")
   boolean series;
 
+  @Option(
+      names = "--living",
+      description =
+          "Each minute 1%% of the servers are replaced and 1%% relabelled, and queries tolerate that. With --series: slow readings, alerts for single customers, and a surge.")
+  boolean living;
+
   @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
   long seed = 1;
 
   void write(Shard shard, Path folder) throws IOException {
-    Recipe usual = series ? SeriesGenerator.recipe(sources, seconds) : Recipe.of(sources, seconds);
+    Recipe usual = timedRecipe();
     Recipe recipe =
         usual
             .withSeed(seed)
+            .withLiving(living)
             .withQueries(Objects.requireNonNullElse(queries, usual.queries()), boundScale, churn)
             .withValues(metrics, profile, noise);
     if (series) {
@@ -98,11 +124,22 @@ final class RecipeOptions {
     }
   }
 
+  private Recipe timedRecipe() {
+    boolean isLong = seconds == null && sources >= LARGE_SOURCES;
+    int length =
+        Objects.requireNonNullElse(
+            seconds, isLong ? SECONDS_OF_A_LARGE_FLEET : SECONDS_OF_A_SMALL_FLEET);
+    Recipe recipe = series ? SeriesGenerator.recipe(sources, length) : Recipe.of(sources, length);
+    return recipe.afterWarmupOf(
+        Objects.requireNonNullElse(
+            warmupSeconds, isLong ? COMPILING_SECONDS : recipe.warmupSeconds()));
+  }
+
   private void writeSeries(Recipe recipe, Path folder) throws IOException {
     if (weather || churn || noise != 1 || profile != Profile.EVERYDAY) {
       throw new IllegalArgumentException(
           "--series takes only --sources, --seconds, --queries, --bound-scale, --faults,"
-              + " --planet and --seed");
+              + " --planet, --living, --warmup and --seed");
     }
     SeriesGenerator.write(recipe, faults ? SeriesGenerator.faults(recipe) : List.of(), folder);
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,6 +41,12 @@ final class RelaysCommand implements Callable<Integer> {
       description = "Where to keep totals for 'leeway bench meter'.")
   Path trafficFile;
 
+  @Option(
+      names = "--without-zone",
+      paramLabel = "NAME",
+      description = "Leave this zone's relays to 'leeway relay', on the same ports.")
+  @Nullable String withoutZone;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (index < 0 || index >= layout.hosts.size()) {
@@ -47,7 +54,9 @@ final class RelaysCommand implements Callable<Integer> {
     }
     Workload played = workload.read();
     new RelaysRole(
-            layout.relays(played).seatsOfHost(index),
+            layout.relays(played).seatsOfHost(index).stream()
+                .filter(seat -> !seat.zone().name().equals(withoutZone))
+                .toList(),
             coordinators,
             layout.fleet.clockErrors(played.network()).fleet(),
             layout.threads,

@@ -47,7 +47,8 @@ record RealRun(Workload workload, RecordFolder record, Verdict verdict) {
             OptionalInt.empty(),
             Optional.empty(),
             ClockErrors.everywhere(Duration.ofMillis(1)),
-            1);
+            1,
+            /* hasLoneZone= */ !workload.fleet().changes().isEmpty());
     Bench bench = new Bench(workloadFolder, workload, folder, shape, true, progress -> {});
     Verdict verdict = bench.run(new Launcher.Program(Leeway.class, List.of())).verdict();
     return new RealRun(workload, new RecordFolder(folder), verdict);

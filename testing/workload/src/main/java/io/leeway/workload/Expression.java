@@ -32,6 +32,11 @@ public record Expression(Aggregate aggregate, double quantile, String metric, Se
   }
 
   @Override
+  public String kind() {
+    return aggregate.text();
+  }
+
+  @Override
   public String text(Bound bound) {
     return text() + " " + bound.text();
   }

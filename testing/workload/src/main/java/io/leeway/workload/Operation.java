@@ -7,17 +7,13 @@ public sealed interface Operation {
 
   String id();
 
-  /**
-   * Registers a query, or changes its bound.
-   *
-   * @param tolerate how many members may be missing for an interval over the others to be of use
-   */
-  record Put(int step, String id, Question question, Bound bound, int tolerate)
+  /** Registers a query, or changes its bound. */
+  record Put(int step, String id, Question question, Bound bound, Tolerance tolerance)
       implements Operation {
 
     /** The query in Leeway's language. */
     public String text() {
-      return question.text(bound) + (tolerate > 0 ? " tolerate " + tolerate + " missing" : "");
+      return question.text(bound) + tolerance.text();
     }
 
     /** For whatever knows only gauges. */

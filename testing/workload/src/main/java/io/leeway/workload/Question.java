@@ -12,4 +12,9 @@ public interface Question {
   default long windowUs() {
     return 0;
   }
+
+  /** Returns the name under which figures gather the queries of this kind. */
+  default String kind() {
+    return getClass().getSimpleName();
+  }
 }

@@ -16,6 +16,11 @@ public record Selector(Map<String, List<String>> where) {
     return new Selector(Map.of(label, values));
   }
 
+  public boolean picks(Server server) {
+    return where.entrySet().stream()
+        .allMatch(test -> test.getValue().contains(server.label(test.getKey())));
+  }
+
   /** In the query language, after other matchers: {@code {a="x",b=~"p|q"}}, or nothing for none. */
   public String text(List<String> others) {
     List<String> matchers = new ArrayList<>(others);

@@ -1,5 +1,6 @@
 package io.leeway.workload;
 
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -24,5 +25,11 @@ public record Server(String id, long phaseUs, Map<String, String> labels) {
   /** What a selector sees under this name: the id, a label's value, or else the empty string. */
   public String label(String name) {
     return name.equals(ID) ? id : labels.getOrDefault(name, "");
+  }
+
+  Server relabelled(Map<String, String> changed) {
+    Map<String, String> all = new HashMap<>(labels);
+    all.putAll(changed);
+    return new Server(id, phaseUs, Map.copyOf(all));
   }
 }

@@ -23,7 +23,7 @@ final class SourcesCsv {
   private SourcesCsv() {}
 
   /** Row by row, since a million rows as text would take several times the fleet's memory. */
-  static Fleet read(Path file) throws IOException {
+  static List<Server> read(Path file) throws IOException {
     try (MappingIterator<List<String>> rows =
         CSV.readerForListOf(String.class).readValues(file.toFile())) {
       List<String> names = rows.hasNextValue() ? rows.nextValue() : List.of();
@@ -39,7 +39,7 @@ final class SourcesCsv {
         }
         servers.add(server(header, row));
       }
-      return new Fleet(servers);
+      return servers;
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalDouble;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,27 @@ public final class Values {
       for (float limit : ofSource) {
         file.set(index++, Float.floatToRawIntBits(limit));
       }
+    }
+  }
+
+  /**
+   * Writes the limits to a folder, and for each of an outline's steps the values of one of these.
+   */
+  public Values copy(Path folder, Outline outline, IntUnaryOperator ownStep) throws IOException {
+    Values copy = create(folder, outline, sources);
+    long row = (long) sources * metrics;
+    for (int step = 0; step < outline.steps(); step++) {
+      copy(file, ownStep.applyAsInt(step) * row, copy.file, step * row, row);
+    }
+    if (limits != null) {
+      copy(limits, 0, WordFile.create(folder.resolve(LIMITS), row), 0, row);
+    }
+    return copy;
+  }
+
+  private static void copy(WordFile from, long first, WordFile to, long place, long words) {
+    for (long word = 0; word < words; word++) {
+      to.set(place + word, from.get(first + word));
     }
   }
 

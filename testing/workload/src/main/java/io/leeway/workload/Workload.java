@@ -32,6 +32,9 @@ public record Workload(
 
   public Workload {
     network.ifPresent(links -> links.checkConnects(fleet));
+    if (fleet.changes().stream().anyMatch(change -> change.step() >= outline.steps())) {
+      throw new IllegalArgumentException("changes.jsonl has a change after the last step");
+    }
   }
 
   public Workload(
@@ -82,14 +85,14 @@ public record Workload(
   /** What it would cost to send every change. Traffic is reported as a share of this. */
   public double streamingMessagesPerSecond() {
     return outline.seriesSeed() == null
-        ? fleet.size() * 1e6 / outline.stepUs()
-        : fleet.size() * SERIES_BASELINE_PER_S;
+        ? fleet.originalSize() * 1e6 / outline.stepUs()
+        : fleet.originalSize() * SERIES_BASELINE_PER_S;
   }
 
   /** New ones, if the servers have labelled series. */
   public Optional<Exporters> exporters() {
     return Optional.ofNullable(outline.seriesSeed())
-        .map(seed -> new Exporters(fleet, outline, seed));
+        .map(seed -> new Exporters(fleet, outline, seed, faults));
   }
 
   /** The client that watches each query. They are dealt out in the order of their first puts. */

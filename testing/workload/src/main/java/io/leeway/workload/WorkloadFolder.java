@@ -25,7 +25,7 @@ public final class WorkloadFolder {
 
   public static Workload read(Path folder) throws IOException {
     Outline outline = readOutline(folder);
-    Fleet fleet = SourcesCsv.read(folder.resolve(SOURCES));
+    Fleet fleet = new Fleet(SourcesCsv.read(folder.resolve(SOURCES)), changeLines(folder).read());
     return new Workload(
         outline,
         fleet,
@@ -56,7 +56,13 @@ public final class WorkloadFolder {
             .map(m -> new Metric(identifier(m.name()), m.min(), m.max(), m.resolution()))
             .toList();
     return new Outline(
-        raw.name(), raw.stepMs(), raw.steps(), raw.warmupSteps(), metrics, raw.seriesSeed());
+        raw.name(),
+        raw.stepMs(),
+        raw.steps(),
+        raw.warmupSteps(),
+        metrics,
+        raw.seriesSeed(),
+        raw.readingMs());
   }
 
   /** Writes all but the values, which {@link Values#create} has put in the folder already. */
@@ -65,6 +71,7 @@ public final class WorkloadFolder {
     SourcesCsv.write(folder.resolve(SOURCES), workload.fleet());
     operationLines(folder).write(workload.operations().stream().map(OperationLine::of).toList());
     faultLines(folder).write(workload.faults().stream().map(FaultLine::of).toList());
+    changeLines(folder).write(workload.fleet().changes());
     Files.deleteIfExists(folder.resolve(NETWORK));
     if (workload.network().isPresent()) {
       writeNetwork(folder, workload.network().get());
@@ -86,7 +93,8 @@ public final class WorkloadFolder {
         // A later put replaces the bound and nothing else.
         Question question = questions.computeIfAbsent(line.id(), id -> line.question());
         Bound bound = new Bound(orZero(line.abs()), orZero(line.rel()));
-        operations.add(new Operation.Put(line.step(), line.id(), question, bound, line.tolerate()));
+        Tolerance tolerance = new Tolerance(line.tolerate(), orZero(line.tolerateShare()));
+        operations.add(new Operation.Put(line.step(), line.id(), question, bound, tolerance));
       }
     }
     return operations;
@@ -98,6 +106,10 @@ public final class WorkloadFolder {
 
   private static JsonLines<FaultLine> faultLines(Path folder) {
     return new JsonLines<>(folder.resolve("faults.jsonl"), FaultLine.class);
+  }
+
+  private static JsonLines<Change> changeLines(Path folder) {
+    return new JsonLines<>(folder.resolve("changes.jsonl"), Change.class);
   }
 
   private static Selector selector(@Nullable Map<String, List<String>> where) {
@@ -127,19 +139,33 @@ public final class WorkloadFolder {
       @Nullable SeriesQuestion series,
       @Nullable Double abs,
       @Nullable Double rel,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int tolerate) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int tolerate,
+      @Nullable Double tolerateShare) {
     static final String DELETE = "delete";
 
     static OperationLine of(Operation operation) {
       if (!(operation instanceof Operation.Put put)) {
         return new OperationLine(
-            operation.step(), DELETE, operation.id(), null, null, null, null, null, null, null, 0);
+            operation.step(),
+            DELETE,
+            operation.id(),
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null,
+            0,
+            null);
       }
       Double abs = unlessZero(put.bound().absolute());
       Double rel = unlessZero(put.bound().relative());
+      int count = put.tolerance().count();
+      Double share = unlessZero(put.tolerance().share());
       if (put.question() instanceof SeriesQuestion series) {
         return new OperationLine(
-            put.step(), "put", put.id(), null, null, null, null, series, abs, rel, put.tolerate());
+            put.step(), "put", put.id(), null, null, null, null, series, abs, rel, count, share);
       }
       Expression expression = put.expression();
       return new OperationLine(
@@ -153,7 +179,8 @@ public final class WorkloadFolder {
           null,
           abs,
           rel,
-          put.tolerate());
+          count,
+          share);
     }
 
     Question question() {

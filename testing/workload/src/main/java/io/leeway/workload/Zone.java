@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What one pair of relays serves: a site, or several small ones.
@@ -40,6 +42,23 @@ public record Zone(String name, List<Integer> sources) {
   /** The region of its first source. */
   public String region(Fleet fleet) {
     return fleet.server(sources.get(0)).region();
+  }
+
+  /** Returns every value that its servers ever have of the labels which say where they are. */
+  public SortedMap<String, List<String>> pins(Fleet fleet) {
+    SortedMap<String, List<String>> pins = new TreeMap<>();
+    for (String label : List.of(Server.SITE, Server.REGION)) {
+      pins.put(
+          label,
+          sources.stream()
+              .flatMap(source -> fleet.runsOf(source).stream())
+              .map(server -> server.label(label))
+              .distinct()
+              .sorted()
+              .toList());
+    }
+    pins.values().removeIf(values -> values.contains(""));
+    return pins;
   }
 
   private static List<Zone> gather(List<Zone> sites, int leastSources) {

@@ -5,6 +5,7 @@ import io.leeway.agent.series.FeedConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.agent.series.SeriesStore;
+import io.leeway.workload.Outline;
 import io.leeway.workload.series.Exporter;
 import io.leeway.workload.series.ExporterPage;
 import io.leeway.workload.series.LabelSet;
@@ -20,20 +21,24 @@ final class ExporterInput {
   private static final int STEPS_OF_AGE = 2;
 
   private final ExporterPage<Scrape.Family> page;
-  private final long stepUs;
+  private final Outline outline;
+  private final int source;
   private @Nullable Feed feed;
 
-  ExporterInput(Exporter exporter, long stepUs, Function<LabelSet, Labels> labels) {
+  ExporterInput(Exporter exporter, Outline outline, int source, Function<LabelSet, Labels> labels) {
     this.page =
         new ExporterPage<>(
             exporter,
             (series, values) ->
                 Scrape.Family.of(List.copyOf(series.stream().map(labels).toList()), values));
-    this.stepUs = stepUs;
+    this.outline = outline;
+    this.source = source;
   }
 
   void connect(SeriesStore store) {
-    feed = store.addFeed(FeedConfig.of(Duration.of(STEPS_OF_AGE * stepUs, ChronoUnit.MICROS)));
+    feed =
+        store.addFeed(
+            FeedConfig.of(Duration.of(STEPS_OF_AGE * outline.stepUs(), ChronoUnit.MICROS)));
   }
 
   void disconnect() {
@@ -47,7 +52,10 @@ final class ExporterInput {
 
   void publish() {
     if (feed != null) {
-      feed.publish(new Scrape(page.metrics()), page.step() * stepUs);
+      feed.publish(
+          new Scrape(page.metrics()),
+          outline.readingBeganUs(page.step(), source),
+          outline.readingUs());
     }
   }
 }

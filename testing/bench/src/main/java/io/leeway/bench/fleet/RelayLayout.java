@@ -5,6 +5,7 @@ import io.leeway.workload.Zone;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,8 +88,16 @@ public final class RelayLayout {
     return hosts;
   }
 
-  List<Seat> seatsOfZone(int zone) {
+  public List<Seat> seatsOfZone(int zone) {
     return seatsByZone.get(zone);
+  }
+
+  /** Returns the index of the zone whose size is nearest to this. */
+  public int zoneNearest(int sources) {
+    return IntStream.range(0, zones.size())
+        .boxed()
+        .min(Comparator.comparingInt(zone -> Math.abs(zones.get(zone).sources().size() - sources)))
+        .orElseThrow();
   }
 
   public List<Seat> seatsOfHost(int host) {

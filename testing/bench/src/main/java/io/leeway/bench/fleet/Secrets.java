@@ -2,12 +2,16 @@ package io.leeway.bench.fleet;
 
 import io.leeway.client.LeewayClient;
 import io.leeway.client.TlsTrust;
+import io.leeway.protocol.join.JoinToken;
 import io.leeway.protocol.seal.KeyRing;
 import io.leeway.protocol.seal.SecretFile;
+import io.leeway.protocol.seal.WholeFiles;
 import io.leeway.security.Credentials;
+import io.leeway.security.Identity;
 import io.leeway.security.Role;
 import io.leeway.security.authority.Authority;
 import io.leeway.security.authority.KeyFolder;
+import io.leeway.workload.Fleet;
 import io.leeway.workload.Zone;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +19,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -24,16 +31,28 @@ import org.jspecify.annotations.Nullable;
 public record Secrets(Optional<KeyFolder> folder) {
   public static final Secrets NONE = new Secrets(Optional.empty());
 
+  private static final Duration TOKEN_LIFE = Duration.ofDays(7);
+
   public static Secrets in(Path folder) {
     return new Secrets(Optional.of(new KeyFolder(folder)));
   }
 
-  /** Fills the folder, as {@code leeway init} would. */
-  public void issue(List<String> hosts, List<Zone> zones) throws IOException {
+  /** Fills the folder, as {@code leeway init} would, with pins and a join token for each zone. */
+  public void issue(List<String> hosts, Fleet fleet, List<Zone> zones) throws IOException {
     if (folder.isPresent()) {
       Authority authority = Authority.initialise(folder.get(), hosts);
       for (Zone zone : zones) {
-        authority.issueRelay(zone.name(), List.of());
+        List<Identity.Pin> pins = new ArrayList<>();
+        zone.pins(fleet)
+            .forEach(
+                (label, values) ->
+                    values.forEach(value -> pins.add(new Identity.Pin(label, value))));
+        authority.issueRelay(zone.name(), pins);
+        JoinToken token =
+            authority.issueJoinToken(zone.name(), Instant.now().plus(TOKEN_LIFE), null);
+        Path file = joinToken(zone).orElseThrow();
+        Files.createDirectories(file.getParent());
+        WholeFiles.write(file, token.text());
       }
     }
   }
@@ -47,6 +66,11 @@ public record Secrets(Optional<KeyFolder> folder) {
     return folder.isEmpty()
         ? null
         : SecretFile.watch(folder.get().zoneKey(zone.name()), KeyRing::parse);
+  }
+
+  /** Returns the file of the token with which a zone's new servers join. */
+  Optional<Path> joinToken(Zone zone) {
+    return folder.map(keys -> keys.root().resolve("join-tokens").resolve(zone.name()));
   }
 
   /** How a coordinator's URL begins. */

@@ -1,15 +1,12 @@
 package io.leeway.bench.fleet;
 
 import io.leeway.agent.AgentLoop;
-import io.leeway.agent.SourceConfig;
 import io.leeway.agent.series.Labels;
 import io.leeway.protocol.seal.KeyRing;
-import io.leeway.protocol.seal.SourceKeys;
 import io.leeway.workload.Fault;
-import io.leeway.workload.Server;
 import io.leeway.workload.Shard;
 import io.leeway.workload.Workload;
-import io.leeway.workload.series.Exporter;
+import io.leeway.workload.record.AgentRow;
 import io.leeway.workload.series.Exporters;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,31 +16,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A shard of a workload's servers, each with a real agent that sends its own datagrams. The agents
- * share a few threads and sockets, and the thread that calls {@link #play} feeds them all.
+ * share threads and sockets. One more thread, a player, feeds them gauges. Series are evaluated by
+ * the thread that hands them over, so they get as many players as the agents have threads.
  */
 public final class SimulatedFleet implements AutoCloseable {
-  /** An agent keeps this much of each gauge's past. */
-  private static final long HISTORY_US = 3_000_000;
-
-  /**
-   * Tells a new machine from the one whose place it took. It must therefore enrol, and the roster
-   * changes, but no query's members do.
-   */
-  private static final String REPLACEMENT_LABEL = "replacement";
 
   /** How to run the agents. */
   public record Options(
@@ -53,7 +40,10 @@ public final class SimulatedFleet implements AutoCloseable {
       Optional<Duration> clockError,
       Secrets secrets) {}
 
-  /** Told the time, after the start, just before and just after each handover. */
+  /**
+   * A witness is told the time, after the start, just before and just after each handover. Any
+   * player may call.
+   */
   public interface Witness {
     void handedOver(int step, int source, long beforeUs, long afterUs);
   }
@@ -61,17 +51,17 @@ public final class SimulatedFleet implements AutoCloseable {
   private final Workload workload;
   private final Timeline timeline;
   private final List<AgentLoop> loops = new ArrayList<>();
-  private final List<SimulatedServer> inPhaseOrder = new ArrayList<>();
+  private final Joins joins = new Joins();
+  private final List<SimulatedServer> servers = new ArrayList<>();
+  private final int players;
   private final Set<Integer> stepsWithRestarts = new HashSet<>();
-  private final Queue<Integer> toKill = new ConcurrentLinkedQueue<>();
-  private final Map<Integer, Labels> sharedLabels = new HashMap<>();
-  private final float[] row;
+  private final Map<Integer, Labels> sharedLabels = new ConcurrentHashMap<>();
 
   /** Starts the agents, which enrol at once and have no values until they are played. */
   public SimulatedFleet(Workload workload, Timeline timeline, Options options) throws IOException {
     this.workload = workload;
     this.timeline = timeline;
-    this.row = new float[workload.outline().metrics().size()];
+    this.players = workload.gauges().isEmpty() ? options.threads() : 1;
     InetAddress relayHost = options.relays().hosts().get(0).getAddress();
     InetSocketAddress anyPort =
         new InetSocketAddress(relayHost.isLoopbackAddress() ? relayHost : null, 0);
@@ -84,38 +74,42 @@ public final class SimulatedFleet implements AutoCloseable {
       }
     }
     addServers(options);
-    inPhaseOrder.sort(Comparator.comparingLong(server -> server.phaseUs));
-    inPhaseOrder.forEach(server -> server.start(0));
+    servers.sort(Comparator.comparingLong(server -> server.phaseUs));
+    servers.forEach(SimulatedServer::begin);
   }
 
   /** Hands over so many steps, each value at its time. After its last step a workload repeats. */
-  public void play(int steps, Witness witness) throws InterruptedException {
-    for (int step = 0; step < steps; step++) {
-      killThoseAskedFor();
-      if (stepsWithRestarts.contains(step)) {
-        Timeline.sleepUntil(timeline.stepAtUs(step));
-        crashAndRestart(step);
+  public void play(int steps, Witness witness) throws IOException, InterruptedException {
+    List<Background<?>> threads = new ArrayList<>();
+    try {
+      for (int player = 0; player < players; player++) {
+        List<SimulatedServer> own =
+            IntStream.iterate(player, i -> i < servers.size(), i -> i + players)
+                .mapToObj(servers::get)
+                .toList();
+        threads.add(Background.run("player-" + player, () -> play(own, steps, witness)));
       }
-      for (SimulatedServer server : inPhaseOrder) {
-        load(step, server);
-        server.advanceSeries();
-        Timeline.sleepUntil(timeline.stepAtUs(step) + server.phaseUs);
-        long beforeUs = Timeline.nowUs() - timeline.startUs();
-        server.take(row);
-        server.publishSeries();
-        witness.handedOver(step, server.index, beforeUs, Timeline.nowUs() - timeline.startUs());
+      for (Background<?> thread : threads) {
+        thread.await();
       }
+    } finally {
+      threads.forEach(Background::close);
     }
   }
 
-  /** Stops a server's agent at the next step. Any thread may call. */
+  /** Stops a server's agent for good. Any thread may call. */
   public void kill(int source) {
-    toKill.add(source);
+    servers.stream().filter(server -> server.index == source).forEach(SimulatedServer::stop);
+  }
+
+  /** Returns what the agents of the servers that have changes did. */
+  public List<AgentRow> runs() {
+    return servers.stream().flatMap(server -> server.runs().stream()).toList();
   }
 
   /** How many datagrams the agents have sent, lost ones included. Any thread may ask. */
   public long sent() {
-    return loops.stream().mapToLong(AgentLoop::sent).sum();
+    return loops.stream().mapToLong(AgentLoop::sent).sum() + joins.requests();
   }
 
   public long bytesSent() {
@@ -124,33 +118,27 @@ public final class SimulatedFleet implements AutoCloseable {
 
   @Override
   public void close() {
+    joins.close();
     loops.forEach(AgentLoop::close);
   }
 
-  private void killThoseAskedFor() {
-    while (!toKill.isEmpty()) {
-      int source = toKill.remove();
-      inPhaseOrder.stream()
-          .filter(server -> server.index == source)
-          .forEach(SimulatedServer::crash);
-    }
-  }
-
-  private void crashAndRestart(int step) {
-    for (SimulatedServer server : inPhaseOrder) {
-      if (server.sourceFaults.isDownAt(step)) {
-        server.crash();
-      } else if (!server.isRunning()) {
-        server.start(step);
-        load(step - 1, server); // What the server still holds, until its phase comes.
-        server.take(row);
+  private void play(List<SimulatedServer> inPhaseOrder, int steps, Witness witness)
+      throws InterruptedException {
+    for (int step = 0; step < steps; step++) {
+      if (stepsWithRestarts.contains(step)) {
+        Timeline.sleepUntil(timeline.stepAtUs(step));
+        for (SimulatedServer server : inPhaseOrder) {
+          server.restartIfDue(step);
+        }
       }
-    }
-  }
-
-  private void load(int step, SimulatedServer server) {
-    for (int metric = 0; metric < row.length; metric++) {
-      row[metric] = workload.values().get(step % workload.outline().steps(), server.index, metric);
+      for (SimulatedServer server : inPhaseOrder) {
+        server.prepare();
+        Timeline.sleepUntil(timeline.stepAtUs(step) + server.phaseUs);
+        server.change(step);
+        long beforeUs = Timeline.nowUs() - timeline.startUs();
+        server.take(step);
+        witness.handedOver(step, server.index, beforeUs, Timeline.nowUs() - timeline.startUs());
+      }
     }
   }
 
@@ -160,8 +148,9 @@ public final class SimulatedFleet implements AutoCloseable {
     Optional<Exporters> exporters = workload.exporters();
     int[] held = options.shard().sources(workload.fleet());
     for (int zone = 0; zone < options.relays().zones().size(); zone++) {
-      List<RelayLayout.Seat> relays = options.relays().seatsOfZone(zone);
+
       Supplier<KeyRing> zoneKeys = options.secrets().ofZone(options.relays().zones().get(zone));
+      AgentConfigs configs = new AgentConfigs(workload, options, zone, zoneKeys);
       for (int source : options.relays().zones().get(zone).sources()) {
         if (Arrays.binarySearch(held, source) < 0) {
           continue;
@@ -172,61 +161,23 @@ public final class SimulatedFleet implements AutoCloseable {
                 .mapToObj(faults::get)
                 .filter(fault -> fault.kind().strikesSources())
                 .toList();
-        Server server = workload.fleet().server(source);
-        SourceFaults sourceFaults = new SourceFaults(own, timeline);
-        inPhaseOrder.add(
+        servers.add(
             new SimulatedServer(
                 source,
-                server.phaseUs(),
-                step ->
-                    config(
-                        source,
-                        sourceFaults.replacementsBy(step),
-                        relays,
-                        zoneKeys,
-                        options.clockError()),
-                sourceFaults,
-                loops.get(inPhaseOrder.size() % loops.size()),
-                rowInput(),
-                exporters.map(all -> input(all.create(source)))));
+                configs,
+                new SourceFaults(own, timeline),
+                loops.get(servers.size() % loops.size()),
+                joins,
+                exporters.map(all -> input(all, source))));
       }
     }
   }
 
-  private Optional<RowInput> rowInput() {
-    return workload.rowsAreSeries()
-        ? Optional.of(new RowInput(workload.outline()))
-        : Optional.empty();
-  }
-
-  private ExporterInput input(Exporter exporter) {
+  private ExporterInput input(Exporters exporters, int source) {
     return new ExporterInput(
-        exporter,
-        workload.outline().stepUs(),
+        exporters.create(source),
+        workload.outline(),
+        source,
         set -> sharedLabels.computeIfAbsent(set.index(), first -> Labels.of(set.labels())));
-  }
-
-  private SourceConfig config(
-      int source,
-      long replacements,
-      List<RelayLayout.Seat> relays,
-      @Nullable Supplier<KeyRing> zoneKeys,
-      Optional<Duration> clockError) {
-    Server server = workload.fleet().server(source);
-    // Two slots a step keep every value apart, in far less memory than the default.
-    int slots = (int) Math.max(4, 2 * HISTORY_US / workload.outline().stepUs());
-    SourceConfig.Builder config = SourceConfig.builder(server.id()).historySlots(slots);
-    clockError.ifPresent(config::clockError);
-    server.labels().forEach(config::label);
-    if (replacements > 0) {
-      config.label(REPLACEMENT_LABEL, String.valueOf(replacements));
-    }
-    relays.forEach(relay -> config.relay(relay.address()));
-    workload.gauges().forEach(metric -> config.gauges(metric.name()));
-    workload.limitsOf(source).forEach(config::limit);
-    if (zoneKeys != null) {
-      config.keys(new SourceKeys(zoneKeys, server.id()));
-    }
-    return config.build();
   }
 }

@@ -15,7 +15,7 @@ record SourceFaults(List<Fault> faults, Timeline timeline) implements Clock {
   /** Whether a datagram gets through, in either direction. */
   boolean passes(Datagram datagram) {
     for (Fault fault : faults) {
-      if (isOn(fault)
+      if (timeline.isDuring(fault)
           && (fault.kind().silences()
               || (fault.kind() == Fault.Kind.LOSS
                   && ThreadLocalRandom.current().nextDouble(100) < fault.percent()))) {
@@ -23,6 +23,10 @@ record SourceFaults(List<Fault> faults, Timeline timeline) implements Clock {
       }
     }
     return true;
+  }
+
+  boolean isSilenced() {
+    return faults.stream().anyMatch(fault -> fault.kind().silences() && timeline.isDuring(fault));
   }
 
   boolean isDownAt(long step) {
@@ -47,15 +51,10 @@ record SourceFaults(List<Fault> faults, Timeline timeline) implements Clock {
   public long wallUs() {
     long skewUs = 0;
     for (Fault fault : faults) {
-      if (fault.kind() == Fault.Kind.SKEW_SOURCES && isOn(fault)) {
+      if (fault.kind() == Fault.Kind.SKEW_SOURCES && timeline.isDuring(fault)) {
         skewUs += Math.round(fault.ms() * 1_000);
       }
     }
     return Clock.SYSTEM.wallUs() + skewUs;
-  }
-
-  private boolean isOn(Fault fault) {
-    long nowUs = Timeline.nowUs();
-    return timeline.stepAtUs(fault.step()) <= nowUs && nowUs < timeline.stepAtUs(fault.endStep());
   }
 }

@@ -1,6 +1,7 @@
 package io.leeway.bench.fleet;
 
 import io.leeway.protocol.time.Clock;
+import io.leeway.workload.Fault;
 import io.leeway.workload.Outline;
 import java.util.concurrent.locks.LockSupport;
 
@@ -27,6 +28,12 @@ public record Timeline(long startUs, Outline outline) {
 
   public long stepAtUs(long step) {
     return startUs + step * outline.stepUs();
+  }
+
+  /** Returns whether the schedule has the fault under way now. */
+  public boolean isDuring(Fault fault) {
+    long nowUs = nowUs();
+    return stepAtUs(fault.step()) <= nowUs && nowUs < stepAtUs(fault.endStep());
   }
 
   public long warmUs() {

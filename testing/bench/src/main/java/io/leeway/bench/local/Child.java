@@ -30,6 +30,7 @@ public final class Child {
   private boolean struck;
   private Duration cpuOfEarlierLives = Duration.ZERO;
   private Duration cpuOfThisLife = Duration.ZERO;
+  private JvmWork workOfEarlierLives = JvmWork.NONE;
   private long peakMemoryBytes;
 
   /**
@@ -72,6 +73,7 @@ public final class Child {
     // Measured now, since the figures go with the process.
     cpu();
     peakMemoryBytes();
+    workOfEarlierLives = jvmWork();
     struck = true;
     process.destroyForcibly().onExit().join();
   }
@@ -122,9 +124,16 @@ public final class Child {
     return cpuOfEarlierLives.plus(cpuOfThisLife);
   }
 
+  /** Returns the part of that time which went on compiling and collecting. */
+  public synchronized JvmWork jvmWork() {
+    return process.isAlive()
+        ? workOfEarlierLives.plus(JvmWork.of(process.pid()))
+        : workOfEarlierLives;
+  }
+
   /**
    * The most memory that it held at the end of an earlier life or holds now, or 0 where the system
-   * does not say. Its heap is never given back, so that is as good as its peak.
+   * does not say.
    */
   public synchronized long peakMemoryBytes() {
     if (process.isAlive()) {

@@ -42,14 +42,12 @@ public final class Launcher implements AutoCloseable {
     List<String> command = new ArrayList<>(host.commandPrefix());
     command.addAll(starvation.commandPrefix(name));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(sizing.collectorOptions(duty));
-    command.addAll(sizing.compilerOptions(duty));
+    command.addAll(new JvmOptions(sizing.cores()).of(duty, heapMegabytes));
     command.addAll(starvation.javaOptions(name));
-    command.addAll(List.of("-Xms" + heapMegabytes + "m", "-Xmx" + heapMegabytes + "m"));
-    // The JVM's statistics file is memory-mapped, and a busy disk can stall a pause on it.
-    command.addAll(List.of("-XX:+PerfDisableSharedMem", "-XX:+ExitOnOutOfMemoryError"));
+
     command.addAll(program.javaOptions());
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(JvmMeter.class.getName(), meterFile(name).toString()));
     command.add(program.mainClass().getName());
     command.addAll(arguments.everyLife());
     Child child =
@@ -60,6 +58,10 @@ public final class Launcher implements AutoCloseable {
 
   public List<Child> children() {
     return List.copyOf(children);
+  }
+
+  public long allocatedBytes(Child child, long fromUs, long untilUs) throws IOException {
+    return JvmMeter.allocatedBytes(meterFile(child.name()), fromUs, untilUs);
   }
 
   /** Throws if a child has failed by itself. */
@@ -73,5 +75,9 @@ public final class Launcher implements AutoCloseable {
   public void close() {
     children.forEach(Child::kill);
     busyLoops.forEach(Process::destroyForcibly);
+  }
+
+  private Path meterFile(String name) {
+    return logs.resolve(name + ".jvm");
   }
 }

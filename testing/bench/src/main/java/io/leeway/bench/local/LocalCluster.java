@@ -10,6 +10,7 @@ import io.leeway.client.LeewayException;
 import io.leeway.client.Settings;
 import io.leeway.security.authority.KeyFolder;
 import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -30,7 +31,9 @@ public final class LocalCluster {
 
   private static final String MEMBER_LEADS = MEMBER_READY + ", and leading";
 
-  private static final int CATALOG_HEAP_MEGABYTES = 512;
+  /** This is the size of Kestrel's mean zone. */
+  private static final int LONE_ZONE_SOURCES = 220;
+
   private static final long STARTUP_US = 90_000_000;
   private static final long POLL_US = 100_000;
 
@@ -40,6 +43,7 @@ public final class LocalCluster {
    * @param coordinatorHeapMegabytes if empty, it follows from the workload
    * @param firstHttpPort the coordinators' ports count up from it; if empty, any free ones do
    * @param zoneSize sites with fewer sources share a zone
+   * @param hasLoneZone whether one zone has each of its relays in a process of its own
    */
   public record Shape(
       int catalogMembers,
@@ -48,7 +52,8 @@ public final class LocalCluster {
       OptionalInt firstHttpPort,
       Optional<String> allocator,
       ClockErrors clockErrors,
-      int zoneSize) {
+      int zoneSize,
+      boolean hasLoneZone) {
 
     public Shape {
       if (catalogMembers < 1 || coordinators < 1) {
@@ -60,6 +65,7 @@ public final class LocalCluster {
   final List<Child> catalog = new ArrayList<>();
   final List<Child> coordinators = new ArrayList<>();
   final List<Child> relayHosts = new ArrayList<>();
+  final List<Child> loneRelays = new ArrayList<>();
 
   private final Shape shape;
   private final Secrets secrets;
@@ -99,7 +105,7 @@ public final class LocalCluster {
     for (int index = 0; index < shape.coordinators(); index++) {
       placement.expose(index, addresses.http().get(index).getPort());
     }
-    secrets.issue(addresses.certifiedHosts(), relays().zones());
+    secrets.issue(addresses.certifiedHosts(), workload.fleet(), relays().zones());
   }
 
   /** Starts the catalog and the coordinators, and does not wait for them. */
@@ -116,6 +122,21 @@ public final class LocalCluster {
     for (int host = 0; host < relays().hosts().size(); host++) {
       relayHosts.add(startRelayHost(host, workloadFolder));
     }
+    for (RelayLayout.Seat seat : loneSeats()) {
+      loneRelays.add(startLoneRelay(seat));
+    }
+  }
+
+  /** Returns the zone whose relays are each in a process of their own, if there is one. */
+  public Optional<Zone> loneZone() {
+    return loneSeats().stream().map(RelayLayout.Seat::zone).findFirst();
+  }
+
+  /** Returns the relays that share a process. */
+  List<RelayLayout.Seat> seatsOfHost(int host) {
+    List<RelayLayout.Seat> seats = new ArrayList<>(relays().seatsOfHost(host));
+    seats.removeAll(loneSeats());
+    return seats;
   }
 
   /** Returns when every member of the catalog has said that it serves. */
@@ -224,7 +245,7 @@ public final class LocalCluster {
         ProcessRole.CATALOG,
         name,
         placement.catalogMember(member),
-        CATALOG_HEAP_MEGABYTES,
+        JvmOptions.CATALOG_HEAP_MEGABYTES,
         arguments);
   }
 
@@ -256,13 +277,36 @@ public final class LocalCluster {
         withLayout(new Arguments("bench", "relays"))
             .with("--workload", workloadFolder)
             .with("--index", host)
+            .with("--without-zone", loneZone().map(Zone::name))
             .with("--keys", secrets.folder().map(KeyFolder::root))
             .with("--threads", group.sizing().threadsPerRelayProcess())
             .with("--coordinators", addresses.coordinators())
             .with("--traffic-file", newTrafficFile(name));
-    int held = relays().seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
+    int held = seatsOfHost(host).stream().mapToInt(s -> s.zone().sources().size()).sum();
     return launcher.start(
         ProcessRole.RELAYS, name, group.host(), sizing.relayHeapMegabytes(held), arguments);
+  }
+
+  private List<RelayLayout.Seat> loneSeats() {
+    return shape.hasLoneZone()
+        ? relays().seatsOfZone(relays().zoneNearest(LONE_ZONE_SOURCES))
+        : List.of();
+  }
+
+  private Child startLoneRelay(RelayLayout.Seat seat) throws IOException {
+    String name = "lone-relay-" + loneRelays.size();
+    Arguments arguments =
+        new Arguments("relay")
+            .with("--zone", seat.zone().name())
+            .with("--id", seat.id())
+            .with("--listen", seat.address())
+            .with("--coordinators", addresses.coordinators())
+            .with("--credentials", secrets.folder().map(keys -> keys.relay(seat.zone().name())))
+            .with("--clock-error", shape.clockErrors().fleet())
+            .with("--traffic-file", newTrafficFile(name));
+    Host host = placement.relayProcesses().get(seat.host()).host();
+    return launcher.start(
+        ProcessRole.LONE_RELAYS, name, host, JvmOptions.RELAY_HEAP_MEGABYTES, arguments);
   }
 
   /** The coordinators must be healthy. */

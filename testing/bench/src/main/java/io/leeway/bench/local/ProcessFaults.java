@@ -1,9 +1,9 @@
 package io.leeway.bench.local;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.network.Router;
-import io.leeway.bench.role.Background;
 import io.leeway.client.ClusterStatus;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Fault;
@@ -142,10 +142,7 @@ public final class ProcessFaults implements AutoCloseable {
   private Victim relayHost(int host) {
     return new Victim(
         cluster.relayHosts.get(host),
-        cluster.relays().seatsOfHost(host).stream()
-            .map(RelayLayout.Seat::zone)
-            .distinct()
-            .toList());
+        cluster.seatsOfHost(host).stream().map(RelayLayout.Seat::zone).distinct().toList());
   }
 
   private List<Victim> coordinatorsByLoad() {

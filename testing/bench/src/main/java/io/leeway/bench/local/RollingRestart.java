@@ -7,6 +7,7 @@ import io.leeway.protocol.time.Timetable;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Restarts every process of a cluster in turn, step for step as docs/operating.md says to. */
 public final class RollingRestart {
@@ -38,7 +39,8 @@ public final class RollingRestart {
         restartDrained(coordinator, client);
       }
     }
-    for (Child relays : cluster.relayHosts) {
+    for (Child relays :
+        Stream.concat(cluster.relayHosts.stream(), cluster.loneRelays.stream()).toList()) {
       restart(relays, "agents on");
       long settledUs = Timeline.nowUs() + RELAY_SETTLING_US;
       await(relays, () -> Timeline.nowUs() >= settledUs);

@@ -5,8 +5,6 @@ import io.leeway.workload.Workload;
 import io.leeway.workload.series.Exporters;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * How many processes and threads a fleet gets on this machine. The load is all just after each
@@ -19,6 +17,12 @@ import java.util.List;
 public record Sizing(int cores, int sources, int metrics, int series, int rowSeries) {
   /** What one thread can send, or take in, within the burst. */
   private static final int SOURCES_PER_THREAD = 4_000;
+
+  /**
+   * Agents get so many threads where relays get one. A report waits for all before it on its
+   * thread, as no real one does, and with 4,000 that added 100 ms to the age of every answer.
+   */
+  private static final int AGENT_THREADS_PER_THREAD = 4;
 
   private static final int THREADS_PER_PROCESS = 4;
 
@@ -53,12 +57,15 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
 
   private static final int SERIES_BYTES_AT_RELAY = 250;
 
-  /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
-  private static final int ROOMY_CORES = 4;
+  /**
+   * Agents get up to this much for each series, while the whole fleet has under 1.5 GB for each
+   * core.
+   */
+  private static final int ROOMY_SERIES_BYTES_AT_AGENT = 10_000;
 
-  /** As the {@code leeway} script gives to every server. */
-  private static final List<String> LESS_INLINING =
-      List.of("-XX:InlineSmallCode=800", "-XX:FreqInlineSize=150", "-XX:LoopUnrollLimit=0");
+  private static final long FLEET_BYTES_PER_CORE = 3L << 29;
+
+  private static final long USUAL_WARMUP_US = 40_000_000;
 
   public static Sizing of(int sources, int metrics) {
     return new Sizing(Runtime.getRuntime().availableProcessors(), sources, metrics, 0, 0);
@@ -100,7 +107,11 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
   }
 
   public int threadsPerFleetProcess() {
-    return divideUp(threads(), fleetProcesses());
+    return divideUp(
+        Math.min(
+            AGENT_THREADS_PER_THREAD * threads(),
+            divideUp(AGENT_THREADS_PER_THREAD * load(), SOURCES_PER_THREAD)),
+        fleetProcesses());
   }
 
   /** Whole pairs, so that a zone's relays do not fail together. */
@@ -113,22 +124,30 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
     return Math.min(cores, divideUp(2 * threads(), relayProcesses()));
   }
 
+  /**
+   * The collector marks all that is live whenever the rest has filled, so spare memory saves time.
+   */
   public int fleetHeapMegabytes(int agents) {
-    return heapMegabytes(agents, SERIES_BYTES_AT_AGENT);
+    long affordable = FLEET_BYTES_PER_CORE * cores / Math.max(1L, (long) sources * series);
+    return heapMegabytes(
+        agents, Math.max(SERIES_BYTES_AT_AGENT, Math.min(ROOMY_SERIES_BYTES_AT_AGENT, affordable)));
   }
 
   int relayHeapMegabytes(int sourcesHeld) {
     return heapMegabytes(sourcesHeld, SERIES_BYTES_AT_RELAY);
   }
 
-  /** Four times what was found live: the whole roster, a share of the values, and every query. */
+  /**
+   * Returns the packaged heap, or if that is more, four times what was found live: the whole
+   * roster, a share of the values, and every query.
+   */
   int coordinatorHeapMegabytes(int coordinators, int queries) {
     long liveBytes =
         30_000_000
             + 600L * sources
             + 800L * sources * readings() / coordinators
             + (3_000L + 150L * series) * queries;
-    return (int) Math.max(512, 4 * liveBytes >> 20);
+    return (int) Math.max(JvmOptions.COORDINATOR_HEAP_MEGABYTES, 4 * liveBytes >> 20);
   }
 
   /** How long the fleet's processes need until they can hand values to their agents. */
@@ -141,52 +160,30 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
     return (regions - 1) * Math.max(1_000_000L, 12_000_000L / cores);
   }
 
-  /** How long the fleet needs to start and enrol, and the first queries to be put. */
-  public long leadUs(long firstPuts) {
-    long putUs = series == 0 ? 700 : 10_000;
-    return 8_000_000 + sources * 1_000_000L / Math.min(6_000, 500 * cores) + firstPuts * putUs;
-  }
-
   /**
-   * All allocation happens in the burst, so that is where a collector's pauses fall. A process of
-   * thousands of agents or dozens of relays would pause them all at once, as no real fleet does, so
-   * it gets a concurrent collector.
+   * Returns how long the fleet needs to start and enrol, and the first queries to be put. A long
+   * warm-up has time for the puts, and the agents' work then grows no faster than it is compiled.
    */
-  List<String> collectorOptions(ProcessRole duty) {
-    if (cores < ROOMY_CORES) {
-      return List.of("-XX:+UseSerialGC");
-    }
-    return switch (duty) {
-      case FLEET, RELAYS, CLIENTS -> List.of("-XX:+UseZGC", "-XX:ConcGCThreads=2");
-      case CATALOG, COORDINATORS ->
-          List.of(
-              "-XX:+UseG1GC",
-              "-XX:+UseTransparentHugePages",
-              "-XX:ParallelGCThreads=" + Math.min(8, cores / 2));
-    };
-  }
-
-  /**
-   * Left alone, each JVM would take a dozen threads for compiling, as if the machine were its own.
-   * When all start together, those crowd out the threads that do the work.
-   */
-  List<String> compilerOptions(ProcessRole duty) {
-    List<String> options = new ArrayList<>();
-    options.add(cores < ROOMY_CORES ? "-XX:TieredStopAtLevel=1" : "-XX:CICompilerCount=2");
-    if (duty.isCentral()) {
-      options.addAll(LESS_INLINING);
-    }
-    return options;
+  public long leadUs(long firstPuts, long warmupUs) {
+    long putsUs = firstPuts * (series == 0 ? 700 : 10_000);
+    long spareUs = Math.max(0, warmupUs - USUAL_WARMUP_US) / 2;
+    return 8_000_000
+        + sources * 1_000_000L / Math.min(6_000, 500 * cores)
+        + Math.max(0, putsUs - spareUs);
   }
 
   private int readings() {
     return metrics + rowSeries * GAUGES_PER_ROW_SERIES;
   }
 
-  /** For the agents; the relays get as many again. */
+  /** Returns how many threads the burst of reports would keep busy at each end. */
   private int threads() {
-    int load = (int) (sources * (1 + series * SERIES_US / REPORT_US));
-    return Math.max(1, Math.min(cores / 2, divideUp(load, SOURCES_PER_THREAD)));
+    return Math.max(1, Math.min(cores / 2, divideUp(load(), SOURCES_PER_THREAD)));
+  }
+
+  /** Returns how many sources of gauges would make as much work. */
+  private int load() {
+    return (int) (sources * (1 + series * SERIES_US / REPORT_US));
   }
 
   private int heapMegabytes(int sourcesHeld, long bytesPerSeries) {

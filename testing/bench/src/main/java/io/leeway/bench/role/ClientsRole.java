@@ -1,11 +1,13 @@
 package io.leeway.bench.role;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.CatalogRow;
 import io.leeway.workload.record.RecordFolder;
+import io.leeway.workload.record.RetirementRow;
 import io.leeway.workload.record.Run;
 import java.io.IOException;
 import java.net.DatagramSocket;
@@ -78,7 +80,11 @@ public record ClientsRole(
     Map<String, Integer> clientByQuery = workload.clientByQuery();
     Recorder recorder = new Recorder(workload);
     try (Background<?> writing =
-        Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US))) {
+            Background.run("recorder", () -> recorder.write(part, timeline.endUs() + LINGER_US));
+        Background<List<RetirementRow>> retiring =
+            Background.start(
+                "retirements",
+                new Retirements(workload.fleet(), timeline, first, share)::sendAll)) {
       Setup setup = new Setup(first, workload, timeline.endUs());
       setup.declareMetrics();
       Map<Integer, List<String>> idsByClient =
@@ -89,9 +95,10 @@ public record ClientsRole(
               client.watch(idsByClient.get(number), recorder.listenerFor(number));
             }
           });
-      setup.awaitFleet();
+      setup.awaitFleet(timeline);
       Operator operator = new Operator(workload, timeline, clients, socketThreads());
       part.operations().write(operator.sendAll());
+      part.retirements().write(retiring.await());
       writing.await();
     } finally {
       clients.values().forEach(LeewayClient::close);

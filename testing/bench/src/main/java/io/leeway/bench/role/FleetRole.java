@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.SimulatedFleet;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.bench.role.ClockComparison.Offset;
@@ -17,7 +18,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a shard of the fleet, and records when each value was handed over and how much was sent.
+ * Plays a shard of the fleet, and records when each value was handed over, when each server
+ * changed, and how much was sent.
  *
  * @param timeReference where the clients' role tells the time, unless it is on this machine
  */
@@ -55,6 +57,7 @@ public record FleetRole(
           (step, source, beforeUs, afterUs) ->
               applied.set(step, columnOf[source], beforeUs, afterUs));
       Timeline.sleepUntil(timeline.endUs() + LINGER_US);
+      part.agents().write(fleet.runs());
       part.traffic().write(traffic.await());
       Json.write(
           part.path().resolve(Receipt.FILE),

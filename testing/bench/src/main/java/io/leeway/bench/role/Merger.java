@@ -45,6 +45,10 @@ public record Merger(Workload workload, Parts parts, RecordFolder record) {
     concatenate(found, RecordFolder::operations);
     concatenate(found, RecordFolder::catalog);
     Offset offsets = mergeFleet(timeline);
+    if (!workload.fleet().changes().isEmpty()) {
+      concatenate(found, RecordFolder::retirements);
+      concatenate(parts.find(Parts.Role.FLEET), RecordFolder::agents);
+    }
     mergeFaults(timeline);
     mergeTraffic(timeline);
     record.writeRun(new Run(run.startUs(), run.endUs(), offsets.widthUs()));

@@ -1,5 +1,6 @@
 package io.leeway.bench.role;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.Timeline;
 import io.leeway.client.LeewayClient;
 import io.leeway.client.LeewayException;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** Sends some clients' operations, each at its time. Those on one query go one after another. */
 final class Operator {
@@ -40,15 +40,7 @@ final class Operator {
 
   /** Blocks until every operation is acknowledged or given up. Those of step 0 go at once. */
   List<OperationRow> sendAll() throws IOException, InterruptedException {
-    List<Background<List<OperationRow>>> senders =
-        IntStream.range(0, lanes)
-            .mapToObj(lane -> Background.start("operations-" + lane, () -> sendLane(lane)))
-            .toList();
-    List<OperationRow> rows = new ArrayList<>();
-    for (Background<List<OperationRow>> sender : senders) {
-      rows.addAll(sender.await());
-    }
-    return rows;
+    return Background.gather("operations", lanes, this::sendLane);
   }
 
   private List<OperationRow> sendLane(int lane) throws InterruptedException {

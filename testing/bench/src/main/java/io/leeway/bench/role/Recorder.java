@@ -12,7 +12,9 @@ import io.leeway.workload.files.JsonLines;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.Ends;
 import io.leeway.workload.record.EstimateRow;
+import io.leeway.workload.record.Headcount;
 import io.leeway.workload.record.NoticeRow;
 import io.leeway.workload.record.RecordFolder;
 import java.io.IOException;
@@ -46,17 +48,14 @@ final class Recorder {
       @Override
       public void onAnswer(Answer answer) {
         note(
-            new AnswerRow(
+            AnswerRow.of(
                 client,
                 answer.query(),
                 answer.revision(),
                 Timeline.nowUs(),
-                AnswerRow.Status.valueOf(answer.status().name()),
                 answer.timestampUs(),
-                answer.lo(),
-                answer.hi(),
-                reportedIn(answer),
-                keepsDetails ? detailsOf(answer) : null));
+                detailsOf(answer),
+                keepsDetails));
       }
 
       @Override
@@ -109,28 +108,37 @@ final class Recorder {
 
   private static AnswerDetails detailsOf(
       Result result, Map<String, String> labels, List<AnswerDetails> groups) {
-    Interval bucket = result.bucket();
+
     return new AnswerDetails(
         labels,
         AnswerRow.Status.valueOf(result.status().name()),
         result.lo(),
         result.hi(),
-        reportedIn(result),
-        bucket == null ? null : new AnswerDetails.Bucket(bucket.lo(), bucket.hi()),
+        new Headcount(
+            result.members(),
+            result.missing(),
+            result.missingSources(),
+            endsOf(result.reported()),
+            result.actOn() != null),
+        endsOf(result.bucket()),
         result.reason(),
         Objects.toString(result.alert(), null),
         result.ranking().stream()
-            .map(it -> new Leader(it.source(), it.lo(), it.hi(), it.bestRank(), it.worstRank()))
+            .map(
+                it ->
+                    new Leader(
+                        it.source(),
+                        it.lo(),
+                        it.hi(),
+                        endsOf(it.reported()),
+                        it.bestRank(),
+                        it.worstRank()))
             .toList(),
         groups);
   }
 
-  private static AnswerRow.@Nullable Reported reportedIn(Result answer) {
-    Interval reported = answer.reported();
-    return reported == null
-        ? null
-        : AnswerRow.Reported.of(
-            reported.lo(), reported.hi(), answer.missing(), answer.missingSources());
+  private static @Nullable Ends endsOf(@Nullable Interval interval) {
+    return interval == null ? null : new Ends(interval.lo(), interval.hi());
   }
 
   private void note(Record row) {

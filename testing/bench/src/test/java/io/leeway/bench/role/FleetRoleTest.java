@@ -3,6 +3,7 @@ package io.leeway.bench.role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.leeway.bench.fleet.Background;
 import io.leeway.bench.fleet.RelayLayout;
 import io.leeway.bench.fleet.Secrets;
 import io.leeway.bench.fleet.SimulatedFleet;

@@ -151,17 +151,14 @@ final class Clients {
     shown.put(answer.query(), answer);
     Range range = answer.range();
     answers.add(
-        new AnswerRow(
+        AnswerRow.of(
             clientOf(answer.query()),
             answer.query(),
             answer.revision(),
             nowUs(),
-            AnswerRow.Status.valueOf(answer.status().name()),
             answer.timestampUs(),
-            range == null ? null : range.lo(),
-            range == null ? null : range.hi(),
-            Details.reportedIn(answer.result()),
-            keepsDetails ? Details.of(answer) : null));
+            Details.of(answer),
+            keepsDetails));
     if (range != null) {
       world.timeline().at(answer.expiresUs(), () -> expire(answer));
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -35,16 +36,16 @@ final class Deployment {
 
   private final World world;
   private final List<Zone> zones;
-  private final SourceHost[] sources;
+  private final ReplayedServer[] servers;
   private final int[] byPhase;
   private final Optional<Regions> regions;
 
   Deployment(World world, Workload workload, Replay.Setup setup, Clients clients) {
     this.world = world;
     this.zones = workload.zones(Zone.DEFAULT_LEAST_SOURCES);
-    this.sources = new SourceHost[workload.fleet().size()];
+    this.servers = new ReplayedServer[workload.fleet().size()];
     this.byPhase =
-        IntStream.range(0, sources.length)
+        IntStream.range(0, servers.length)
             .boxed()
             .sorted(Comparator.comparingLong(source -> workload.dueUs(0, source)))
             .mapToInt(Integer::intValue)
@@ -70,12 +71,11 @@ final class Deployment {
     }
     for (int source : byPhase) {
       List<RelayHost> relays = requireNonNull(relaysBySource.get(source));
-      SourceConfig config = configure(workload, source, relays, declaredUs);
-      sources[source] = world.addSource(config.id(), config);
-      if (workload.rowsAreSeries() || workload.outline().seriesSeed() != null) {
-        sources[source].addInput();
-      }
-      regions.ifPresent(r -> r.place(sources[source], workload.fleet().server(source).region()));
+      Function<Server, SourceConfig> configure =
+          server -> configure(workload, source, server, relays, declaredUs);
+      Server first = workload.fleet().server(source);
+      servers[source] =
+          new ReplayedServer(addHost(workload, first, configure.apply(first)), configure);
     }
   }
 
@@ -87,7 +87,11 @@ final class Deployment {
   }
 
   SourceHost source(int index) {
-    return sources[index];
+    return servers[index].host();
+  }
+
+  ReplayedServer server(int index) {
+    return servers[index];
   }
 
   Optional<Regions> regions() {
@@ -119,9 +123,22 @@ final class Deployment {
     return held;
   }
 
+  private SourceHost addHost(Workload workload, Server server, SourceConfig config) {
+    SourceHost host = world.addSource(config.id(), config);
+    if (workload.rowsAreSeries() || workload.outline().seriesSeed() != null) {
+      host.addInput();
+    }
+    regions.ifPresent(all -> all.place(host, server.region()));
+    return host;
+  }
+
   private static SourceConfig configure(
-      Workload workload, int source, List<RelayHost> relays, OptionalLong clockErrorUs) {
-    Server server = workload.fleet().server(source);
+      Workload workload,
+      int source,
+      Server server,
+      List<RelayHost> relays,
+      OptionalLong clockErrorUs) {
+
     SourceConfig.Builder config =
         SourceConfig.builder(server.id())
             .historySlots((int) Math.max(4, HISTORY_US / workload.outline().stepUs()));

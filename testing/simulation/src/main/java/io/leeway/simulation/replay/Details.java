@@ -7,6 +7,8 @@ import io.leeway.protocol.number.Range;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.Ends;
+import io.leeway.workload.record.Headcount;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,25 +25,22 @@ final class Details {
         answer.groups().stream().map(it -> of(it.result(), it.labels(), List.of())).toList());
   }
 
-  static AnswerRow.@Nullable Reported reportedIn(Result result) {
-    Range reported = result.reported();
-    return reported == null
-        ? null
-        : AnswerRow.Reported.of(
-            reported.lo(), reported.hi(), result.missing(), result.missingSources());
-  }
-
   private static AnswerDetails of(
       Result result, Map<String, String> labels, List<AnswerDetails> groups) {
     Range range = result.range();
-    Range bucket = result.bucket();
+
     return new AnswerDetails(
         labels,
         AnswerRow.Status.valueOf(result.status().name()),
         range == null ? null : range.lo(),
         range == null ? null : range.hi(),
-        reportedIn(result),
-        bucket == null ? null : new AnswerDetails.Bucket(bucket.lo(), bucket.hi()),
+        new Headcount(
+            result.members(),
+            result.missing(),
+            result.missingSources(),
+            endsOf(result.reported()),
+            result.actOn() != null),
+        endsOf(result.bucket()),
         wordFor(result.reason()),
         wordFor(result.alert()),
         result.ranking().stream().map(Details::leaderOf).toList(),
@@ -51,7 +50,16 @@ final class Details {
   private static Leader leaderOf(Ranked ranked) {
     Range range = ranked.range();
     return new Leader(
-        ranked.source(), range.lo(), range.hi(), ranked.bestRank(), ranked.worstRank());
+        ranked.source(),
+        range.lo(),
+        range.hi(),
+        endsOf(ranked.reported()),
+        ranked.bestRank(),
+        ranked.worstRank());
+  }
+
+  private static @Nullable Ends endsOf(@Nullable Range range) {
+    return range == null ? null : new Ends(range.lo(), range.hi());
   }
 
   private static @Nullable String wordFor(@Nullable Enum<?> constant) {

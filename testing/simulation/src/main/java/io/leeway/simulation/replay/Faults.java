@@ -13,13 +13,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +72,7 @@ final class Faults {
       case CUT_SOURCES -> impair(fault, Conditions.CUT);
       case CUT_REGION -> cutRegion(fault);
       case LOSS -> impair(fault, Conditions.lossy(fault.percent() / 100));
-      case RESTART_SOURCES -> eachSource(fault, Host::kill, Host::start);
+      case RESTART_SOURCES -> restart(fault);
       case SKEW_SOURCES -> skew(fault, Math.round(fault.ms() * 1_000));
       case KILL_COORDINATOR -> strikeCoordinator(Faults::kill);
       case PAUSE_COORDINATOR -> strikeCoordinator(Host::pause);
@@ -84,7 +83,8 @@ final class Faults {
   }
 
   private ActiveFault impair(Fault fault, Conditions conditions) {
-    Set<Host> struck = new HashSet<>(sourcesOf(fault));
+    Set<Host> struck =
+        serversOf(fault).stream().map(ReplayedServer::host).collect(Collectors.toSet());
     return new ActiveFault(
         world
             .network()
@@ -103,14 +103,15 @@ final class Faults {
   }
 
   private ActiveFault skew(Fault fault, long byUs) {
-    return eachSource(
-        fault, host -> host.clock().stepWall(byUs), host -> host.clock().stepWall(-byUs));
+    List<SourceHost> struck = serversOf(fault).stream().map(ReplayedServer::host).toList();
+    struck.forEach(host -> host.clock().stepWall(byUs));
+    return new ActiveFault(() -> struck.forEach(host -> host.clock().stepWall(-byUs)), null);
   }
 
-  private ActiveFault eachSource(Fault fault, Consumer<Host> begin, Consumer<Host> end) {
-    List<SourceHost> struck = sourcesOf(fault);
-    struck.forEach(begin);
-    return new ActiveFault(() -> struck.forEach(end), null);
+  private ActiveFault restart(Fault fault) {
+    List<ReplayedServer> struck = serversOf(fault);
+    struck.forEach(ReplayedServer::beginRestart);
+    return new ActiveFault(() -> struck.forEach(ReplayedServer::endRestart), null);
   }
 
   private ActiveFault strikeCoordinator(Function<Host, Runnable> strike) {
@@ -138,8 +139,8 @@ final class Faults {
     return new ActiveFault(() -> {}, IntStream.range(0, workload.fleet().size()).boxed().toList());
   }
 
-  private List<SourceHost> sourcesOf(Fault fault) {
-    return workload.fleet().select(fault.sources()).stream().mapToObj(deployment::source).toList();
+  private List<ReplayedServer> serversOf(Fault fault) {
+    return workload.fleet().select(fault.sources()).stream().mapToObj(deployment::server).toList();
   }
 
   private static Runnable kill(Host host) {

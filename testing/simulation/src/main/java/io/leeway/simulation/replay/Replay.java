@@ -3,8 +3,10 @@ package io.leeway.simulation.replay;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.allocation.Allocator;
+import io.leeway.model.membership.Pins;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Roster;
 import io.leeway.simulation.world.Host;
@@ -13,6 +15,7 @@ import io.leeway.simulation.world.World;
 import io.leeway.simulation.world.Writes;
 import io.leeway.workload.Outline;
 import io.leeway.workload.Workload;
+import io.leeway.workload.Zone;
 import io.leeway.workload.files.Folders;
 import io.leeway.workload.judge.Judge;
 import io.leeway.workload.judge.Verdict;
@@ -67,6 +70,7 @@ public final class Replay {
   private final Outline outline;
   private final Clients clients;
   private final Deployment deployment;
+  private final Changes changes;
   private final Optional<SeriesInputs> series;
 
   private Replay(Workload workload, Setup setup) {
@@ -74,9 +78,11 @@ public final class Replay {
     this.outline = workload.outline();
     this.clients = new Clients(world, workload);
     this.deployment = new Deployment(world, workload, setup, clients);
+    this.changes = new Changes(world, workload, deployment, writes);
     this.series = workload.exporters().map(all -> new SeriesInputs(workload, all, deployment));
     world.network().lengthenUplinks(setup.roundTripUs());
     world.network().tap(traffic);
+    world.network().tap(changes);
   }
 
   /** Runs the workload and judges it, keeping no record. */
@@ -108,6 +114,11 @@ public final class Replay {
   private void enrolFleet(Settings settings) {
     world.coordinators().forEach(Host::start);
     writes.submit(new Command.Configure(settings), outcome -> {});
+    for (Zone zone : deployment.zones()) {
+      writes.submit(
+          new FleetChange.PinZone(zone.name(), new Pins(zone.pins(workload.fleet()))),
+          outcome -> {});
+    }
     for (var declared : workload.gauges()) {
       Metric metric =
           new Metric(declared.name(), "", declared.min(), declared.max(), declared.resolution());
@@ -116,8 +127,10 @@ public final class Replay {
     timeline.runUntil(timeline.nowUs() + 2 * SECOND_US);
     world.relays().forEach(Host::start);
     timeline.runUntil(timeline.nowUs() + SECOND_US);
-    Arrays.stream(deployment.sourcesByPhase()).forEach(i -> deployment.source(i).start());
-    for (int second = 0; enrolled() < workload.fleet().size(); second++) {
+    Arrays.stream(deployment.sourcesByPhase())
+        .filter(workload.fleet()::isOriginal)
+        .forEach(source -> deployment.server(source).join());
+    for (int second = 0; enrolled() < workload.fleet().originalSize(); second++) {
       if (second == MAX_ENROLMENT_SECONDS) {
         throw new IllegalStateException("only " + enrolled() + " sources enrolled in a minute");
       }
@@ -152,6 +165,7 @@ public final class Replay {
 
     record.writeRun(new Run(startUs, endUs, 0));
     clients.write(record);
+    changes.write(record);
     record.operations().write(operations.rows());
     record.faults().write(faults.rows());
     record.traffic().write(totals);
@@ -171,6 +185,7 @@ public final class Replay {
     for (int step = 0; step < outline.steps(); step++) {
       for (int source : deployment.sourcesByPhase()) {
         timeline.runUntil(startUs + workload.dueUs(step, source));
+        changes.make(step, source);
         long atUs = timeline.nowUs() - startUs;
         applied.set(step, source, atUs, atUs);
         series.ifPresent(inputs -> inputs.publishNextStep(source));

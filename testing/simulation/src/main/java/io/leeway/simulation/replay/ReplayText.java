@@ -48,6 +48,11 @@ public final class ReplayText {
         figures.notices());
     addFigure("bounded_share", figures.boundedShare());
     addFigure("bounded_share_calm", figures.boundedShareCalm());
+    Figures.WhileMissing missing = figures.whileMissing();
+    addFigure("usable_share", missing.usableShare());
+    addFigure("  worst_10s", missing.usableShareWorst10s());
+    addFigure("  where_reported", missing.usableShareWhereReported());
+    missing.usableShareByKind().forEach((kind, share) -> addFigure("  " + kind, share));
     Figures.Tracked tracked = figures.tracked();
     if (tracked != null) {
       addFigure("off_share_all", tracked.offShare());

@@ -62,6 +62,9 @@ public final class Rivals {
   }
 
   public static Result run(Workload workload) {
+    if (!workload.fleet().changes().isEmpty()) {
+      throw new IllegalArgumentException("the rivals need a fleet that does not change");
+    }
     Rivals rivals = new Rivals(workload);
     List<Tried> sweep =
         Tuning.sweep().parallelStream()

@@ -23,13 +23,14 @@ public final class SourceHost extends Host {
   private static final Duration PAGE_AGE = Duration.ofSeconds(3);
 
   private final Timeline timeline;
-  private final SourceConfig config;
+  private SourceConfig config;
   private final InetSocketAddress address;
   private final double[] values;
   private final Gauge[] gauges;
   private @Nullable Source source;
 
   private @Nullable AgentRun run;
+  private @Nullable Source predecessor;
   private boolean hasInput;
   private @Nullable Feed feed;
 
@@ -95,6 +96,13 @@ public final class SourceHost extends Host {
     }
   }
 
+  /** Hands the agent series that were sampled at some moment of a reading. */
+  public void publish(Scrape scrape, long earliestUs, long doubtUs) {
+    if (feed != null && isAlive()) {
+      feed.publish(scrape, earliestUs, doubtUs);
+    }
+  }
+
   public void failInput() {
     if (feed != null) {
       feed.fail();
@@ -106,15 +114,30 @@ public final class SourceHost extends Host {
     hasInput = true;
   }
 
+  /** Gives the agent other labels. If it is running, a successor takes over its windows. */
+  public void reload(SourceConfig relabelled) {
+    config = relabelled;
+    if (isAlive()) {
+      kill();
+      predecessor = source;
+      start();
+      predecessor = null;
+    }
+  }
+
   @Override
   StateMachine boot(SimulatedProcess life, RandomGenerator random) {
-    source = new Source(config, clock(), random, world.network().port(this, address), life::wake);
+    source =
+        new Source(
+            config, clock(), random, world.network().port(this, address), life::wake, predecessor);
     run = new AgentRun(config, source, life, timeline.nowUs());
     for (int i = 0; i < gauges.length; i++) {
       gauges[i] = source.gauge(config.gauges().get(i));
       gauges[i].set(values[i]);
     }
-    feed = hasInput ? source.series().addFeed(FeedConfig.of(PAGE_AGE)) : null;
+    if (predecessor == null) {
+      feed = hasInput ? source.series().addFeed(FeedConfig.of(PAGE_AGE)) : null;
+    }
     return source;
   }
 }

@@ -49,7 +49,11 @@ public final class Generator {
                 .mapToObj(index -> Quantity.metric(index, recipe.profile()))
                 .toList(),
             null);
-    this.fleet = Servers.make(recipe.sources(), (int) outline.stepMs(), random.split());
+    this.fleet =
+        Turnover.apply(
+            recipe,
+            Servers.make(recipe.sources(), (int) outline.stepMs(), random.split()),
+            outline);
     this.struck = faults.stream().map(fault -> fleet.select(fault.sources())).toList();
     this.fleetScaleFactor = Signal.scaleFactor(recipe.steps(), random.split());
   }
@@ -69,7 +73,7 @@ public final class Generator {
     Files.createDirectories(folder);
     Distributions random = new Distributions(recipe.seed());
     Generator generator = new Generator(recipe, faults, random.split());
-    Values values = Values.create(folder, generator.outline, recipe.sources());
+    Values values = Values.create(folder, generator.outline, generator.fleet.size());
     generator.fill(values, shard, random.split());
     WorkloadFolder.write(
         folder,

@@ -69,7 +69,8 @@ final class Queries {
             Quantity.metric(metric, recipe.profile()).name(),
             selector());
     Bound bound = bound(quantity, expression.aggregate()).times(recipe.boundScale());
-    Operation.Put put = new Operation.Put(step, "q" + made++, expression, bound, 0);
+    Operation.Put put =
+        new Operation.Put(step, "q" + made++, expression, bound, recipe.tolerance());
     operations.add(put);
     standing.add(put);
   }
@@ -79,7 +80,8 @@ final class Queries {
     Operation.Put old = standing.get(which);
     if (random.chance(0.5)) {
       Bound bound = old.bound().times(random.oneOf(List.of(0.5, 2.0)));
-      standing.set(which, new Operation.Put(step, old.id(), old.expression(), bound, 0));
+      standing.set(
+          which, new Operation.Put(step, old.id(), old.expression(), bound, old.tolerance()));
       operations.add(standing.get(which));
     } else {
       standing.remove(which);

@@ -1,5 +1,7 @@
 package io.leeway.workload.generator;
 
+import io.leeway.workload.Tolerance;
+
 /**
  * What to generate. Start from {@link #of} and change what matters.
  *
@@ -7,6 +9,7 @@ package io.leeway.workload.generator;
  * @param noise multiplies how far values move
  * @param boundScale multiplies every query's bound
  * @param churn whether queries come, go and change their bounds during the run
+ * @param living whether servers come, go and change their labels, as {@link Turnover} has them
  */
 public record Recipe(
     int sources,
@@ -18,7 +21,8 @@ public record Recipe(
     Profile profile,
     double noise,
     double boundScale,
-    boolean churn) {
+    boolean churn,
+    boolean living) {
 
   public static final int STEPS_PER_SECOND = 5;
 
@@ -41,27 +45,104 @@ public record Recipe(
   public static Recipe of(int sources, int seconds) {
     int warmup = Math.min(LONGEST_WARMUP_SECONDS, seconds / 3);
     int queries = Math.max(20, sources / SOURCES_PER_QUERY);
-    return new Recipe(sources, seconds, warmup, 1, queries, 3, Profile.EVERYDAY, 1, 1, false);
+    return new Recipe(
+        sources, seconds, warmup, 1, queries, 3, Profile.EVERYDAY, 1, 1, false, false);
   }
 
   public Recipe withWarmup(int warmupSeconds) {
     return new Recipe(
-        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        queries,
+        metrics,
+        profile,
+        noise,
+        boundScale,
+        churn,
+        living);
   }
 
   public Recipe withSeed(long seed) {
     return new Recipe(
-        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        queries,
+        metrics,
+        profile,
+        noise,
+        boundScale,
+        churn,
+        living);
   }
 
   public Recipe withQueries(int queries, double boundScale, boolean churn) {
     return new Recipe(
-        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        queries,
+        metrics,
+        profile,
+        noise,
+        boundScale,
+        churn,
+        living);
   }
 
   public Recipe withValues(int metrics, Profile profile, double noise) {
     return new Recipe(
-        sources, seconds, warmupSeconds, seed, queries, metrics, profile, noise, boundScale, churn);
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        queries,
+        metrics,
+        profile,
+        noise,
+        boundScale,
+        churn,
+        living);
+  }
+
+  public Recipe withLiving(boolean living) {
+    return new Recipe(
+        sources,
+        seconds,
+        warmupSeconds,
+        seed,
+        queries,
+        metrics,
+        profile,
+        noise,
+        boundScale,
+        churn,
+        living);
+  }
+
+  /** Returns a recipe whose measured part is as long as this one's, after another warm-up. */
+  public Recipe afterWarmupOf(int warmup) {
+    return new Recipe(
+        sources,
+        seconds - warmupSeconds + warmup,
+        warmup,
+        seed,
+        queries,
+        metrics,
+        profile,
+        noise,
+        boundScale,
+        churn,
+        living);
+  }
+
+  /** Returns what every query tolerates. */
+  Tolerance tolerance() {
+    return living ? Turnover.TOLERANCE : Tolerance.NONE;
   }
 
   int steps() {

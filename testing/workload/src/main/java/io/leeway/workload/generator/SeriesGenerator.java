@@ -12,19 +12,25 @@ import io.leeway.workload.WorkloadFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Writes a workload of labelled series. Of a recipe it takes the sizes, the times, the bound scale
- * and the seed.
+ * Writes a workload of labelled series. Of a recipe it takes the sizes, the times, the bound scale,
+ * the seed and whether the fleet is living.
  */
 public final class SeriesGenerator {
   /** Agents read their inputs once a beat. The default of twice would send nothing more. */
   private static final int STEP_MS = 1_800;
 
   private static final int LONGEST_WARMUP_SECONDS = 40;
+
+  /** On a living fleet a reading takes as long as one of a real exporter. */
+  private static final double READING_MS = 20;
+
+  private static final int SURGE_SECONDS = 20;
 
   private SeriesGenerator() {}
 
@@ -61,19 +67,36 @@ public final class SeriesGenerator {
             steps(recipe.seconds()),
             steps(recipe.warmupSeconds()),
             List.of(),
-            recipe.seed());
-    Fleet fleet = Servers.make(recipe.sources(), STEP_MS, random.split());
+            recipe.seed(),
+            recipe.living() ? READING_MS : 0);
+    Fleet fleet =
+        Turnover.apply(recipe, Servers.make(recipe.sources(), STEP_MS, random.split()), outline);
     WorkloadFolder.write(
         folder,
         new Workload(
             outline,
             fleet,
             Values.create(folder, outline, fleet.size()),
-            new SeriesQueries(fleet, outline, recipe.boundScale(), random.split())
-                .make(recipe.queries()),
-            faults,
+            new SeriesQueries(fleet, outline, recipe, random.split()).make(),
+            recipe.living() ? withSurge(recipe, faults) : faults,
             Optional.empty()));
     return WorkloadFolder.read(folder);
+  }
+
+  /**
+   * The surge begins a third of the way through the measured part, and is no longer than a third.
+   */
+  private static List<Fault> withSurge(Recipe recipe, List<Fault> faults) {
+    int third = (recipe.seconds() - recipe.warmupSeconds()) / 3;
+    Fault surge =
+        Fault.ofSources(
+            steps(recipe.warmupSeconds() + third),
+            Math.max(1, steps(Math.min(SURGE_SECONDS, third))),
+            Kind.SURGE,
+            Storm.everyNth(3, recipe.sources()));
+    return Stream.concat(faults.stream(), Stream.of(surge))
+        .sorted(Comparator.comparingInt(Fault::step))
+        .toList();
   }
 
   private static int steps(int seconds) {

@@ -7,6 +7,7 @@ import io.leeway.workload.Outline;
 import io.leeway.workload.Question;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
+import io.leeway.workload.series.Customers;
 import io.leeway.workload.series.Matcher;
 import io.leeway.workload.series.MetricName;
 import io.leeway.workload.series.Rate;
@@ -38,6 +39,7 @@ final class SeriesQueries {
 
   private static final double GROUPED_SHARE = 0.2;
   private static final double LATE_SHARE = 0.02;
+  private static final int QUERIES_PER_CUSTOMER_ALERT = 5;
   private static final int LONGEST_WINDOW_SECONDS = 30;
 
   /** Time enough to see whether a late query's first bounded answer comes within 5 s. */
@@ -51,22 +53,26 @@ final class SeriesQueries {
 
   private final Fleet fleet;
   private final Outline outline;
-  private final double boundScale;
+  private final Recipe recipe;
   private final Distributions random;
 
   /** 30 s, unless the warm-up is too short to fill that. */
   private final int longSeconds;
 
-  SeriesQueries(Fleet fleet, Outline outline, double boundScale, Distributions random) {
+  SeriesQueries(Fleet fleet, Outline outline, Recipe recipe, Distributions random) {
     this.fleet = fleet;
     this.outline = outline;
-    this.boundScale = boundScale;
+    this.recipe = recipe;
     this.random = random;
     this.longSeconds = even((int) Math.min(LONGEST_WINDOW_SECONDS, outline.warmupUs() * 0.8e-6));
   }
 
-  /** So many from the start, and some more during the run. */
-  List<Operation> make(int count) {
+  /**
+   * Returns the recipe's number from the start, any alerts for customers, and some more during the
+   * run.
+   */
+  List<Operation> make() {
+    int count = recipe.queries();
     List<Operation> puts = new ArrayList<>();
     for (int number = 0; number < count; number++) {
       puts.add(put(0, number, draft(number, usualWindows(number))));
@@ -80,13 +86,20 @@ final class SeriesQueries {
       int steps = Math.max(1, (int) (lastUs / outline.stepUs()) - outline.warmupSteps());
       puts.add(put(outline.warmupSteps() + random.below(steps), number, draft));
     }
+    for (int rank = 0; recipe.living() && rank < count / QUERIES_PER_CUSTOMER_ALERT; rank++) {
+      puts.add(put(0, puts.size(), customerAlert(rank)));
+    }
     puts.sort(Comparator.comparingInt(Operation::step));
     return puts;
   }
 
   private Operation put(int step, int number, Draft draft) {
     return new Operation.Put(
-        step, "q" + number, draft.question(), draft.bound().times(boundScale), 0);
+        step,
+        "q" + number,
+        draft.question(),
+        draft.bound().times(recipe.boundScale()),
+        recipe.tolerance());
   }
 
   private List<Integer> usualWindows(int number) {
@@ -188,6 +201,20 @@ final class SeriesQueries {
             by,
             random.oneOf(List.of(0.8, 0.85, 0.9, 0.9, 0.95)),
             random.oneOf(List.of(longSeconds, longSeconds, shortSeconds())));
+    return new Draft(alert, alert.defaultBound());
+  }
+
+  /** Most thresholds are well above the customer's usual traffic, and one in ten is below it. */
+  private Draft customerAlert(int rank) {
+    double usual = recipe.sources() * Customers.usualBytesPerSecond(rank);
+    double threshold = usual * (random.chance(0.1) ? 0.8 : random.between(1.2, 3));
+    SeriesQuestion.CustomerAlert alert =
+        new SeriesQuestion.CustomerAlert(
+            Selector.EVERYONE,
+            Customers.name(rank),
+            shortSeconds(),
+            Math.rint(threshold),
+            shortSeconds());
     return new Draft(alert, alert.defaultBound());
   }
 

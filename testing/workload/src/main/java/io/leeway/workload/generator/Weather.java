@@ -7,6 +7,7 @@ import io.leeway.workload.Metric;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
+import io.leeway.workload.Tolerance;
 import io.leeway.workload.Values;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
@@ -45,7 +46,10 @@ public final class Weather {
     return faults;
   }
 
-  /** Gives each source of the workload in the folder its limits, and each query a tolerance. */
+  /**
+   * Gives each source of the workload in the folder its limits, and each query that has none a
+   * tolerance.
+   */
   public static Workload allowForMissing(Path folder) throws IOException {
     Workload plain = WorkloadFolder.read(folder);
     Values.writeLimits(
@@ -81,12 +85,13 @@ public final class Weather {
   }
 
   private static Operation tolerant(Operation operation, Fleet fleet) {
-    if (!(operation instanceof Operation.Put put)) {
+    if (!(operation instanceof Operation.Put put) || !put.tolerance().equals(Tolerance.NONE)) {
       return operation;
     }
     int members = fleet.select(put.expression().selector()).cardinality();
     int tolerate = Math.max(FEWEST_TOLERATED, Math.min(MOST_TOLERATED, members / TOLERATED_ONE_IN));
-    return new Operation.Put(put.step(), put.id(), put.expression(), put.bound(), tolerate);
+    return new Operation.Put(
+        put.step(), put.id(), put.expression(), put.bound(), Tolerance.of(tolerate));
   }
 
   private static Fault background(int step, int forSteps, Kind kind, Selector sources) {

@@ -7,6 +7,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out {@link Figures.WhileMissing}. */
@@ -16,6 +20,8 @@ final class AbsenceFigures {
 
   /** How long after its silence a source may take to count again. */
   private static final long RETURN_US = 2_500_000;
+
+  private static final int WORST_SECONDS = 10;
 
   private record Absence(String source, long instantUs) {}
 
@@ -27,12 +33,28 @@ final class AbsenceFigures {
         queries.stream()
             .filter(
                 query -> query.question instanceof Expression it && it.aggregate() == Aggregate.SUM)
-            .filter(query -> query.members.length >= LARGE_SHARE * history.workload.fleet().size())
+            .filter(
+                query ->
+                    query.members.sources(run -> run.run() == 0).count()
+                        >= LARGE_SHARE * history.workload.fleet().size())
             .toList();
     Span measured = history.measured();
+    TimeShares usable = new TimeShares(measured);
+    SortedMap<String, Double> usableByKind = new TreeMap<>();
+    queries.stream()
+        .collect(Collectors.groupingBy(query -> query.question.kind()))
+        .forEach(
+            (kind, some) -> {
+              TimeShares own = bySecond(Quality.USABLE, some, measured);
+              usable.add(own);
+              usableByKind.compute(kind, (same, none) -> own.whole());
+            });
     return new Figures.WhileMissing(
         HeldAnswers.share(Quality.IN_BOUND, queries, query -> List.of(measured)),
-        HeldAnswers.share(Quality.USABLE, queries, query -> List.of(measured)),
+        usable.whole(),
+        usableByKind,
+        usable.worst(WORST_SECONDS),
+        bySecond(Quality.USABLE_WHERE_REPORTED, queries, measured).whole(),
         HeldAnswers.share(Quality.IN_BOUND, largeSums, query -> List.of(measured)),
         boundedShareUnaffected(queries, measured),
         missingWithoutCause(history));
@@ -44,24 +66,58 @@ final class AbsenceFigures {
         queries,
         query ->
             measured.without(
-                query.silences.stream().map(fault -> withReturn(fault, query)).toList()));
+                Stream.concat(
+                        query.silences.stream().map(fault -> withReturn(fault, query)),
+                        query.members.tenures().flatMap(run -> unsettled(run, query).stream()))
+                    .toList()));
   }
 
-  /** Of the sources that were named as missing at each instant, the share that was not silenced. */
+  private static TimeShares bySecond(
+      Quality quality, Collection<QueryHistory> queries, Span window) {
+    TimeShares all = new TimeShares(window);
+    queries.forEach(query -> all.add(HeldAnswers.bySecond(quality, query, window)));
+    return all;
+  }
+
+  /**
+   * Of the sources that were named as missing at each instant, the share that was neither silenced
+   * nor changing.
+   */
   private static @Nullable Double missingWithoutCause(History history) {
     Map<Absence, Boolean> hasCause = new HashMap<>();
     for (QueryHistory query : history.queries.values()) {
       for (ReceivedAnswer answer :
           query.answers().filter(a -> history.measured().holds(a.receivedUs())).toList()) {
         for (String id : answer.missing()) {
-          hasCause.computeIfAbsent(
+          int source = history.membership.indexOf(id);
+          hasCause.merge(
               new Absence(id, answer.timestampUs()),
-              absence -> wasSilenced(query, history.indexOf(id), answer));
+              wasSilenced(query, source, answer) || wasChanging(query, source, answer),
+              Boolean::logicalOr);
         }
       }
     }
     long withoutCause = hasCause.values().stream().filter(cause -> !cause).count();
     return hasCause.isEmpty() ? null : (double) withoutCause / hasCause.size();
+  }
+
+  private static boolean wasChanging(QueryHistory query, int source, ReceivedAnswer answer) {
+    Span span = new Span(answer.timestampUs(), answer.receivedUs());
+    return query.members.changing.getOrDefault(source, List.of()).stream()
+        .flatMap(run -> unsettled(run, query).stream())
+        .anyMatch(time -> time.within(span).lengthUs() > 0);
+  }
+
+  /**
+   * A run is settled once it is ready and has filled the query's window, and until it stops or is
+   * ended.
+   */
+  private static List<Span> unsettled(Tenure run, QueryHistory query) {
+    Span settled =
+        new Span(
+            run.readyUs() + RETURN_US + query.question.windowUs(),
+            Math.min(run.listed().untilUs(), run.crashed().fromUs()));
+    return run.possible().without(settled.lengthUs() == 0 ? List.of() : List.of(settled));
   }
 
   private static boolean wasSilenced(QueryHistory query, int source, ReceivedAnswer answer) {

@@ -16,51 +16,49 @@ final class Absences {
   }
 
   /** The snapshot must be of the answer's timestamp. */
-  void check(QueryHistory query, ReceivedAnswer answer, Snapshot snapshot) {
-    BitSet silenced = silencedMembers(history, query, answer);
-    if (answer.row().reported() != null) {
-      checkReported(query, answer, silenced, snapshot);
+  void check(Expression expression, ReceivedAnswer answer, RollCall roll, Snapshot snapshot) {
+    Range reported = answer.attendance().reported();
+    if (reported != null) {
+      checkReported(expression, answer, reported, roll, snapshot);
     }
-    if (!silenced.isEmpty()) {
-      checkAssumed(query, answer, silenced, snapshot);
+    if (!roll.unheard().isEmpty()) {
+      checkAssumed(expression, answer, roll, snapshot);
     }
   }
 
   private void checkReported(
-      QueryHistory query, ReceivedAnswer answer, BitSet silenced, Snapshot snapshot) {
-    BitSet named = new BitSet();
-    answer.missing().stream()
-        .mapToInt(history::indexOf)
-        .filter(source -> isMember(query, source))
-        .forEach(named::set);
-    int[] others = membersBut(query, named);
-    ReceivedAnswer reported = answer.overReported();
-    if (named.cardinality() != answer.missing().size() || others.length == 0) {
-      offences.add(Offence.REPORTED, answer, "it names a stranger, one twice, or every member");
-    } else if (!snapshot
-        .of(query.expression(), others, /* blanksAllowed= */ true)
-        .admit(query.expression(), reported.lo(), reported.hi())) {
-      offences.add(Offence.REPORTED, reported, "that is not the aggregate of those who reported");
-    } else if (!silenced.stream().allMatch(named::get)) {
+      Expression expression,
+      ReceivedAnswer answer,
+      Range reported,
+      RollCall roll,
+      Snapshot snapshot) {
+    Choice others = roll.counted();
+    PossibleValues held = snapshot.of(expression, others.sure, /* blanksAllowed= */ true);
+    if (others.isEmpty()) {
+      offences.add(Offence.REPORTED, answer, "it has an interval over no member");
+    } else if (!snapshot.admits(expression, others, held, reported)) {
+      offences.add(
+          Offence.REPORTED, answer, reported + " is not the aggregate of those who reported");
+    } else if (!roll.namesTheUnheard()) {
       offences.add(Offence.ASSUMED, answer, "a member that could not be heard is not named");
     }
   }
 
   /** Every aggregate is at its least and its greatest when the silenced members are. */
   private void checkAssumed(
-      QueryHistory query, ReceivedAnswer answer, BitSet silenced, Snapshot snapshot) {
-    Expression expression = query.expression();
-    PossibleValues heard =
-        snapshot.of(expression, membersBut(query, silenced), /* blanksAllowed= */ true);
+      Expression expression, ReceivedAnswer answer, RollCall roll, Snapshot snapshot) {
+    int[] silenced = Arrays.stream(roll.members().sure).filter(roll.unheard()::get).toArray();
+    Choice others = roll.members().without(roll.unheard());
+    PossibleValues heard = snapshot.of(expression, others.sure, /* blanksAllowed= */ true);
     int metric = history.workload.outline().metricIndex(expression.metric());
     Values values = history.workload.values();
-    double[] least = silenced.stream().mapToDouble(source -> heard.metric().min()).toArray();
+    double[] least = Arrays.stream(silenced).mapToDouble(source -> heard.metric().min()).toArray();
     double[] most =
-        silenced.stream()
+        Arrays.stream(silenced)
             .mapToDouble(source -> values.limit(source, metric).orElse(heard.metric().max()))
             .toArray();
-    if (!heard.with(least).admit(expression, answer.lo(), Double.POSITIVE_INFINITY)
-        || !heard.with(most).admit(expression, Double.NEGATIVE_INFINITY, answer.hi())) {
+    if (!snapshot.admits(expression, others, heard.with(least), Range.of(answer.lo(), null))
+        || !snapshot.admits(expression, others, heard.with(most), Range.of(null, answer.hi()))) {
       offences.add(Offence.ASSUMED, answer, "it does not allow for a silent member's whole range");
     }
   }
@@ -72,17 +70,9 @@ final class Absences {
     for (RecordedFault fault : query.silences) {
       if (answer.timestampUs() > fault.span().fromUs() + Leases.IN_FLIGHT_US + slackUs
           && answer.receivedUs() < fault.span().untilUs() - slackUs) {
-        fault.sources().stream().filter(source -> isMember(query, source)).forEach(silenced::set);
+        fault.sources().stream().filter(query.members::everHas).forEach(silenced::set);
       }
     }
     return silenced;
-  }
-
-  private static boolean isMember(QueryHistory query, int source) {
-    return Arrays.binarySearch(query.members, source) >= 0;
-  }
-
-  private static int[] membersBut(QueryHistory query, BitSet sources) {
-    return Arrays.stream(query.members).filter(source -> !sources.get(source)).toArray();
   }
 }

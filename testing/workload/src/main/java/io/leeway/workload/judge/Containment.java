@@ -64,6 +64,8 @@ final class Containment {
       offences.add(Offence.NONSENSE, answer, "it is bounded but not finite");
     } else if (answer.bounded() && answer.timestampUs() > latestStampUs(answer, history)) {
       offences.add(Offence.NONSENSE, answer, "it is stamped after it arrived");
+    } else if (answer.bounded() && answer.attendance().missing() > 0) {
+      offences.add(Offence.NONSENSE, answer, "it is bounded but misses a member");
     } else {
       return true;
     }
@@ -72,21 +74,35 @@ final class Containment {
 
   private void check(QueryHistory query, ReceivedAnswer answer, Snapshot snapshot) {
     Expression expression = query.expression();
-    if (query.members.length == 0 && expression.aggregate() != Aggregate.SUM) {
+    Attendance said = answer.attendance();
+    RollCall roll =
+        new RollCall(
+            history.membership,
+            query.members,
+            answer.timestampUs(),
+            0,
+            said,
+            Absences.silencedMembers(history, query, answer));
+    if (!roll.passes(
+        (offence, why) -> offences.add(offence, answer + ", " + expression.text(), why))) {
+      return;
+    }
+    if (roll.members().isEmpty() && expression.aggregate() != Aggregate.SUM) {
       if (answer.bounded()) {
         offences.add(Offence.CONTAINMENT, answer, "the query has no members, and so no value");
       }
       return;
     }
-    PossibleValues held = snapshot.of(expression, query.members, !answer.bounded());
+    PossibleValues held = snapshot.of(expression, roll.members().sure, !answer.bounded());
     if (answer.bounded() && held.blanks() > 0) {
       offences.add(Offence.CONTAINMENT, answer, held.blanks() + " members had no value yet");
-    } else if (!held.admit(expression, answer.lo(), answer.hi())) {
-      offences.add(
-          Offence.CONTAINMENT, answer, expression.text() + " was " + held.example(expression));
+    } else if (!snapshot.admits(expression, roll.members(), held, answer.interval())) {
+      String truth =
+          held.members() == 0 ? "another value" : String.valueOf(held.example(expression));
+      offences.add(Offence.CONTAINMENT, answer, expression.text() + " was " + truth);
     }
     if (!answer.bounded()) {
-      absences.check(query, answer, snapshot);
+      absences.check(query.expression(), answer, roll, snapshot);
     }
   }
 
@@ -97,7 +113,9 @@ final class Containment {
     }
     Aggregate aggregate = query.expression().aggregate();
     int metric = history.workload.outline().metricIndex(query.expression().metric());
-    for (int source : query.members) {
+    Span span = new Span(notice.fromUs(), notice.untilUs() + 1);
+    for (int source :
+        query.members.sources(run -> run.running().within(span).lengthUs() > 0).toArray()) {
       int newest = truth.newestStep(source, notice.untilUs());
       for (int step = Math.max(0, truth.oldestStep(source, notice.fromUs()));
           step <= newest;

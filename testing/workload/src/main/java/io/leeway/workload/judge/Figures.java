@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.leeway.workload.Aggregate;
 import io.leeway.workload.Fault;
 import java.util.List;
@@ -32,6 +33,9 @@ public record Figures(
   public record WhileMissing(
       @Nullable Double inBoundShare,
       @Nullable Double usableShare,
+      SortedMap<String, Double> usableShareByKind,
+      @JsonProperty("usable_share_worst_10s") @Nullable Double usableShareWorst10s,
+      @Nullable Double usableShareWhereReported,
       @Nullable Double largeSumsInBoundShare,
       @Nullable Double boundedShareUnaffected,
       @Nullable Double missingWithoutCause) {}

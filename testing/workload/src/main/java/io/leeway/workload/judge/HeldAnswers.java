@@ -44,7 +44,9 @@ final class HeldAnswers {
     double owedUs = 0;
     for (QueryHistory query : queries) {
       List<Span> owed =
-          windows.apply(query).stream().flatMap(w -> w.without(excused(query)).stream()).toList();
+          windows.apply(query).stream()
+              .flatMap(w -> w.without(excused(query, query.firstAckUs())).stream())
+              .toList();
       for (List<ReceivedAnswer> stream : query.streams()) {
         List<HeldAnswer> good =
             heldAnswers(stream).stream().filter(b -> quality.isMetBy(query, b.answer())).toList();
@@ -55,6 +57,28 @@ final class HeldAnswers {
       }
     }
     return owedUs == 0 ? null : heldUs / owedUs;
+  }
+
+  /**
+   * Returns how long the clients of a query were owed an answer in each second of the window, and
+   * how long they held a fresh one of this quality. A query that was refused is owed answers too.
+   */
+  static TimeShares bySecond(Quality quality, QueryHistory query, Span window) {
+    long putUs = query.firstAckUs() == Span.NEVER ? query.puts.get(0).sentUs() : query.firstAckUs();
+
+    TimeShares shares = new TimeShares(window);
+    for (Span owed : window.without(excused(query, putUs))) {
+      for (List<ReceivedAnswer> stream : query.streams()) {
+        shares.owe(owed);
+        heldAnswers(stream).stream()
+            .filter(
+                held ->
+                    held.fresh().within(owed).lengthUs() > 0
+                        && quality.isMetBy(query, held.answer()))
+            .forEach(held -> shares.hold(held.fresh().within(owed)));
+      }
+    }
+    return shares;
   }
 
   /** How far into the window 99% of the clients first held an answer that was not bounded. */
@@ -110,9 +134,9 @@ final class HeldAnswers {
   }
 
   /** When no bounded answer is owed: before a bound has settled, and after the query's end. */
-  private static List<Span> excused(QueryHistory query) {
+  private static List<Span> excused(QueryHistory query, long putUs) {
     List<Span> excused = new ArrayList<>();
-    excused.add(new Span(0, settledUs(query)));
+    excused.add(new Span(0, putUs + query.question.windowUs() + SETTLING_US));
     excused.add(new Span(query.closedUs(), Span.NEVER));
     for (Request<?> put : query.puts.subList(1, query.puts.size())) {
       excused.add(

@@ -3,7 +3,6 @@ package io.leeway.workload.judge;
 import io.leeway.workload.Fault;
 import io.leeway.workload.Operation;
 import io.leeway.workload.Outline;
-import io.leeway.workload.Selector;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.FaultRow;
@@ -15,13 +14,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A record joined with its workload, and sorted by query. */
@@ -31,28 +28,26 @@ final class History {
   final Map<String, QueryHistory> queries = new LinkedHashMap<>();
   final List<Request<Operation>> requests = new ArrayList<>();
   final List<RecordedFault> incidents = new ArrayList<>();
-  private final Map<String, Integer> sourceById = new HashMap<>();
+  final Membership membership;
 
   History(Workload workload, RecordFolder record, Offences offences) throws IOException {
     this.workload = workload;
     this.run = record.readRun();
-    workload.fleet().servers().forEach(server -> sourceById.put(server.id(), sourceById.size()));
+    byLine(record.faults().read(), FaultRow::line, workload.faults(), "fault")
+        .forEach(this::addFault);
+    this.membership =
+        new Membership(workload.fleet(), Tenures.of(workload.fleet(), record, incidents));
     addOperations(
         byLine(record.operations().read(), OperationRow::line, workload.operations(), "operation"));
-    addFaults(byLine(record.faults().read(), FaultRow::line, workload.faults(), "fault"));
+    incidents.forEach(this::findDependents);
     for (AnswerRow row : record.answers().read()) {
       QueryHistory query = queries.get(row.query());
       if (query == null) {
         offences.add(Offence.NONSENSE, new ReceivedAnswer(row), "no such query was put");
       } else {
-        query.add(new ReceivedAnswer(row));
+        addAnswer(query, new ReceivedAnswer(row));
       }
     }
-  }
-
-  /** Negative if the workload has no source with this id. */
-  int indexOf(String source) {
-    return sourceById.getOrDefault(source, -1);
   }
 
   /** From the end of the warm-up to the end of the last step. */
@@ -64,17 +59,16 @@ final class History {
   }
 
   private void addOperations(List<OperationRow> rows) {
-    Map<Selector, int[]> members = new HashMap<>();
+
     for (OperationRow row : rows) {
       Operation operation = workload.operations().get(row.line());
       requests.add(new Request<>(operation, row));
       QueryHistory query = queries.get(operation.id());
       if (operation instanceof Operation.Put put) {
         if (query == null) {
-          int[] picked =
-              members.computeIfAbsent(
-                  put.question().selector(), s -> workload.fleet().select(s).stream().toArray());
-          query = new QueryHistory(put.id(), put.question(), picked);
+          query =
+              new QueryHistory(
+                  put.id(), put.question(), membership.select(put.question().selector()));
           queries.put(put.id(), query);
         }
         query.puts.add(new Request<>(put, row));
@@ -84,26 +78,39 @@ final class History {
     }
   }
 
-  private void addFaults(List<FaultRow> rows) {
-    for (FaultRow row : rows) {
-      Fault fault = workload.faults().get(row.line());
-      BitSet affected = new BitSet();
-      if (row.sources() == null) {
-        affected.or(workload.fleet().select(fault.sources()));
-      } else {
-        row.sources().forEach(affected::set);
+  private void addFault(FaultRow row) {
+    Fault fault = workload.faults().get(row.line());
+    BitSet affected = new BitSet();
+    if (row.sources() == null) {
+      affected.or(workload.fleet().select(fault.sources()));
+    } else {
+      row.sources().forEach(affected::set);
+    }
+    Span span = new Span(row.startUs(), row.endUs());
+    incidents.add(new RecordedFault(row.line(), fault.kind(), span, affected, new HashSet<>()));
+  }
+
+  /** A query depends on the servers that are its members for the whole of the fault. */
+  private void findDependents(RecordedFault fault) {
+    for (QueryHistory query : queries.values()) {
+      if (query
+          .members
+          .sources(
+              tenure ->
+                  fault.sources().get(tenure.source()) && tenure.listed().covers(fault.span()))
+          .anyMatch(fault.sources()::get)) {
+        fault.dependent().add(query);
+        if (fault.kind().silences()) {
+          query.silences.add(fault);
+        }
       }
-      Set<QueryHistory> dependent =
-          queries.values().stream()
-              .filter(query -> Arrays.stream(query.members).anyMatch(affected::get))
-              .collect(Collectors.toSet());
-      Span span = new Span(row.startUs(), row.endUs());
-      RecordedFault recorded =
-          new RecordedFault(row.line(), fault.kind(), span, affected, dependent);
-      incidents.add(recorded);
-      if (fault.kind().silences()) {
-        dependent.forEach(query -> query.silences.add(recorded));
-      }
+    }
+  }
+
+  private void addAnswer(QueryHistory query, ReceivedAnswer answer) {
+    query.add(answer);
+    if (answer.timestampUs() >= HeldAnswers.settledUs(query)) {
+      membership.noteMissing(answer.timestampUs(), answer.attendance().named());
     }
   }
 

@@ -1,6 +1,7 @@
 package io.leeway.workload.judge;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The promise that a silent source is not counted, and that clients learn of it in 3 s. */
 final class Leases {
@@ -23,14 +24,13 @@ final class Leases {
   }
 
   static void check(History history, Offences offences) {
-    for (RecordedFault incident : history.incidents) {
-      if (incident.kind().silences()) {
-        Leases leases = new Leases(incident.span(), history.run.clockSlackUs(), offences);
-        for (QueryHistory query : incident.dependent()) {
-          long owedUntilUs = Math.min(query.closedUs(), history.run.endUs());
-          query.streams().forEach(stream -> leases.check(stream, owedUntilUs));
-        }
-      }
+    for (QueryHistory query : history.queries.values()) {
+      long owedUntilUs = Math.min(query.closedUs(), history.run.endUs());
+      Stream<Span> crashes =
+          query.members.tenures().map(Tenure::crashed).filter(span -> span.lengthUs() > 0);
+      Stream.concat(query.silences.stream().map(RecordedFault::span), crashes)
+          .map(silence -> new Leases(silence, history.run.clockSlackUs(), offences))
+          .forEach(leases -> query.streams().forEach(stream -> leases.check(stream, owedUntilUs)));
     }
   }
 

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out a run's {@link Figures}. */
 final class Measurer {
-  /** How long after a fault the system is not expected to be calm. */
-  private static final long AFTERMATH_US = 6_000_000;
 
   private final History history;
   private final TrafficCurve traffic;
@@ -31,7 +29,7 @@ final class Measurer {
         history.incidents.stream()
             .filter(incident -> !history.workload.faults().get(incident.line()).background())
             .toList();
-    List<Span> troubled = history.incidents.stream().map(Measurer::withAftermath).toList();
+    List<Span> troubled = history.incidents.stream().map(RecordedFault::withAftermath).toList();
     return new Figures(
         count(Status.BOUNDED),
         count(Status.WIDENED),
@@ -74,7 +72,7 @@ final class Measurer {
     Span toFlag =
         new Span(span.fromUs(), Math.max(span.untilUs(), span.fromUs() + Leases.FLAG_WITHIN_US));
     Span toRecover = new Span(silences ? span.untilUs() : span.fromUs(), history.run.endUs());
-    List<Span> troubled = List.of(withAftermath(incident).within(measured));
+    List<Span> troubled = List.of(incident.withAftermath().within(measured));
     return new Figures.OfFault(
         incident.line(),
         incident.kind(),
@@ -133,10 +131,6 @@ final class Measurer {
 
   private double percent(double messagesPerSecond) {
     return 100 * messagesPerSecond / history.workload.streamingMessagesPerSecond();
-  }
-
-  private static Span withAftermath(RecordedFault incident) {
-    return new Span(incident.span().fromUs(), incident.span().untilUs() + AFTERMATH_US);
   }
 
   private static Figures.@Nullable Seconds seconds(LongStream delaysUs) {

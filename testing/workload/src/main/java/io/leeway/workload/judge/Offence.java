@@ -21,6 +21,8 @@ public enum Offence {
    * A widened answer does not name a silenced member, or does not allow for all that it may hold.
    */
   ASSUMED,
+  /** An answer leaves out a member, counts one twice, or counts a server that is none. */
+  MEMBERS,
   /** An answer has a group that does not exist, or is bounded although it lacks one that does. */
   GROUPS,
   /** An alert is firing or clear, and its condition says otherwise. */

@@ -5,6 +5,7 @@ import io.leeway.workload.Expression;
 import io.leeway.workload.Metric;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.DoubleBinaryOperator;
 import java.util.stream.DoubleStream;
 
 /**
@@ -37,14 +38,29 @@ record PossibleValues(double[] certain, List<double[]> choices, int blanks, Metr
     return new PossibleValues(all, choices, blanks, metric);
   }
 
-  /** The aggregate if every member had its first choice, to show beside a wrong answer. */
-  double example(Expression expression) {
+  /** Returns the least that each member may have held, ascending. */
+  double[] sortedLows() {
+    return sorted(Math::min, metric.min());
+  }
+
+  /** Returns the most that each member may have held, ascending. */
+  double[] sortedHighs() {
+    return sorted(Math::max, metric.max());
+  }
+
+  private double[] sorted(DoubleBinaryOperator pick, double ofBlank) {
     double[] values = Arrays.copyOf(certain, members());
-    Arrays.fill(values, certain.length, values.length, metric.min());
+    Arrays.fill(values, certain.length, values.length, ofBlank);
     for (int i = 0; i < choices.size(); i++) {
-      values[certain.length + i] = choices.get(i)[0];
+      values[certain.length + i] = Arrays.stream(choices.get(i)).reduce(pick).orElseThrow();
     }
     Arrays.sort(values);
+    return values;
+  }
+
+  /** The aggregate if every member had its first choice, to show beside a wrong answer. */
+  double example(Expression expression) {
+    double[] values = sorted((first, later) -> first, metric.min());
     if (expression.isRanked()) {
       return values[expression.rank(values.length) - 1];
     }

@@ -1,37 +1,86 @@
 package io.leeway.workload.judge;
 
 import io.leeway.workload.Operation.Put;
-import java.util.stream.Stream;
+import io.leeway.workload.record.AnswerDetails;
+import java.util.List;
+import java.util.Set;
 
-/** How good an answer is, from the best down. An answer that has one has those after it too. */
+/** How good an answer is. */
 enum Quality {
   BOUNDED,
-  /** Its whole interval is no wider than the bound, with members missing or not. */
+  /** The whole interval of every group is no wider than the bound, with members missing or not. */
   IN_BOUND,
-  /** Its interval over the members that reported is not, and the query tolerates the others. */
-  USABLE;
+  /**
+   * Every group is in bound, or its interval over the members that reported is and the query
+   * tolerates the others. A decided alert is usable whatever its intervals.
+   */
+  USABLE,
+  /**
+   * The answer is usable but for groups that nobody reported to, and whose members the query
+   * tolerates.
+   */
+  USABLE_WHERE_REPORTED;
+
+  private static final Set<String> DECISIONS = Set.of("firing", "clear");
+
+  static boolean isDecided(AnswerDetails part) {
+    return part.alert() != null && DECISIONS.contains(part.alert());
+  }
 
   boolean isMetBy(QueryHistory query, ReceivedAnswer answer) {
-    return switch (this) {
-      case BOUNDED -> answer.bounded();
-      case IN_BOUND -> answer.bounded() || putsOf(query, answer).anyMatch(put -> fits(answer, put));
-      case USABLE ->
-          IN_BOUND.isMetBy(query, answer)
-              || putsOf(query, answer).anyMatch(put -> tolerates(put, answer));
-    };
+    if (this == BOUNDED || answer.bounded()) {
+      return answer.bounded();
+    }
+    return Widths.named(query.puts, answer.revision()).stream()
+        .anyMatch(put -> isMetBy(put.operation(), answer));
   }
 
-  private static Stream<Request<Put>> putsOf(QueryHistory query, ReceivedAnswer answer) {
-    return Widths.named(query.puts, answer.revision()).stream();
+  private boolean isMetBy(Put put, ReceivedAnswer answer) {
+    AnswerDetails whole = answer.row().details();
+    if (whole == null) {
+      Attendance said = answer.attendance();
+      return excuses(put, said) || isNarrow(put, answer.interval(), said, List.of());
+    }
+    if (this != IN_BOUND && isDecided(whole)) {
+      return true;
+    }
+    List<AnswerDetails> parts = whole.groups().isEmpty() ? List.of(whole) : whole.groups();
+    return parts.stream().allMatch(part -> isMetBy(put, part));
   }
 
-  private static boolean tolerates(Request<Put> put, ReceivedAnswer answer) {
-    return answer.row().reported() != null
-        && answer.missing().size() <= put.operation().tolerate()
-        && fits(answer.overReported(), put);
+  private boolean isMetBy(Put put, AnswerDetails part) {
+    Attendance said = Attendance.of(part);
+    return excuses(put, said)
+        || isNarrow(put, Range.of(part.lo(), part.hi()), said, part.ranking());
   }
 
-  private static boolean fits(ReceivedAnswer answer, Request<Put> put) {
-    return Double.isFinite(answer.hi() - answer.lo()) && Widths.meets(answer, put);
+  private boolean excuses(Put put, Attendance said) {
+    return this == USABLE_WHERE_REPORTED
+        && said.members() > 0
+        && said.missing() == said.members()
+        && tolerates(put, said);
+  }
+
+  private boolean isNarrow(
+      Put put, Range whole, Attendance said, List<AnswerDetails.Leader> leaders) {
+    if (fits(whole, put)
+        && leaders.stream().allMatch(it -> fits(new Range(it.lo(), it.hi()), put))) {
+      return true;
+    }
+    Range reported = said.reported();
+    return this != IN_BOUND
+        && reported != null
+        && said.actOn()
+        && tolerates(put, said)
+        && fits(reported, put)
+        && leaders.stream().allMatch(leader -> fits(Range.reportedOf(leader), put));
+  }
+
+  private static boolean tolerates(Put put, Attendance said) {
+    return put.tolerance().allows(said.missing(), said.members());
+  }
+
+  private static boolean fits(Range interval, Put put) {
+    return Double.isFinite(interval.hi() - interval.lo()) && Widths.meets(interval, put.bound());
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryHistory {
   final String id;
   final Question question;
-  final int[] members;
+  final Cohort members;
   final List<Request<Operation.Put>> puts = new ArrayList<>();
   @Nullable Request<Operation.Delete> delete;
 
@@ -24,7 +24,7 @@ final class QueryHistory {
 
   private final Map<Integer, List<ReceivedAnswer>> answersByClient = new HashMap<>();
 
-  QueryHistory(String id, Question question, int[] members) {
+  QueryHistory(String id, Question question, Cohort members) {
     this.id = id;
     this.question = question;
     this.members = members;

@@ -1,5 +1,7 @@
 package io.leeway.workload.judge;
 
+import io.leeway.workload.record.AnswerDetails;
+import io.leeway.workload.record.Ends;
 import org.jspecify.annotations.Nullable;
 
 /** The numbers from {@code lo} to {@code hi}. */
@@ -11,6 +13,18 @@ record Range(double lo, double hi) {
   static Range of(@Nullable Double lo, @Nullable Double hi) {
     return new Range(
         lo == null ? Double.NEGATIVE_INFINITY : lo, hi == null ? Double.POSITIVE_INFINITY : hi);
+  }
+
+  /** Returns a leader's interval over the members that reported. */
+  static Range reportedOf(AnswerDetails.Leader leader) {
+    Ends reported = leader.reported();
+    return reported == null
+        ? new Range(leader.lo(), leader.hi())
+        : of(reported.lo(), reported.hi());
+  }
+
+  Range hull(Range other) {
+    return new Range(Math.min(lo, other.lo), Math.max(hi, other.hi));
   }
 
   Range allowingForRounding() {

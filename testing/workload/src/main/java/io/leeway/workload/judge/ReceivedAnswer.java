@@ -1,7 +1,5 @@
 package io.leeway.workload.judge;
 
-import static java.util.Objects.requireNonNull;
-
 import io.leeway.workload.record.AnswerRow;
 import io.leeway.workload.record.AnswerRow.Status;
 import java.util.List;
@@ -39,25 +37,20 @@ record ReceivedAnswer(AnswerRow row) {
     return row.hi() == null ? Double.POSITIVE_INFINITY : row.hi();
   }
 
-  /** The same answer with its interval over the members that reported, which it must have. */
-  ReceivedAnswer overReported() {
-    AnswerRow.Reported reported = requireNonNull(row.reported());
-    return new ReceivedAnswer(
-        new AnswerRow(
-            row.client(),
-            row.query(),
-            row.revision(),
-            row.receivedUs(),
-            row.status(),
-            row.timestampUs(),
-            reported.lo(),
-            reported.hi(),
-            null));
+  Range interval() {
+    return new Range(lo(), hi());
   }
 
-  /** The ids of those that did not report, if it names them all. */
+  Attendance attendance() {
+    return Attendance.of(row);
+  }
+
+  /**
+   * The ids of those that did not report, if it names them all and has an interval over the others.
+   */
   List<String> missing() {
-    return row.reported() == null ? List.of() : row.reported().missing();
+    Attendance said = attendance();
+    return said.reported() != null && said.namesAll() ? said.named() : List.of();
   }
 
   @Override

@@ -11,4 +11,11 @@ import java.util.Set;
  * @param dependent the queries that have one of them as a member
  */
 record RecordedFault(
-    int line, Fault.Kind kind, Span span, BitSet sources, Set<QueryHistory> dependent) {}
+    int line, Fault.Kind kind, Span span, BitSet sources, Set<QueryHistory> dependent) {
+  /** For this long after a fault, the system is not expected to be calm. */
+  private static final long AFTERMATH_US = 6_000_000;
+
+  Span withAftermath() {
+    return new Span(span.fromUs(), span.untilUs() + AFTERMATH_US);
+  }
+}

@@ -5,12 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** The promise that what is said about series is true. */
 final class SeriesContainment {
-  private static final Set<String> DECISIONS = Set.of("firing", "clear");
 
   private SeriesContainment() {}
 
@@ -18,14 +16,16 @@ final class SeriesContainment {
     long longestWindowUs =
         history.queries.values().stream().mapToLong(it -> it.question.windowUs()).max().orElse(0);
     SeriesTruth series = new SeriesTruth(history.workload, truth, longestWindowUs);
+    RollCalls rolls = new RollCalls(history);
     List<SeriesQuery> queries =
         history.queries.values().parallelStream()
-            .map(query -> new SeriesQuery(query, history, series, offences))
+            .map(query -> new SeriesQuery(query, history, series, rolls, offences))
             .toList();
     claimsByInstant(history, offences)
         .forEach(
             (instantUs, claims) -> {
               series.moveTo(instantUs);
+              rolls.forget();
               queries.parallelStream()
                   .forEach(it -> it.check(instantUs, claims.getOrDefault(it.query, List.of())));
             });
@@ -61,7 +61,6 @@ final class SeriesContainment {
 
   private static boolean claims(ReceivedAnswer answer) {
     AnswerDetails details = answer.row().details();
-    return answer.claimsAnInterval()
-        || (details != null && details.alert() != null && DECISIONS.contains(details.alert()));
+    return answer.claimsAnInterval() || (details != null && Quality.isDecided(details));
   }
 }

@@ -28,7 +28,7 @@ public record SeriesFigures(
     List<QueryHistory> all = List.copyOf(history.queries.values());
     List<Span> measured = List.of(history.measured());
     Map<String, List<QueryHistory>> byKind =
-        all.stream().collect(Collectors.groupingBy(it -> it.question.getClass().getSimpleName()));
+        all.stream().collect(Collectors.groupingBy(it -> it.question.kind()));
     SortedMap<String, Double> shares = new TreeMap<>();
     byKind.forEach(
         (kind, some) ->

@@ -58,6 +58,30 @@ final class Snapshot {
         workload.outline().metrics().get(metric));
   }
 
+  /**
+   * Returns whether some choice of the members can have an aggregate in the interval. Every
+   * aggregate is at its least with the lowest of the possible members, and at its greatest with the
+   * highest.
+   */
+  boolean admits(Expression expression, Choice members, PossibleValues ofTheSure, Range interval) {
+    if (members.isExact()) {
+      return ofTheSure.admit(expression, interval.lo(), interval.hi());
+    }
+    PossibleValues others = of(expression, members.possible, /* blanksAllowed= */ true);
+    double[] lows = others.sortedLows();
+    double[] highs = others.sortedHighs();
+    for (int taken = members.fewest; taken <= members.most; taken++) {
+      PossibleValues lowest = ofTheSure.with(Arrays.copyOf(lows, taken));
+      PossibleValues highest =
+          ofTheSure.with(Arrays.copyOfRange(highs, highs.length - taken, highs.length));
+      if (lowest.admit(expression, Double.NEGATIVE_INFINITY, interval.hi())
+          && highest.admit(expression, interval.lo(), Double.POSITIVE_INFINITY)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void lookUp(int source) {
     if (oldestSteps[source] == NOT_LOOKED_UP) {
       oldestSteps[source] = truth.oldestStep(source, instantUs);

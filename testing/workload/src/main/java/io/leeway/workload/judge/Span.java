@@ -16,6 +16,10 @@ record Span(long fromUs, long untilUs) {
     return fromUs <= instantUs && instantUs < untilUs;
   }
 
+  boolean covers(Span other) {
+    return fromUs <= other.fromUs && other.untilUs <= untilUs;
+  }
+
   Span within(Span other) {
     return new Span(Math.max(fromUs, other.fromUs), Math.min(untilUs, other.untilUs));
   }

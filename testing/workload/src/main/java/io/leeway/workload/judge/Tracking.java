@@ -115,7 +115,7 @@ final class Tracking {
         && query.puts.size() == 1
         && query.puts.get(0).operation().step() <= 0
         && query.delete == null
-        && query.members.length > 0;
+        && query.members.steady.length > 0;
   }
 
   private static Stream<Look> lookAt(
@@ -129,7 +129,7 @@ final class Tracking {
               QueryHistory query = one.query();
               double trueValue =
                   trueValues.computeIfAbsent(
-                      query.expression(), first -> trueValue(query, steps, history));
+                      query.expression(), first -> trueValue(query, atUs, steps, history));
               return new Look(query.expression().aggregate(), judge(one, atUs, trueValue));
             });
   }
@@ -144,17 +144,19 @@ final class Tracking {
     return Math.abs(told.getValue() - trueValue) > allowed ? Finding.OFF : Finding.WITHIN;
   }
 
-  private static double trueValue(QueryHistory query, int[] steps, History history) {
+  private static double trueValue(QueryHistory query, long atUs, int[] steps, History history) {
     int metric = history.workload.outline().metricIndex(query.expression().metric());
+    int[] members =
+        query.members.sources(run -> run.readyUs() <= atUs && run.running().holds(atUs)).toArray();
     DoubleStream values =
-        Arrays.stream(query.members)
+        Arrays.stream(members)
             .mapToDouble(source -> history.workload.values().get(steps[source], source, metric));
     return switch (query.expression().aggregate()) {
       case SUM -> values.sum();
       case AVG -> values.average().orElseThrow();
       case MIN -> values.min().orElseThrow();
       case MAX -> values.max().orElseThrow();
-      case QUANTILE -> values.sorted().toArray()[query.expression().rank(query.members.length) - 1];
+      case QUANTILE -> values.sorted().toArray()[query.expression().rank(members.length) - 1];
     };
   }
 }

@@ -2,7 +2,9 @@ package io.leeway.workload.judge;
 
 import io.leeway.workload.record.AnswerDetails.Leader;
 import io.leeway.workload.series.ClassicBucket;
+import io.leeway.workload.series.Customers;
 import io.leeway.workload.series.MetricName;
+import io.leeway.workload.series.Rate;
 import io.leeway.workload.series.SeriesQuestion;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,11 +22,12 @@ sealed interface TrueValue {
   boolean allows(Range interval);
 
   /** The members' windows must have filled. */
-  static TrueValue of(SeriesQuestion question, int[] members, SeriesTruth truth) {
+  static TrueValue of(SeriesQuestion question, Choice members, SeriesTruth truth) {
     if (question instanceof SeriesQuestion.Percentage ratio) {
       Range part = truth.sum(ratio.part(), members);
       Range whole = truth.sum(ratio.whole(), members);
-      return new Scalar(new Range(100 * part.lo() / whole.hi(), 100 * part.hi() / whole.lo()));
+      double most = part.hi() == 0 && whole.hi() > 0 ? 0 : 100 * part.hi() / whole.lo();
+      return new Scalar(new Range(100 * part.lo() / whole.hi(), most));
     } else if (question instanceof SeriesQuestion.BitsDifference difference) {
       Range first = truth.sum(difference.first(), members);
       Range second = truth.sum(difference.second(), members);
@@ -32,8 +35,13 @@ sealed interface TrueValue {
     } else if (question instanceof SeriesQuestion.FullFilesystems full) {
       return new Scalar(truth.countFullFilesystems(full.matcher(), full.threshold(), members));
     } else if (question instanceof SeriesQuestion.TopCustomers top) {
-      return new Ranking(
-          top.k(), truth.sumBy(SeriesQuestion.TopCustomers.LABEL, top.rate(), members));
+      return new Ranking(top.k(), truth.sumBy(Customers.LABEL, top.rate(), members));
+    } else if (question instanceof SeriesQuestion.CustomerAlert alert) {
+      Rate ofAll = new Rate(MetricName.BYTES_SENT, List.of(), alert.seconds());
+      return new Scalar(
+          truth
+              .sumBy(Customers.LABEL, ofAll, members)
+              .getOrDefault(alert.customer(), new Range(0, 0)));
     } else if (question instanceof SeriesQuestion.Latency latency) {
       return latency.buckets().metric() == MetricName.REQUEST_DURATION
           ? Quantile.ofClassic(latency.q(), truth.sumBy("le", latency.buckets(), members))
@@ -171,9 +179,29 @@ sealed interface TrueValue {
     boolean isCompleteWith(List<Leader> leaders, Range cutOff) {
       Set<String> listed = leaders.stream().map(Leader::name).collect(Collectors.toSet());
       return listed.size() == leaders.size()
-          && listed.size() >= Math.min(k, values.size())
-          && values.entrySet().stream()
-              .allMatch(it -> listed.contains(it.getKey()) || it.getValue().lo() <= cutOff.hi());
+          && listed.size()
+              >= Math.min(k, values.values().stream().filter(value -> value.lo() > 0).count())
+          && leavesNoneOut(listed, cutOff);
+    }
+
+    /**
+     * Returns whether the leaders are right, if these are the values over the members that
+     * reported.
+     */
+    boolean allowsReported(List<Leader> leaders, Range cutOff) {
+      Set<String> listed = leaders.stream().map(Leader::name).collect(Collectors.toSet());
+      return leavesNoneOut(listed, cutOff)
+          && leaders.stream()
+              .allMatch(
+                  it ->
+                      values
+                          .getOrDefault(it.name(), new Range(0, 0))
+                          .overlaps(Range.reportedOf(it)));
+    }
+
+    private boolean leavesNoneOut(Set<String> listed, Range cutOff) {
+      return values.entrySet().stream()
+          .allMatch(it -> listed.contains(it.getKey()) || it.getValue().lo() <= cutOff.hi());
     }
 
     private double kth(ToDoubleFunction<Range> end) {

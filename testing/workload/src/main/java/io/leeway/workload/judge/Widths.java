@@ -1,5 +1,6 @@
 package io.leeway.workload.judge;
 
+import io.leeway.workload.Bound;
 import io.leeway.workload.Operation.Put;
 import java.util.Comparator;
 import java.util.List;
@@ -63,10 +64,14 @@ final class Widths {
     return put.acked() ? put.revision() >= first.revision() : put.row().line() > first.row().line();
   }
 
-  static boolean meets(ReceivedAnswer answer, Request<Put> put) {
+  private static boolean meets(ReceivedAnswer answer, Request<Put> put) {
+    return meets(answer.interval(), put.operation().bound());
+  }
+
+  static boolean meets(Range interval, Bound bound) {
     double rounding =
-        PossibleValues.ROUNDING * Math.max(Math.abs(answer.lo()), Math.abs(answer.hi()));
-    double allowed = put.operation().bound().allowedWidth(answer.lo(), answer.hi());
-    return answer.hi() - answer.lo() <= allowed + rounding;
+        PossibleValues.ROUNDING * Math.max(Math.abs(interval.lo()), Math.abs(interval.hi()));
+    return interval.hi() - interval.lo()
+        <= bound.allowedWidth(interval.lo(), interval.hi()) + rounding;
   }
 }

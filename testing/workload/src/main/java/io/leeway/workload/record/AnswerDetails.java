@@ -3,7 +3,6 @@ package io.leeway.workload.record;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.leeway.workload.record.AnswerRow.Reported;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,29 +12,27 @@ import org.jspecify.annotations.Nullable;
  * interval is null.
  *
  * @param labels those of a group
+ * @param bucket the edges between which a histogram's real quantile is said to lie
  */
 public record AnswerDetails(
     @JsonInclude(NON_EMPTY) Map<String, String> labels,
     AnswerRow.Status status,
     @Nullable Double lo,
     @Nullable Double hi,
-    @Nullable Reported reported,
-    @Nullable Bucket bucket,
+    @Nullable Headcount headcount,
+    @Nullable Ends bucket,
     @Nullable String reason,
     @Nullable String alert,
     @JsonInclude(NON_EMPTY) List<Leader> ranking,
     @JsonInclude(NON_EMPTY) List<AnswerDetails> groups) {
 
-  /** The edges between which a histogram's real quantile is said to lie. */
-  public record Bucket(@Nullable Double lo, @Nullable Double hi) {
-    public Bucket {
-      lo = AnswerRow.unlessOpen(lo);
-      hi = AnswerRow.unlessOpen(hi);
-    }
-  }
-
-  /** One entry of a ranking. */
-  public record Leader(String name, double lo, double hi, int bestRank, int worstRank) {}
+  /**
+   * One entry of a ranking.
+   *
+   * @param reported its value over the members that are not missing, if some are
+   */
+  public record Leader(
+      String name, double lo, double hi, @Nullable Ends reported, int bestRank, int worstRank) {}
 
   public AnswerDetails {
     labels = labels == null ? Map.of() : labels;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * An answer as a client received it. An unavailable one may have no timestamp. An open end of an
  * interval is written as null.
  *
+ * @param headcount given in a workload of gauges, unless the system under test has none
  * @param details given in a workload of series
  */
 public record AnswerRow(
@@ -24,6 +25,7 @@ public record AnswerRow(
     @JsonInclude(ALWAYS) @Nullable Double lo,
     @JsonInclude(ALWAYS) @Nullable Double hi,
     @Nullable Reported reported,
+    @Nullable Headcount headcount,
     @Nullable AnswerDetails details) {
   /** The aggregate over the members that reported, and the ids of all the others. */
   public record Reported(
@@ -34,11 +36,6 @@ public record AnswerRow(
       lo = unlessOpen(lo);
       hi = unlessOpen(hi);
     }
-
-    /** Null unless the answer names all of its missing members. */
-    public static @Nullable Reported of(double lo, double hi, int missing, List<String> named) {
-      return named.size() == missing ? new Reported(lo, hi, named) : null;
-    }
   }
 
   public AnswerRow {
@@ -46,7 +43,7 @@ public record AnswerRow(
     hi = unlessOpen(hi);
   }
 
-  /** Of a query about a gauge. */
+  /** Makes a row with only the fields of the common format. */
   public AnswerRow(
       int client,
       String query,
@@ -57,7 +54,31 @@ public record AnswerRow(
       @Nullable Double lo,
       @Nullable Double hi,
       @Nullable Reported reported) {
-    this(client, query, revision, receivedUs, status, timestampUs, lo, hi, reported, null);
+    this(client, query, revision, receivedUs, status, timestampUs, lo, hi, reported, null, null);
+  }
+
+  /** Makes the row of an answer. Only a workload of series keeps the details. */
+  public static AnswerRow of(
+      int client,
+      String query,
+      @Nullable Long revision,
+      long receivedUs,
+      @Nullable Long timestampUs,
+      AnswerDetails details,
+      boolean keepsDetails) {
+    Headcount headcount = keepsDetails ? null : details.headcount();
+    return new AnswerRow(
+        client,
+        query,
+        revision,
+        receivedUs,
+        details.status(),
+        timestampUs,
+        details.lo(),
+        details.hi(),
+        headcount == null ? null : headcount.inCommonFormat(),
+        headcount,
+        keepsDetails ? details : null);
   }
 
   static @Nullable Double unlessOpen(@Nullable Double end) {

@@ -59,6 +59,16 @@ public record RecordFolder(Path path) {
     return new JsonLines<>(path.resolve("faults.jsonl"), FaultRow.class);
   }
 
+  /** One row for each run of an agent whose server has changes. */
+  public JsonLines<AgentRow> agents() {
+    return new JsonLines<>(path.resolve("agents.jsonl"), AgentRow.class);
+  }
+
+  /** One row for each of the workload's retirements. */
+  public JsonLines<RetirementRow> retirements() {
+    return new JsonLines<>(path.resolve("retirements.jsonl"), RetirementRow.class);
+  }
+
   /** At least one row a second, in order of time. */
   public JsonLines<TrafficRow> traffic() {
     return new JsonLines<>(path.resolve("traffic.jsonl"), TrafficRow.class);

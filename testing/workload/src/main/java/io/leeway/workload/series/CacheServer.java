@@ -1,5 +1,6 @@
 package io.leeway.workload.series;
 
+import io.leeway.workload.Fault;
 import io.leeway.workload.Outline;
 import io.leeway.workload.series.Counters.Counter;
 import java.util.ArrayList;
@@ -12,7 +13,14 @@ import java.util.function.Function;
 
 /** Makes up one server's series, of which there are 200 on average. */
 final class CacheServer {
-  static final int CUSTOMERS = 5_000;
+  private static final double BYTES_PER_REQUEST = 60_000;
+  private static final double MEDIAN_REQUESTS_PER_SECOND = 3_000;
+  private static final double SPREAD_OF_REQUESTS = 0.9;
+
+  static final double MEAN_BYTES_PER_SECOND =
+      BYTES_PER_REQUEST
+          * MEDIAN_REQUESTS_PER_SECOND
+          * StrictMath.exp(SPREAD_OF_REQUESTS * SPREAD_OF_REQUESTS / 2);
 
   /** A status code, its share of requests, and how many times more that is in trouble. */
   private record Code(String code, double share, double inTrouble) {}
@@ -37,7 +45,6 @@ final class CacheServer {
   private static final double BUCKETS_PER_DOUBLING = 8;
 
   private static final int EXPONENTIAL_BUCKETS = 40;
-  private static final double BYTES_PER_REQUEST = 60_000;
   private static final double SLOWDOWN = 3;
   private static final double SECONDS_BETWEEN_RESTARTS = 7_200;
   private static final double GIGABYTE = 0x1p30;
@@ -46,6 +53,7 @@ final class CacheServer {
   private final Exporters.Site site;
   private final Function<Map<String, String>, LabelSet> labels;
   private final SplittableRandom random;
+  private final List<Fault> surges;
   private final double requests;
   private final double missShare;
   private final double uptimeSteps;
@@ -54,12 +62,17 @@ final class CacheServer {
       Outline outline,
       Exporters.Site site,
       Function<Map<String, String>, LabelSet> labels,
-      SplittableRandom random) {
+      SplittableRandom random,
+      List<Fault> surges) {
+    this.surges = surges;
     this.outline = outline;
     this.site = site;
     this.labels = labels;
     this.random = random;
-    this.requests = Math.min(50_000, 3_000 * factor(0.9)) * outline.stepMs() / 1_000;
+    this.requests =
+        Math.min(50_000, MEDIAN_REQUESTS_PER_SECOND * factor(SPREAD_OF_REQUESTS))
+            * outline.stepMs()
+            / 1_000;
     this.missShare = Math.min(0.4, 0.08 * factor(0.4));
     this.uptimeSteps = (3_600 + 86_400 * factor(1)) * 1_000 / outline.stepMs();
   }
@@ -78,7 +91,7 @@ final class CacheServer {
     ofHost.add(processors());
     ofHost.addAll(memory());
     ofHost.addAll(filesystems());
-    return new Exporter(List.copyOf(ofCache), ofHost, site.demand(), restartStep, random);
+    return new Exporter(List.copyOf(ofCache), ofHost, site.demand(), restartStep, surges, random);
   }
 
   private Counters statusCodes() {
@@ -141,8 +154,11 @@ final class CacheServer {
     int count = (int) Math.min(150, 10 + 32 * factor(0.4));
     Map<Integer, Double> weights = new TreeMap<>();
     while (weights.size() < count) {
-      int rank = (int) StrictMath.pow(CUSTOMERS + 1, random.nextDouble()) - 1;
-      int customer = random.nextDouble() < 0.2 ? (rank + site.firstCustomer()) % CUSTOMERS : rank;
+      int rank = (int) StrictMath.pow(Customers.COUNT + 1, random.nextDouble()) - 1;
+      int customer =
+          random.nextDouble() < Customers.LOCAL_SHARE
+              ? (rank + site.firstCustomer()) % Customers.COUNT
+              : rank;
       weights.merge(customer, factor(1), Double::sum);
     }
     double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
@@ -150,14 +166,19 @@ final class CacheServer {
     weights.forEach(
         (customer, weight) -> {
           double events = requests * weight / total;
-          LabelSet set = labels.apply(Map.of("customer", "customer-" + customer));
+          LabelSet set = labels.apply(Map.of(Customers.LABEL, Customers.name(customer)));
           double fate = random.nextDouble();
           int step = 1 + random.nextInt(outline.steps());
           int fromStep = fate < 0.05 ? step : 0;
           int untilStep = fate > 0.95 ? step : Integer.MAX_VALUE;
           counters.add(new Counter(set, events, events, fromStep, untilStep));
         });
-    return counters(MetricName.BYTES_SENT, counters, BYTES_PER_REQUEST);
+    if (surges.isEmpty()) {
+      return counters(MetricName.BYTES_SENT, counters, BYTES_PER_REQUEST);
+    }
+    counters.add(steady(Map.of(Customers.LABEL, Customers.UNKNOWN), 0));
+    return counters(MetricName.BYTES_SENT, counters, BYTES_PER_REQUEST)
+        .withSurgesInTheLast(requests);
   }
 
   private Counters originBytes() {

@@ -34,6 +34,12 @@ final class Counters extends Family {
   /** For a classic histogram its number of buckets, and otherwise 1. */
   private final int cumulativeRun;
 
+  /**
+   * If only the last counter takes surges, this is what all count in a usual step. Otherwise it is
+   * 0.
+   */
+  private double usualOfAll;
+
   Counters(MetricName metric, List<Counter> counters, double eachEvent, int cumulativeRun) {
     super(metric, counters.stream().map(Counter::labels).toList());
     this.usual = counters.stream().mapToDouble(Counter::usual).toArray();
@@ -55,9 +61,17 @@ final class Counters extends Family {
     return this;
   }
 
+  /**
+   * Has the last counter count a whole surge, and nothing else. Otherwise each counts its share.
+   */
+  Counters withSurgesInTheLast(double usualEvents) {
+    usualOfAll = usualEvents;
+    return this;
+  }
+
   /** For a server that is to restart. A reset to no less than the last value cannot be seen. */
   void makeResetsVisible() {
-    for (int i = 0; i < values.length; i++) {
+    for (int i = 0; i < values.length - (usualOfAll == 0 ? 0 : 1); i++) {
       fromSteps[i] = 0;
       values[i] = (Double.isNaN(values[i]) ? 0 : values[i]) + LEAST_EVENTS_BEFORE_RESET * eachEvent;
     }
@@ -65,11 +79,10 @@ final class Counters extends Family {
 
   @Override
   void advance(Conditions conditions, SplittableRandom random) {
-    double[] means = conditions.troubled() ? troubled : usual;
+
     double events = 0;
     for (int i = 0; i < values.length; i++) {
-      double own =
-          conditions.step() < fromSteps[i] ? 0 : draw(means[i] * conditions.load(), random);
+      double own = conditions.step() < fromSteps[i] ? 0 : draw(mean(i, conditions), random);
       events = i % cumulativeRun == 0 ? own : events + own;
       double before = conditions.restarts() ? nothingCounted() : values[i];
       if (conditions.step() >= untilSteps[i]) {
@@ -80,6 +93,15 @@ final class Counters extends Family {
         values[i] = before + events * eachEvent;
       }
     }
+  }
+
+  private double mean(int counter, Conditions conditions) {
+    double own = (conditions.troubled() ? troubled : usual)[counter];
+    double surging = own;
+    if (usualOfAll != 0) {
+      surging = counter == values.length - 1 ? usualOfAll : 0;
+    }
+    return (own + surging * conditions.surge()) * conditions.load();
   }
 
   /** A classic histogram shows all its buckets from the start. */

@@ -1,5 +1,6 @@
 package io.leeway.workload.series;
 
+import io.leeway.workload.Fault;
 import io.leeway.workload.series.Family.Conditions;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,11 +15,17 @@ public final class Exporter {
   private static final double TROUBLE_BEGINS = 1e-3;
   private static final double TROUBLE_ENDS = 0.05;
 
+  /** A surge adds this multiple of the traffic at once, and trouble follows so many steps later. */
+  private static final double SURGE = 1.5;
+
+  private static final int STEPS_UNTIL_TROUBLE = 2;
+
   private final List<Family> ofCache;
   private final List<Family> ofHost;
   private final List<Family> families;
   private final double[] siteDemand;
   private final int restartStep;
+  private final List<Fault> surges;
   private final SplittableRandom random;
   private int step = -1;
   private double deviation;
@@ -35,12 +42,14 @@ public final class Exporter {
       List<Family> ofHost,
       double[] siteDemand,
       int restartStep,
+      List<Fault> surges,
       SplittableRandom random) {
     this.ofCache = ofCache;
     this.ofHost = ofHost;
     this.families = Stream.concat(ofCache.stream(), ofHost.stream()).toList();
     this.siteDemand = siteDemand;
     this.restartStep = restartStep;
+    this.surges = surges;
     this.random = random;
   }
 
@@ -58,8 +67,19 @@ public final class Exporter {
     deviation = MEMORY * deviation + UNREST * Family.noise(random);
     troubled ^= random.nextDouble() < (troubled ? TROUBLE_ENDS : TROUBLE_BEGINS);
     double load = siteDemand[step % siteDemand.length] * Math.max(0.1, 1 + deviation);
-    advance(ofCache, new Conditions(step, load, troubled, step == restartStep));
-    advance(ofHost, new Conditions(step, load, troubled, /* restarts= */ false));
+    double surge = hasSurgedFor(0) ? SURGE : 0;
+    boolean inTrouble = troubled || hasSurgedFor(STEPS_UNTIL_TROUBLE);
+    advance(ofCache, new Conditions(step, load, surge, inTrouble, step == restartStep));
+    advance(ofHost, new Conditions(step, load, surge, inTrouble, /* restarts= */ false));
+  }
+
+  private boolean hasSurgedFor(int steps) {
+    for (Fault surge : surges) {
+      if (surge.step() + steps <= step && step < surge.endStep()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void advance(List<Family> some, Conditions conditions) {

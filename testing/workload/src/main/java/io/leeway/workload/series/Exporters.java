@@ -1,8 +1,10 @@
 package io.leeway.workload.series;
 
+import io.leeway.workload.Fault;
 import io.leeway.workload.Fleet;
 import io.leeway.workload.Outline;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -25,6 +27,8 @@ public final class Exporters {
    */
   record Site(double[] demand, double originSeconds, int firstCustomer) {}
 
+  private record Surge(Fault fault, BitSet sources) {}
+
   private final Fleet fleet;
   private final Outline outline;
   private final long seed;
@@ -32,7 +36,15 @@ public final class Exporters {
   private final Map<Map<String, String>, LabelSet> interned = new ConcurrentHashMap<>();
   private final List<LabelSet> labelSets = new ArrayList<>();
 
-  public Exporters(Fleet fleet, Outline outline, long seed) {
+  private final List<Surge> surges;
+
+  /** Of the faults, only surges change what exporters show. */
+  public Exporters(Fleet fleet, Outline outline, long seed, List<Fault> faults) {
+    this.surges =
+        faults.stream()
+            .filter(fault -> fault.kind() == Fault.Kind.SURGE)
+            .map(fault -> new Surge(fault, fleet.select(fault.sources())))
+            .toList();
     this.fleet = fleet;
     this.outline = outline;
     this.seed = seed;
@@ -40,7 +52,9 @@ public final class Exporters {
 
   public Exporter create(int source) {
     Site site = sites.computeIfAbsent(fleet.server(source).site(), this::newSite);
-    return new CacheServer(outline, site, this::intern, randomFor(source)).exporter();
+    List<Fault> own =
+        surges.stream().filter(surge -> surge.sources().get(source)).map(Surge::fault).toList();
+    return new CacheServer(outline, site, this::intern, randomFor(source), own).exporter();
   }
 
   /** Those of all the exporters that have been created. */
@@ -70,7 +84,7 @@ public final class Exporters {
     return new Site(
         demand,
         0.06 * StrictMath.exp(0.5 * random.nextGaussian()),
-        random.nextInt(CacheServer.CUSTOMERS));
+        random.nextInt(Customers.COUNT));
   }
 
   private SplittableRandom randomFor(long key) {

@@ -9,10 +9,11 @@ public abstract sealed class Family permits Counters, Gauges {
    * The state of the server during a step.
    *
    * @param load its traffic, as a multiple of the usual
+   * @param surge the traffic that a surge adds, as a multiple of the rest
    * @param troubled whether it is slow and failing requests
    * @param restarts whether the cache restarts, so that its counters begin again
    */
-  record Conditions(int step, double load, boolean troubled, boolean restarts) {}
+  record Conditions(int step, double load, double surge, boolean troubled, boolean restarts) {}
 
   private final MetricName metric;
   private final List<LabelSet> series;

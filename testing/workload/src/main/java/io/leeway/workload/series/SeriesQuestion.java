@@ -8,16 +8,18 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.leeway.workload.Bound;
 import io.leeway.workload.Question;
 import io.leeway.workload.Selector;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The six kinds of query about series. Each record shows the text that it stands for. */
+/** The kinds of query about series. Each record shows the text that it stands for. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
 @JsonSubTypes({
   @Type(SeriesQuestion.Percentage.class),
   @Type(SeriesQuestion.Latency.class),
   @Type(SeriesQuestion.TopCustomers.class),
   @Type(SeriesQuestion.MemoryAlert.class),
+  @Type(SeriesQuestion.CustomerAlert.class),
   @Type(SeriesQuestion.FullFilesystems.class),
   @Type(SeriesQuestion.BitsDifference.class)
 })
@@ -61,7 +63,6 @@ public sealed interface SeriesQuestion extends Question {
 
   /** The customers with the highest rates. */
   record TopCustomers(Selector selector, int k, Rate rate) implements SeriesQuestion {
-    public static final String LABEL = "customer";
 
     @Override
     public List<String> by() {
@@ -70,7 +71,8 @@ public sealed interface SeriesQuestion extends Question {
 
     @Override
     public String text(Bound bound) {
-      return "topk(%d, %s) %s".formatted(k, sum(List.of(LABEL), rate, selector), bound.text());
+      return "topk(%d, %s) %s"
+          .formatted(k, sum(List.of(Customers.LABEL), rate, selector), bound.text());
     }
 
     @Override
@@ -79,24 +81,52 @@ public sealed interface SeriesQuestion extends Question {
     }
   }
 
-  /** Whether the greatest share of memory in use has stayed over a threshold. */
-  record MemoryAlert(Selector selector, List<String> by, double threshold, int forSeconds)
-      implements SeriesQuestion {
-    /** What an alert has when its text gives none. */
-    public Bound defaultBound() {
-      return new Bound(0.05 * threshold, 0.05);
+  /** Whether a value has stayed over a threshold. */
+  sealed interface Alert extends SeriesQuestion {
+    double threshold();
+
+    int forSeconds();
+
+    /** Returns the bound that an alert has when its text gives none. */
+    default Bound defaultBound() {
+      return new Bound(0.05 * threshold(), 0.05);
+    }
+  }
+
+  /** Whether the bytes sent for one customer have stayed over a rate. */
+  record CustomerAlert(
+      Selector selector, String customer, int seconds, double threshold, int forSeconds)
+      implements Alert {
+    @Override
+    public List<String> by() {
+      return List.of();
     }
 
     @Override
     public String text(Bound bound) {
-      return "max(1 - %s / %s)%s > %s for %ds%s"
+      Matcher own = new Matcher(Customers.LABEL, "=", customer);
+      return sum(by(), new Rate(MetricName.BYTES_SENT, List.of(own), seconds), selector)
+          + condition(this, bound);
+    }
+
+    @Override
+    public long windowUs() {
+      return seconds * 1_000_000L;
+    }
+  }
+
+  /** Whether the greatest share of memory in use has stayed over a threshold. */
+  record MemoryAlert(Selector selector, List<String> by, double threshold, int forSeconds)
+      implements Alert {
+
+    @Override
+    public String text(Bound bound) {
+      return "max(1 - %s / %s)%s%s"
           .formatted(
               selecting(MetricName.MEMORY_AVAILABLE, List.of(), selector),
               selecting(MetricName.MEMORY_TOTAL, List.of(), selector),
               clause(by),
-              threshold,
-              forSeconds,
-              bound.equals(defaultBound()) ? "" : " " + bound.text());
+              condition(this, bound));
     }
   }
 
@@ -128,6 +158,14 @@ public sealed interface SeriesQuestion extends Question {
     public long windowUs() {
       return Math.max(first.windowUs(), second.windowUs());
     }
+  }
+
+  private static String condition(Alert alert, Bound bound) {
+    return " > %s for %ds%s"
+        .formatted(
+            BigDecimal.valueOf(alert.threshold()).toPlainString(),
+            alert.forSeconds(),
+            bound.equals(alert.defaultBound()) ? "" : " " + bound.text());
   }
 
   private static String sum(List<String> by, Rate rate, Selector selector) {

@@ -10,6 +10,7 @@ import io.leeway.workload.Operation;
 import io.leeway.workload.Outline;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
+import io.leeway.workload.Tolerance;
 import io.leeway.workload.Values;
 import io.leeway.workload.Workload;
 import io.leeway.workload.WorkloadFolder;
@@ -54,7 +55,7 @@ final class HandMadeRun {
   private final List<EstimateRow> estimates = new ArrayList<>();
   private final List<NoticeRow> notices = new ArrayList<>();
   private long slackUs;
-  private int tolerate;
+  private Tolerance tolerance = Tolerance.NONE;
   private float @Nullable [][] limits;
 
   /** The query starts at revision 1, within 1. */
@@ -66,7 +67,7 @@ final class HandMadeRun {
   /** It is acknowledged 0.1 s later, unless the revision is null. */
   HandMadeRun put(double sentS, Bound bound, @Nullable Long revision) {
     return request(
-        new Operation.Put((int) sentS, "q", expression, bound, tolerate), sentS, revision);
+        new Operation.Put((int) sentS, "q", expression, bound, tolerance), sentS, revision);
   }
 
   HandMadeRun delete(double sentS, long revision) {
@@ -106,9 +107,10 @@ final class HandMadeRun {
 
   /** Gives the query a tolerance from the start. */
   HandMadeRun tolerating(int members) {
-    tolerate = members;
+    tolerance = Tolerance.of(members);
     operations.set(
-        0, new Operation.Put(operations.get(0).step(), "q", expression, new Bound(1, 0), members));
+        0,
+        new Operation.Put(operations.get(0).step(), "q", expression, new Bound(1, 0), tolerance));
     return this;
   }
 

@@ -7,6 +7,7 @@ import io.leeway.workload.Operation;
 import io.leeway.workload.Outline;
 import io.leeway.workload.Selector;
 import io.leeway.workload.Server;
+import io.leeway.workload.Tolerance;
 import io.leeway.workload.Values;
 import io.leeway.workload.Workload;
 import io.leeway.workload.record.AnswerDetails;
@@ -62,7 +63,7 @@ record HandMadeSeriesRun(SeriesQuestion question, Bound bound, List<Fault> fault
 
   /** The series that a server showed at a step. */
   static Map<LabelSet, Double> page(int source, int step, MetricName metric) {
-    Exporter exporter = new Exporters(FLEET, OUTLINE, 1).create(source);
+    Exporter exporter = new Exporters(FLEET, OUTLINE, 1, List.of()).create(source);
     IntStream.rangeClosed(0, step).forEach(any -> exporter.advance());
     Family family =
         exporter.families().stream().filter(it -> it.metric() == metric).findAny().orElseThrow();
@@ -110,24 +111,14 @@ record HandMadeSeriesRun(SeriesQuestion question, Bound bound, List<Fault> fault
             OUTLINE,
             FLEET,
             Values.create(record.path(), OUTLINE, FLEET.size()),
-            List.of(new Operation.Put(0, "q", question, bound, 0)),
+            List.of(new Operation.Put(0, "q", question, bound, Tolerance.NONE)),
             faults,
             Optional.empty()),
         record);
   }
 
   private static AnswerRow rowOf(double stampS, AnswerDetails answer) {
-    return new AnswerRow(
-        0,
-        "q",
-        1L,
-        us(stampS + 0.1),
-        answer.status(),
-        us(stampS),
-        answer.lo(),
-        answer.hi(),
-        answer.reported(),
-        answer);
+    return AnswerRow.of(0, "q", 1L, us(stampS + 0.1), us(stampS), answer, true);
   }
 
   private static long us(double seconds) {

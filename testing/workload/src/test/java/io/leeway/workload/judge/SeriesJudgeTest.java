@@ -11,8 +11,9 @@ import io.leeway.workload.Bound;
 import io.leeway.workload.Selector;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerDetails.Leader;
-import io.leeway.workload.record.AnswerRow.Reported;
 import io.leeway.workload.record.AnswerRow.Status;
+import io.leeway.workload.record.Ends;
+import io.leeway.workload.record.Headcount;
 import io.leeway.workload.series.ClassicBucket;
 import io.leeway.workload.series.LabelSet;
 import io.leeway.workload.series.Matcher;
@@ -132,7 +133,7 @@ class SeriesJudgeTest {
             .toList();
     Leader first = leader(names.get(0), 1);
     Leader second = leader(names.get(1), 2);
-    Leader misjudged = new Leader(first.name(), first.lo() + 1, first.hi() + 1, 1, 1);
+    Leader misjudged = new Leader(first.name(), first.lo() + 1, first.hi() + 1, null, 1, 1);
 
     passes(run, ranking(second.lo(), first, second));
     commits(Offence.CONTAINMENT, run, ranking(second.lo(), misjudged, second));
@@ -222,7 +223,7 @@ class SeriesJudgeTest {
   }
 
   private static Leader leader(String customer, int rank) {
-    return new Leader(customer, bytesOf(customer), bytesOf(customer), rank, rank);
+    return new Leader(customer, bytesOf(customer), bytesOf(customer), null, rank, rank);
   }
 
   private static AnswerDetails exactly(double value) {
@@ -235,7 +236,7 @@ class SeriesJudgeTest {
   }
 
   private static AnswerDetails quantile(double value, double lower, double upper) {
-    AnswerDetails.Bucket bucket = new AnswerDetails.Bucket(lower, upper);
+    Ends bucket = new Ends(lower, upper);
     return new AnswerDetails(
         Map.of(), BOUNDED, value, value, null, bucket, null, null, List.of(), List.of());
   }
@@ -250,12 +251,12 @@ class SeriesJudgeTest {
   }
 
   private static AnswerDetails without(String missing, double value) {
-    return open(new Reported(value, value, List.of(missing)), null);
+    return open(new Headcount(2, 1, List.of(missing), new Ends(value, value), true), null);
   }
 
-  private static AnswerDetails open(@Nullable Reported reported, @Nullable String alert) {
+  private static AnswerDetails open(@Nullable Headcount headcount, @Nullable String alert) {
     return new AnswerDetails(
-        Map.of(), WIDENED, null, null, reported, null, null, alert, List.of(), List.of());
+        Map.of(), WIDENED, null, null, headcount, null, null, alert, List.of(), List.of());
   }
 
   private static AnswerDetails group(String site, double value) {

@@ -1,0 +1,84 @@
+package io.leeway.bench.local;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Chooses the options of a child's JVM, on a machine with so many cores. */
+record JvmOptions(int cores) {
+  /** With fewer cores than this, parallel collectors and the optimising compiler only compete. */
+  static final int ROOMY_CORES = 4;
+
+  /** These heaps are those of the packages' services. */
+  static final int CATALOG_HEAP_MEGABYTES = 512;
+
+  static final int COORDINATOR_HEAP_MEGABYTES = 2_048;
+  static final int RELAY_HEAP_MEGABYTES = 256;
+
+  private static final List<String> OF_EVERY_SERVER =
+      List.of(
+          "-Dfile.encoding=UTF-8",
+          "-XX:+PerfDisableSharedMem",
+          "-XX:InlineSmallCode=800",
+          "-XX:FreqInlineSize=150",
+          "-XX:LoopUnrollLimit=0");
+
+  private static final boolean HAS_HUGE_PAGES =
+      Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"));
+
+  List<String> of(ProcessRole duty, int heapMegabytes) {
+    List<String> options =
+        new ArrayList<>(List.of("-Xmx" + size(heapMegabytes), "-XX:+ExitOnOutOfMemoryError"));
+    if (cores < ROOMY_CORES) {
+      options.addAll(
+          List.of(
+              "-Xms" + size(heapMegabytes),
+              "-XX:+UseSerialGC",
+              "-XX:TieredStopAtLevel=1",
+              "-XX:+PerfDisableSharedMem"));
+      return options;
+    }
+    options.addAll(duty.isCentral() ? ofTheScript(duty) : ofTheLoad(heapMegabytes));
+    if (duty == ProcessRole.FLEET) {
+      // The first step fills much of the heap, and the page faults would make it late.
+      options.add("-XX:+AlwaysPreTouch");
+    }
+    // Left alone, each JVM would take threads for compiling and collecting as if the machine were
+    // its own.
+    options.addAll(
+        List.of("-XX:CICompilerCount=2", "-XX:ParallelGCThreads=" + Math.min(8, cores / 2)));
+    return options;
+  }
+
+  /** Returns the options that the {@code leeway} script gives to a server. */
+  private static List<String> ofTheScript(ProcessRole duty) {
+    List<String> options = new ArrayList<>(OF_EVERY_SERVER);
+    if (duty == ProcessRole.COORDINATORS) {
+      options.add("-XX:+UseG1GC");
+      options.addAll(hugePages());
+    }
+
+    return options;
+  }
+
+  /**
+   * Returns the options of the fleet and the clients. Whatever holds up one of their processes
+   * holds up thousands of agents at once, as in no real fleet. So their collector is concurrent,
+   * and their code is compiled quickly and for good. See journal/living-bench.md.
+   */
+  private static List<String> ofTheLoad(int heapMegabytes) {
+    List<String> options = new ArrayList<>(OF_EVERY_SERVER);
+    options.addAll(List.of("-Xms" + size(heapMegabytes), "-XX:+UseZGC", "-XX:ConcGCThreads=2"));
+    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    return options;
+  }
+
+  private static String size(int megabytes) {
+    return megabytes % 1_024 == 0 ? megabytes / 1_024 + "g" : megabytes + "m";
+  }
+
+  private static List<String> hugePages() {
+    return HAS_HUGE_PAGES ? List.of("-XX:+UseTransparentHugePages") : List.of();
+  }
+}

@@ -1,0 +1,43 @@
+package io.leeway.workload.judge;
+
+import io.leeway.workload.record.AnswerDetails;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The roll calls of one instant, for queries of series. Answers that say the same of the same
+ * members share one, and so share the sums that are worked out over it. Any thread may call.
+ */
+final class RollCalls {
+  private record Key(
+      Cohort cohort, long instantUs, long windowUs, Attendance said, BitSet silenced) {}
+
+  private final History history;
+  private final Map<Key, RollCall> made = new ConcurrentHashMap<>();
+
+  RollCalls(History history) {
+    this.history = history;
+  }
+
+  RollCall of(QueryHistory query, ReceivedAnswer answer, AnswerDetails part, Cohort cohort) {
+    Attendance said = Attendance.of(part);
+    // A window begins at the sample that is nearest to its start, which may be half a step later.
+    long windowUs =
+        Math.max(0, query.question.windowUs() - history.workload.outline().stepUs() / 2);
+    return made.computeIfAbsent(
+        new Key(
+            cohort,
+            answer.timestampUs(),
+            windowUs,
+            said.withoutValues(),
+            Absences.silencedMembers(history, query, answer)),
+        key ->
+            new RollCall(
+                history.membership, cohort, key.instantUs(), windowUs, key.said(), key.silenced()));
+  }
+
+  void forget() {
+    made.clear();
+  }
+}

@@ -1,0 +1,32 @@
+package io.leeway.workload.record;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How many members an answer or a group says that it has, and how many of them are missing.
+ *
+ * @param named the missing that it names, which may be only the first of them
+ * @param reported its interval over the members that are not missing
+ * @param actOn whether it says that it may be acted on
+ */
+public record Headcount(
+    int members,
+    int missing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> named,
+    @Nullable Ends reported,
+    boolean actOn) {
+  public Headcount {
+    named = named == null ? List.of() : named;
+  }
+
+  /**
+   * Returns the form that the common format has for an answer that names all its missing, or null.
+   */
+  public AnswerRow.@Nullable Reported inCommonFormat() {
+    return reported == null || named.size() != missing
+        ? null
+        : new AnswerRow.Reported(reported.lo(), reported.hi(), named);
+  }
+}
