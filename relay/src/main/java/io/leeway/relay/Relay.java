@@ -18,6 +18,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
@@ -69,6 +70,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final ReportCollectors collectors;
   private final ZoneBudget budget;
   private final ReportMemory memory;
+  private final FailingInputLog failingInputs = new FailingInputLog();
   private final KeyPool keys = new KeyPool();
   private final HeardRuns runs;
   private final RunReporter runReporter;
@@ -151,6 +153,8 @@ public final class Relay implements StateMachine, Link.Listener {
       onReport(from, report, salt, assignment, now);
     } else if (datagram instanceof Fragment fragment) {
       onFragment(from, fragment, salt, assignment, now);
+    } else if (datagram instanceof FailingInputs failing && sender != null) {
+      failingInputs.onHeard(failing, now.monotonicUs());
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
     }
@@ -185,6 +189,7 @@ public final class Relay implements StateMachine, Link.Listener {
     if (now != null && assignment != null && assignment.active()) {
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
+    failingInputs.poll(nowUs, uplink::send);
     if (moves != null) {
       nextUs = Math.min(nextUs, moves.poll(nowUs, uplink::send));
     }

@@ -5,6 +5,7 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
@@ -17,6 +18,7 @@ import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
@@ -26,6 +28,8 @@ import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,8 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
+  private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
+  private long failingInputsDueAtUs = Long.MIN_VALUE;
 
   private final long lookAheadUs;
 
@@ -223,7 +229,7 @@ public final class Source implements StateMachine {
    * Whether a relay that knew of its leaving has said that it is no longer enrolled. Until it has
    * been enrolled, that may yet happen. Any thread may ask.
    */
-  boolean isRetired() {
+  public boolean isRetired() {
     return retired;
   }
 
@@ -251,6 +257,15 @@ public final class Source implements StateMachine {
     }
   }
 
+  /** Any thread may call. */
+  void noteInput(String name, boolean isFailing) {
+    if (isFailing) {
+      failingInputs.add(name);
+    } else {
+      failingInputs.remove(name);
+    }
+  }
+
   @Override
   public long poll() {
     if (deniedInputs && series.hasInputs()) {
@@ -269,6 +284,7 @@ public final class Source implements StateMachine {
       return pollHello();
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
+    nameFailingInputs(now.monotonicUs());
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
     long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
     return Math.min(workAtUs, time.nextReadAtUs());
@@ -462,6 +478,13 @@ public final class Source implements StateMachine {
 
   private void sendHello(List<InetSocketAddress> addresses) {
     addresses.forEach(address -> port.send(address, hello()));
+  }
+
+  private void nameFailingInputs(long nowUs) {
+    if (!failingInputs.isEmpty() && nowUs >= failingInputsDueAtUs) {
+      failingInputsDueAtUs = nowUs + LivenessTimes.FAILING_INPUTS_US;
+      port.send(relay, new FailingInputs(id(), List.copyOf(failingInputs)));
+    }
   }
 
   private Hello hello() {

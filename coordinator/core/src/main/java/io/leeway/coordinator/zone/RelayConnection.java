@@ -6,6 +6,7 @@ import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHeartbeat.Status;
 import io.leeway.link.RelayHello;
 import io.leeway.link.Route;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
@@ -27,6 +28,7 @@ final class RelayConnection {
   private @Nullable RelayHeartbeat heartbeat;
   private @Nullable Route route;
   private List<Expiry> keys = List.of();
+  private List<FailingInputs> failingInputs = List.of();
 
   RelayConnection(Link link, RelayHello hello, long nowUs) {
     this.link = link;
@@ -90,6 +92,14 @@ final class RelayConnection {
 
   List<Expiry> keys() {
     return keys;
+  }
+
+  List<FailingInputs> failingInputs() {
+    return failingInputs;
+  }
+
+  void onFailingInputs(List<FailingInputs> latest) {
+    failingInputs = latest;
   }
 
   void onKeys(List<Expiry> expiries) {
