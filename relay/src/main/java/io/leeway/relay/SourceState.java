@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import io.leeway.protocol.wire.Versions;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
@@ -17,6 +16,7 @@ import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.evidence.LastHeard;
 import io.leeway.relay.evidence.Lease;
@@ -42,11 +42,16 @@ final class SourceState {
     /** Takes the hello's gauges as {@link SourceTable#intern} returned them. */
     static Incarnation of(Hello hello, Member member, List<String> gauges) {
       return new Incarnation(
-          hello.incarnation(), member, member.fingerprint(), gauges, new AgentExpressions(hello.version() < Versions.CURRENT));
+          hello.incarnation(),
+          member,
+          member.fingerprint(),
+          gauges,
+          new AgentExpressions(hello.version() < Versions.CURRENT));
     }
 
     Incarnation withoutExpressions() {
-      return new Incarnation(id, member, fingerprint, gauges, new AgentExpressions(expressions.isOldAgent()));
+      return new Incarnation(
+          id, member, fingerprint, gauges, new AgentExpressions(expressions.isOldAgent()));
     }
   }
 

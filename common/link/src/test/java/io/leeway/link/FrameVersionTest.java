@@ -1,19 +1,25 @@
 package io.leeway.link;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import io.leeway.protocol.wire.Versions;
+
 import io.leeway.protocol.wire.MalformedMessageException;
+import io.leeway.protocol.wire.Versions;
 import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
 class FrameVersionTest {
   @Test
   void aFrameOfAnEarlierVersionIsRefusedAndItsSenderIsToBeUpgraded() {
-    assertThatThrownBy(() -> receiveIn(Versions.CURRENT - 1)).isInstanceOf(MalformedMessageException.class).hasMessageEndingWith("upgrade the process that wrote it");
+    assertThatThrownBy(() -> receiveIn(Versions.CURRENT - 1))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageEndingWith("upgrade the process that wrote it");
   }
 
   @Test
   void aFrameOfALaterVersionIsRefusedAndItsReceiverIsToBeUpgraded() {
-    assertThatThrownBy(() -> receiveIn(Versions.CURRENT + 1)).isInstanceOf(MalformedMessageException.class).hasMessageEndingWith("upgrade this process");
+    assertThatThrownBy(() -> receiveIn(Versions.CURRENT + 1))
+        .isInstanceOf(MalformedMessageException.class)
+        .hasMessageEndingWith("upgrade this process");
   }
 
   private static Frame receiveIn(int version) {

@@ -388,7 +388,10 @@ public final class TrueTallies {
     ExpressionReading reading =
         column.read(reports.report(source), evaluated, reports.enrolled(source));
     if (reading == null && reports.report(source).expressions() == Readings.NO_ROOM) {
-      return ExpressionReading.unknown(Unknown.TOO_MUCH_WORK); } else if (reading == null && reports.report(source).expressions() == Readings.OF_OLD_AGENT) { return ExpressionReading.unknown(Unknown.AGENT_OUTDATED); } else if (reading == null && isScreenedOut(source, column, evaluated)) {
+      return ExpressionReading.unknown(Unknown.TOO_MUCH_WORK);
+    } else if (reading == null && reports.report(source).expressions() == Readings.OF_OLD_AGENT) {
+      return ExpressionReading.unknown(Unknown.AGENT_OUTDATED);
+    } else if (reading == null && isScreenedOut(source, column, evaluated)) {
       return NO_SERIES;
     } else if (reading == null) {
       boolean isOrdered = columns.isOrderedOf(source, column.encoded().id());

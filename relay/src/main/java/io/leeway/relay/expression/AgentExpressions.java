@@ -15,22 +15,29 @@ public final class AgentExpressions {
   private final ReadingsDecoder decoder = new ReadingsDecoder();
 
   private final boolean isOldAgent;
-private Readings latest = Readings.NONE;
+  private Readings latest = Readings.NONE;
   private long nextOrderAtUs = Long.MIN_VALUE;
 
   /** An agent of an earlier protocol version is given no expressions, and believed in none. */
-public AgentExpressions(boolean isOldAgent) { this.isOldAgent = isOldAgent; }
+  public AgentExpressions(boolean isOldAgent) {
+    this.isOldAgent = isOldAgent;
+  }
 
-public boolean isOldAgent() { return isOldAgent; }
+  public boolean isOldAgent() {
+    return isOldAgent;
+  }
 
-/** Whether a later report has made this one unreadable. */
+  /** Whether a later report has made this one unreadable. */
   public boolean isOutdated(Report report) {
     EncodedReadings encoded = report.expressions();
     return encoded != null && decoder.isOutdated(encoded);
   }
 
   /** Returns a report's readings, or null if they use names from a report that was lost. */
-  public @Nullable Readings accept(Report report, KeyPool keys) { if (isOldAgent) { return Readings.OF_OLD_AGENT; }
+  public @Nullable Readings accept(Report report, KeyPool keys) {
+    if (isOldAgent) {
+      return Readings.OF_OLD_AGENT;
+    }
     EncodedReadings encoded = report.expressions();
     Readings readings = encoded == null ? Readings.NONE : decoder.accept(encoded, keys);
     latest = readings == null ? latest : readings;

@@ -54,7 +54,10 @@ public final class ExpressionOrderer {
   private void order(
       int source, Function<AgentExpressions, List<Long>> held, boolean hasNews, long nowUs) {
     RunningAgent agent = agents.apply(source);
-    if (columns != null && agent != null && !agent.expressions().isOldAgent() && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
+    if (columns != null
+        && agent != null
+        && !agent.expressions().isOldAgent()
+        && (hasNews || agent.expressions().mayBeOrdered(nowUs))) {
       for (ExpressionOrder order :
           ExpressionOrders.of(agent, held.apply(agent.expressions()), columns)) {
         port.send(agent.address(), order);

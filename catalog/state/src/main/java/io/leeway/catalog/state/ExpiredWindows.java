@@ -18,7 +18,7 @@ final class ExpiredWindows {
 
   private final SortedMap<String, MaintenanceWindow> byName = new TreeMap<>();
 
-  /** Of these windows and of those in force.  */
+  /** Of these windows and of those in force. */
   private final SortedMap<String, Long> startsUs = new TreeMap<>();
 
   void onStarted(String name, long startUs) {

@@ -16,8 +16,8 @@ public enum Unknown {
   INVALID_KEY("a group's labels contradict the server's entry in the roster"),
   /** Only a relay gives this reason. It is evidence, so the server is not missing. */
   NO_SERIES("the server has no series in place of a gauge"),
-/** Only a relay gives this reason. */
-AGENT_OUTDATED("the agent is of an earlier protocol version; upgrade it");
+  /** Only a relay gives this reason. */
+  AGENT_OUTDATED("the agent is of an earlier protocol version; upgrade it");
 
   private final String explanation;
 

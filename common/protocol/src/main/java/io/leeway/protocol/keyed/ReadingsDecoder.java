@@ -44,10 +44,10 @@ public final class ReadingsDecoder {
     public static final Readings NO_ROOM = new Readings(Bytes.EMPTY, NONE.edition, NONE.pool);
 
     /** Stands for the readings of an agent whose version gave expressions another meaning. */
-public static final Readings OF_OLD_AGENT = new Readings(Bytes.EMPTY, NONE.edition, NONE.pool);
+    public static final Readings OF_OLD_AGENT = new Readings(Bytes.EMPTY, NONE.edition, NONE.pool);
 
-private final KeyPool pool;
-private Bytes body;
+    private final KeyPool pool;
+    private Bytes body;
     private Edition edition;
 
     private Readings(Bytes body, Edition edition, KeyPool pool) {

@@ -129,27 +129,42 @@ class DatagramTest {
   }
 
   @Example
-void theHelloAndTheReportsOfOldAgentsAreRead() {
-  String hello = "05 06 01 027331 0000000000000007 01 00 00 010161 00";
-  String report = "02 027331 0000000000000007 01 8001 03 01 00 0100 00";
-  Report expected = new Report("s1", 7, -1, 64, 3, true, false, List.of(Reading.UNKNOWN));
+  void theHelloAndTheReportsOfOldAgentsAreRead() {
+    String hello = "05 06 01 027331 0000000000000007 01 00 00 010161 00";
+    String report = "02 027331 0000000000000007 01 8001 03 01 00 0100 00";
+    Report expected = new Report("s1", 7, -1, 64, 3, true, false, List.of(Reading.UNKNOWN));
 
-  assertThat(decodeHex(hello)).isEqualTo(new Hello("s1", 7, -1, false, new TreeMap<>(), List.of("a"), Limits.NONE, 0, true, 0));
-  assertThat(decodeHex("05 05" + report)).isEqualTo(expected);
-  assertThat(decodeHex("06 06" + report + "00 01 09 0101")).isEqualTo(expected);
-}
+    assertThat(decodeHex(hello))
+        .isEqualTo(
+            new Hello("s1", 7, -1, false, new TreeMap<>(), List.of("a"), Limits.NONE, 0, true, 0));
+    assertThat(decodeHex("05 05" + report)).isEqualTo(expected);
+    assertThat(decodeHex("06 06" + report + "00 01 09 0101")).isEqualTo(expected);
+  }
 
-/** An old agent refuses a datagram of another version, or with bytes left over. */
-@Example
-void anOrdersBytesDoNotChange() {
-  Order order = new Order("s1", 7, new Echo(1, 2, new TimeInterval(3, 4)), Timetable.DEFAULT, 5, true, 6, List.of());
+  /** An old agent refuses a datagram of another version, or with bytes left over. */
+  @Example
+  void anOrdersBytesDoNotChange() {
+    Order order =
+        new Order(
+            "s1",
+            7,
+            new Echo(1, 2, new TimeInterval(3, 4)),
+            Timetable.DEFAULT,
+            5,
+            true,
+            6,
+            List.of());
 
-  assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(order))).isEqualTo("05 07 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
-}
+    assertThat(HexFormat.of().formatHex(Datagram.WIRE.encode(order)))
+        .isEqualTo("05 07 05 027331 0000000000000007 02020601 80897a 05 01 06 00".replace(" ", ""));
+  }
 
-private static Datagram decodeHex(String hex) { return decode(HexFormat.of().parseHex(hex.replace(" ", ""))); }
+  private static Datagram decodeHex(String hex) {
+    return decode(HexFormat.of().parseHex(hex.replace(" ", "")));
+  }
 
-@Example void anotherVersionIsRefused() {
+  @Example
+  void anotherVersionIsRefused() {
     byte[] bytes = Datagram.WIRE.encode(new ReportRequest("s1", 0, false));
     bytes[0] = (byte) (Versions.CURRENT + 1);
 

@@ -1,17 +1,19 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.simulation.world.SourceHost;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Hello;
-import org.junit.jupiter.api.BeforeEach;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.leeway.model.metric.Metric;
-import org.junit.jupiter.api.Test;
+import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** One of two servers has an agent whose hello gives no version. */
 class OldAgentTest {
   private final ExporterFleet fleet = new ExporterFleet(2);
@@ -20,7 +22,10 @@ class OldAgentTest {
   @BeforeEach
   void start() {
     SourceHost current = fleet.addServer("new", "ams", config -> config.gauges("load"));
-    fleet.world.network().corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofOldAgent(hello) : sent));
+    fleet
+        .world
+        .network()
+        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofOldAgent(hello) : sent));
     for (SourceHost server : List.of(old, current)) {
       server.set(0, 10);
       fleet.show(server, "queue", "pool", Map.of("a", 3.0));
@@ -34,25 +39,39 @@ class OldAgentTest {
 
   @Test
   void itsGaugesCountAndItIsMissingFromQueriesOfSeries() {
-    assertThat(fleet.answers("gauges", 4)).allSatisfy(answer -> {
-      assertThat(answer.status()).isEqualTo(Status.BOUNDED);
-      assertThat(20.0).isBetween(answer.range().lo(), answer.range().hi());
-    });
-    assertThat(fleet.answers("series", 4)).allSatisfy(answer -> {
-      assertThat(answer.reason()).isEqualTo(Reason.AGENT_OUTDATED);
-      assertThat(answer.missingSources()).containsExactly("old");
-    });
+    assertThat(fleet.answers("gauges", 4))
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+              assertThat(20.0).isBetween(answer.range().lo(), answer.range().hi());
+            });
+    assertThat(fleet.answers("series", 4))
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.reason()).isEqualTo(Reason.AGENT_OUTDATED);
+              assertThat(answer.missingSources()).containsExactly("old");
+            });
   }
 
   @Test
   void itIsSentNoExpression() {
     List<Object> sent = new ArrayList<>();
-    fleet.world.relaysOf("ams").forEach(relay -> fleet.world.network().corrupt(relay, message -> {
-      if (message instanceof ExpressionOrder order) {
-        sent.add(order.source());
-      }
-      return List.of(message);
-    }));
+    fleet
+        .world
+        .relaysOf("ams")
+        .forEach(
+            relay ->
+                fleet
+                    .world
+                    .network()
+                    .corrupt(
+                        relay,
+                        message -> {
+                          if (message instanceof ExpressionOrder order) {
+                            sent.add(order.source());
+                          }
+                          return List.of(message);
+                        }));
 
     fleet.put("another", "max(queue * 2) within 1");
     fleet.runBeats(4);
@@ -68,10 +87,21 @@ class OldAgentTest {
     fleet.runBeats(6);
 
     assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
-    assertThat(6.0).isBetween(fleet.latest("series").range().lo(), fleet.latest("series").range().hi());
+    assertThat(6.0)
+        .isBetween(fleet.latest("series").range().lo(), fleet.latest("series").range().hi());
   }
 
   private static Hello ofOldAgent(Hello hello) {
-    return new Hello(hello.source(), hello.incarnation(), hello.sentAtUs(), hello.leaving(), hello.labels(), hello.gauges(), hello.limits(), 0, true, 0);
+    return new Hello(
+        hello.source(),
+        hello.incarnation(),
+        hello.sentAtUs(),
+        hello.leaving(),
+        hello.labels(),
+        hello.gauges(),
+        hello.limits(),
+        0,
+        true,
+        0);
   }
 }
