@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.protocol.number.Range;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Reason;
@@ -43,7 +45,7 @@ class OldAgentTest {
         .allSatisfy(
             answer -> {
               assertThat(answer.status()).isEqualTo(Status.BOUNDED);
-              assertThat(20.0).isBetween(answer.range().lo(), answer.range().hi());
+              assertHolds(answer, 20);
             });
     assertThat(fleet.answers("series", 4))
         .allSatisfy(
@@ -91,7 +93,9 @@ class OldAgentTest {
         .isBetween(fleet.latest("series").range().lo(), fleet.latest("series").range().hi());
   }
 
-  private static Hello ofOldAgent(Hello hello) {
+  private static void assertHolds(Answer answer, double truth) { Range range = requireNonNull(answer.range()); assertThat(truth).isBetween(range.lo(), range.hi()); }
+
+private static Hello ofOldAgent(Hello hello) {
     return new Hello(
         hello.source(),
         hello.incarnation(),
