@@ -52,6 +52,11 @@ public final class Daemon implements AutoCloseable {
     }
   }
 
+  /** Returns whether the server {@linkplain Agent#isReady may be given work}. */
+  public boolean isReady() {
+    return agent.isReady();
+  }
+
   public Agent.Statistics statistics() {
     return agent.statistics();
   }

@@ -58,7 +58,7 @@ public final class AgentCommand implements Callable<Integer> {
               + " disturb a running agent.")
   boolean check;
 
-  private @Nullable Daemon daemon;
+  private volatile @Nullable Daemon daemon;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -81,14 +81,20 @@ public final class AgentCommand implements Callable<Integer> {
           new MetricsServer(
               config.metricsListen().get(),
               page -> writeMetrics(page, reloader.running(), ownRelay));
+ metrics.serveReadiness(this::isReady);
       LoggerFactory.getLogger(AgentCommand.class)
           .info("Metrics on http://{}/metrics", Addresses.format(metrics.address()));
     }
-    reloader.run();
+    SystemdNotifier.startIfWanted(this::isReady);
+ reloader.run();
     return Exit.OK.code();
   }
 
-  static void writeMetrics(MetricsPage page, Daemon daemon, @Nullable RunningRelay relay) {
+  private boolean isReady() {
+ return daemon != null && daemon.isReady();
+ }
+
+ static void writeMetrics(MetricsPage page, Daemon daemon, @Nullable RunningRelay relay) {
     Agent.Statistics agent = daemon.statistics();
     page.flag(
             "leeway_agent_connected",

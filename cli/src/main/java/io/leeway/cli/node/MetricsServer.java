@@ -1,6 +1,8 @@
 package io.leeway.cli.node;
 
+import java.util.function.BooleanSupplier;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -18,7 +20,9 @@ final class MetricsServer implements AutoCloseable {
   /** More than one, so that a client which stalls in mid-request holds up no other. */
   private static final int THREADS = 2;
 
-  private final HttpServer server;
+  private static final long NO_BODY = -1;
+
+ private final HttpServer server;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(THREADS, MetricsServer::daemon);
 
@@ -32,6 +36,15 @@ final class MetricsServer implements AutoCloseable {
     server.createContext("/metrics", exchange -> reply(exchange, writer));
     server.setExecutor(threads);
     server.start();
+  }
+
+  /** Also serves {@code GET /ready}, which gives 200 while a test passes and 503 otherwise. */
+  void serveReadiness(BooleanSupplier isReady) {
+    server.createContext("/ready", exchange -> {
+      try (exchange) {
+        exchange.sendResponseHeaders(isReady.getAsBoolean() ? HTTP_OK : HTTP_UNAVAILABLE, NO_BODY);
+      }
+    });
   }
 
   InetSocketAddress address() {

@@ -196,7 +196,7 @@ class AccessTest {
             () -> cluster.admin.answer("all"),
             answer -> answer.members() > 1 && answer.missing() == 1 && answer.reported() != null);
     assertThat(all.members()).isEqualTo(2);
-    assertThat(all.missingSources()).containsExactly("liar@" + ZONE + "~refused");
+    assertThat(all.missingSources()).containsExactly("liar");
     assertThat(requireNonNull(all.reported()).hi()).isLessThan(100);
     await(() -> cluster.admin.answer("lon"), lon -> lon.timestampUs() >= all.timestampUs());
     assertThat(cluster.admin.answer("lon").members()).isZero();

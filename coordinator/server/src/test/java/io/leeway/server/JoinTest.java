@@ -10,6 +10,7 @@ import io.leeway.agent.Agent;
 import io.leeway.agent.JoinClient;
 import io.leeway.agent.SourceConfig;
 import io.leeway.client.Answer;
+import io.leeway.client.Interval;
 import io.leeway.protocol.join.Credential;
 import io.leeway.protocol.join.JoinExchange;
 import io.leeway.protocol.join.JoinExchange.Purpose;
@@ -188,13 +189,37 @@ class JoinTest {
             for (byte[] request : requests) {
               thief.write(ByteBuffer.wrap(request));
             }
-            return answers.stream().filter(JoinTest::isBoundedOverAll).count();
-          },
-          bounded -> bounded >= 4);
+            return answers.stream().filter(answer -> answer.members() - answer.missing() == SOURCES).count(); },
+ whole -> whole >= 4);
 
       for (Answer answer : answers) {
-        answer.bounded().ifPresent(sum -> assertThat(1.0 * SOURCES).isBetween(sum.lo(), sum.hi()));
+        if (answer.members() - answer.missing() == SOURCES) {
+          Interval sum = answer.bounded().orElseGet(() -> requireNonNull(answer.reported()));
+          assertThat(1.0 * SOURCES).isBetween(sum.lo(), sum.hi());
+        }
       }
+      await(() -> cluster.admin.answer("all"), JoinTest::isBoundedOverAll);
+    }
+  }
+
+  @Test
+  void aServerWithAnExpiredTokenIsMissedAndWarnedOfUntilItHasAnother() throws Exception {
+    try (SecureCluster cluster = new SecureCluster(dir)) {
+      cluster.start(cluster.config("other", cluster.relay.address()), 1);
+      cluster.admin.putQuery("all", "sum(load) within 1");
+      awaitAnswer(cluster, 1);
+      Instant expiredAt = Instant.now().minusSeconds(1);
+      Files.writeString(dir.resolve("join.token"), cluster.authority.issueJoinToken(ZONE, expiredAt, null).text());
+
+      Agent agent = cluster.own(Agent.start(config(cluster, "own.key").build()));
+      agent.gauge(LOAD.name()).set(10);
+
+      await(() -> cluster.admin.answer("all").missingSources(), List.of(ID)::equals);
+      await(() -> String.join(" ", cluster.admin.status().warnings()), all -> all.contains("join token has expired"));
+      assertThat(agent.isReady()).isFalse();
+      writeToken(cluster, null);
+      awaitAnswer(cluster, 11);
+      await(agent::isReady, Boolean::booleanValue);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.leeway.relay.membership;
 
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.link.Assignment;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.RunRecords;
@@ -69,6 +70,14 @@ public final class HeardRuns {
       return;
     }
     Run run = ofId.find(hello.incarnation());
+    if (run != null && run.member.salt() != member.salt()) {
+      // A run's number is no secret, so only a key that its record admits may take it over.
+      if (ofId.isRecorded(run) && !SourceStatus.admits(run.member.salt(), member.salt())) {
+        return;
+      }
+      ofId.runs().remove(run);
+      run = null;
+    }
     if (run == null) {
       run = add(ofId, new Run(hello.incarnation(), member, nowUs));
     }
@@ -264,7 +273,7 @@ public final class HeardRuns {
   public boolean awaitsAny(long sinceUs, long nowUs) {
     return unsettled.stream()
         .flatMap(ofId -> ofId.runs().stream())
-        .filter(run -> run.isServed && !run.leaving && run.describedFromUs == Long.MAX_VALUE)
+        .filter(run -> run.isServed && !run.leaving && !run.isDescribed())
         .anyMatch(run -> run.heardAtUs < sinceUs && run.isAlive(nowUs, timetable));
   }
 
@@ -276,7 +285,7 @@ public final class HeardRuns {
       isCrowded |= ofId.isCrowded(nowUs, timetable);
       for (Run run : ofId.runs()) {
         if (run.knownSinceUs <= atUs
-            && run.describedFromUs == Long.MAX_VALUE
+            && !run.isDescribed()
             && !run.leaving
             && !run.hasEnded()) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);

@@ -96,7 +96,11 @@ final class Run {
     }
   }
 
-  boolean isAlive(long nowUs, Timetable timetable) {
+  boolean isDescribed() {
+ return describedFromUs != Long.MAX_VALUE;
+ }
+
+ boolean isAlive(long nowUs, Timetable timetable) {
     return nowUs - heardAtUs <= timetable.leaseUs();
   }
 

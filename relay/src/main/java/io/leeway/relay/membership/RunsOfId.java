@@ -193,8 +193,8 @@ final class RunsOfId {
     if (!run.hasKey() || run.hasEnded()) {
       return false;
     } else if (!run.leaving) {
-      return !isRecorded(run);
-    }
+      return !isRecorded(run) || !run.isDescribed();
+ }
     return others(run)
         .noneMatch(
             other ->

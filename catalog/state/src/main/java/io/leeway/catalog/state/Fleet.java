@@ -172,7 +172,7 @@ public final class Fleet {
   private boolean record(String zone, RunClaim claim, RosterEdit edit, Effect effect) {
     Member member = claim.member();
     boolean isRecorded =
-        !runs.isRecorded(zone, claim.run())
+        !runs.isRecorded(zone, claim)
             && runs.judge(zone, claim, effect.beatUs()) == RunState.RECORDED
             && (describes(member) || edit.put(zone, inheriting(member)));
     if (isRecorded) {

@@ -76,7 +76,7 @@ public final class RecordedRuns {
     Member member = claim.member();
     if (claim.leaving()) {
       return RunState.ENDED;
-    } else if (isRecorded(zone, claim.run())) {
+    } else if (isRecorded(zone, claim)) {
       return RunState.RECORDED;
     } else if (claim.heardUs() < endedAtUs(claim.run(), soundUntilUs)) {
       return RunState.ENDED;
@@ -91,11 +91,10 @@ public final class RecordedRuns {
     return record == null || namesRecord(zone, claim) ? RunState.RECORDED : RunState.TWIN;
   }
 
-  /** Returns whether the record of a source in this zone names the run. */
-  public boolean isRecorded(String zone, RunId run) {
-    return run.number() != RunId.UNKNOWN
-        && of(run.source()).equals(run)
-        && recordIn(zone, run.source()) != null;
+  /** Returns whether the record of a source in this zone names the claim's run, with its key. */
+  public boolean isRecorded(String zone, RunClaim claim) {
+    Member record = recordIn(zone, claim.member().id());
+    return record != null && record.salt() == claim.member().salt() && of(record.id()).equals(claim.run());
   }
 
   /** Returns whether a goodbye has had all its effect. */

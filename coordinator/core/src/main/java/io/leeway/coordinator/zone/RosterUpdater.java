@@ -177,7 +177,7 @@ public final class RosterUpdater {
     boolean isUnanswered =
         claim.leaving()
             ? !runs().hasHonoured(zone.name(), claim)
-            : !runs().isRecorded(zone.name(), claim.run())
+            : !runs().isRecorded(zone.name(), claim)
                 && judge(zone, claim, now) == RunState.RECORDED;
     return isUnanswered
         && claim.number() != RunId.UNKNOWN
