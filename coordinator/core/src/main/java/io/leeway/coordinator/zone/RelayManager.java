@@ -17,6 +17,7 @@ import io.leeway.coordinator.frame.SurveyReply.RelayReport;
 import io.leeway.link.AgentAddresses;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeStatistics;
+import io.leeway.link.InputFailures;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.OverheardRuns;
@@ -32,6 +33,7 @@ import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.keyed.KeyPool;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.TimeFix;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Every relay that is connected: those of this coordinator's zones, and those held in reserve. */
 public final class RelayManager {
@@ -131,6 +134,13 @@ public final class RelayManager {
     return ownedZone != null && ownedZone.mayStandbyHear(source, nowUs);
   }
 
+  /** Returns what the relays of a zone say of the failing inputs of its own members. */
+  public Stream<FailingInputs> failingInputsOf(Zone zone) {
+    return connections.of(zone.name()).stream()
+        .flatMap(relay -> relay.failingInputs().stream())
+        .filter(failing -> zone.positionOf(failing.source()) >= 0);
+  }
+
   /** By zone number. */
   public Map<Integer, RelaySession> relaySessions() {
     return relaySessions;
@@ -188,6 +198,8 @@ public final class RelayManager {
       connection.sendHeartbeat(now, health.trustsClock());
     } else if (frame instanceof RelayKeys keys) {
       connection.onKeys(keys.expiries());
+    } else if (frame instanceof InputFailures failures) {
+      connection.onFailingInputs(failures.sources());
     } else {
       OwnedZone ownedZone = ownedZones.get(connection.hello().zone());
       if (ownedZone != null && ownedZone.relays().contains(connection)) {
