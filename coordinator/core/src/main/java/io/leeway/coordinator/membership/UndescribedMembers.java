@@ -36,8 +36,8 @@ public final class UndescribedMembers {
 
   private static final Positions NOBODY = Positions.of(new BitSet());
 
-  /** One server, which may have several runs. A run whose id is taken is a server of its own. */
-  private record Server(String id, int zone, boolean hasTakenId) {}
+  /** One server, which may have several runs. A rival is another server than the one that its id's record is of. */
+  private record Server(String id, int zone, boolean isRival) {}
 
   /** A run, and the record that the instant's roster has of its server. */
   private record Listed(
@@ -134,20 +134,16 @@ public final class UndescribedMembers {
   private static Optional<Listed> find(
       UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
-    Server server = new Server(id, zone, run.state() == RunState.ID_TAKEN);
-    for (Zone home : server.hasTakenId() ? List.<Zone>of() : homes) {
-      int position = home.positionOf(id);
-      if (position >= 0) {
-        Member record = home.member(position);
-        return home.maintenance().containsKey(id)
-                || record.fingerprint() == run.member().fingerprint()
-            ? Optional.empty()
-            : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
-      }
+    boolean isTaken = run.state() == RunState.ID_TAKEN;
+    Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
+    Server server = new Server(id, zone, isTaken && home != null);
+    if (home == null || isTaken) {
+      return !isTaken && isResting.test(id) ? Optional.empty() : Optional.of(new Listed(server, run, null, false));
     }
-    return !server.hasTakenId() && isResting.test(id)
+    Member record = home.member(home.positionOf(id));
+    return home.maintenance().containsKey(id) || record.fingerprint() == run.member().fingerprint()
         ? Optional.empty()
-        : Optional.of(new Listed(server, run, null, false));
+        : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
   }
 
   /** Returns the zone that holds the runs. No zone of the roster has its number. */
