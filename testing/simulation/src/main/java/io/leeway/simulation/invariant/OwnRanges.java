@@ -88,7 +88,7 @@ final class OwnRanges implements Invariant {
   private boolean assumesNoMore(Part part, int member, MemberValues sum, long instantUs) {
     Metric metric = sum.metric();
     Range assumed = part.assumed().rangeOf(member);
-    String id = part.id(member);
+    String id = ClaimedMembers.idOf(part.id(member));
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY
         && !narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_BELOW, instantUs)
@@ -99,7 +99,7 @@ final class OwnRanges implements Invariant {
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
       return assumed.hi()
-          <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(id, sum, instantUs), Math::max);
+          <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(part.id(member), sum, instantUs), Math::max);
     } else if (limitsOfRuns(id, metric, instantUs)
         .anyMatch(
             limit -> truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, limit))) {
@@ -109,12 +109,12 @@ final class OwnRanges implements Invariant {
         && truth
             .hearing()
             .wasLastHeardAbove(
-                ClaimedMembers.idOf(id), metric.name(), instantUs + 1, sum.maxOf(id))) {
+                id, metric.name(), instantUs + 1, sum.maxOf(part.id(member)))) {
       // An undescribed run is compared with the instant's declaration, whose roster does not list
       // it.
       return true;
     }
-    return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
+    return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs) || truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric))
         || truth.catalogHistory().enrolments().stream()
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
   }

@@ -86,7 +86,7 @@ public final class ClaimedMembers {
 
   /** Returns the id that a server's agent has, given the name that the invariants know it by. */
   public static String idOf(String name) {
-    return name.replaceFirst("@.*", "");
+    int mark = name.indexOf('@'); return mark < 0 ? name : name.substring(0, mark);
   }
 
   private Result asModelled(Result result, long instantUs, FleetModel fleet) {
@@ -104,40 +104,39 @@ public final class ClaimedMembers {
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
-  private static MissingMembers.Part renamed(
-      MissingMembers.Part part, Roster roster, FleetModel fleet) {
-    Zone zone = part.zone();
-    if (zone.number() < roster.zones().size()
-        || zone.members().stream().noneMatch(one -> hasTakenId(one, roster, fleet))) {
-      return part;
-    }
-    List<Member> members = new ArrayList<>();
-    for (int position : part.sources().stream().toArray()) {
-      Member one = zone.member(position);
-      String name = hasTakenId(one, roster, fleet) ? one.id() + "@elsewhere" : one.id();
-      members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
-    }
-    Zone own = Zone.ofUndescribed(roster, members);
-    return new MissingMembers.Part(
-        own, Positions.of(own.occupied()), part.reason(), part.assumed());
-  }
+  private MissingMembers.Part renamed(MissingMembers.Part part, Roster roster, FleetModel fleet) {
+ Zone zone = part.zone();
+ if (zone.number() < roster.zones().size()) { return part; }
+ List<Member> members = new ArrayList<>();
+ for (int position : part.sources().stream().toArray()) {
+   Member one = zone.member(position);
+   String greeted = zoneOf(one, fleet);
+   boolean isAtHome = zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
+   String name = isAtHome || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
+   members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
+ }
+ Zone own = Zone.ofUndescribed(roster, members);
+ return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), part.assumed());
+}
 
-  private static boolean hasTakenId(Member member, Roster roster, FleetModel fleet) {
-    Set<String> greeted =
-        fleet.runsOf(member.id()).stream()
-            .filter(run -> run.labels().equals(member.labels()))
-            .flatMap(run -> run.greetedUs.keySet().stream())
-            .map(relay -> relay.host().zone())
-            .collect(Collectors.toSet());
-    return roster.zones().stream()
-        .anyMatch(
-            zone ->
-                !zone.isOfUnenrolled()
-                    && zone.positionOf(member.id()) >= 0
-                    && !greeted.contains(zone.name()));
-  }
+/** Returns the zone that has or gets the record of an id, or else the first that lists a run of it. */
+private String homeOf(String id, Zone undescribed, Roster roster, FleetModel fleet) {
+ Stream<String> ofRecords = history.enrolments().stream().map(CatalogHistory.Enrolment::roster)
+    .filter(later -> later.version() >= roster.version())
+    .flatMap(later -> later.zones().stream())
+    .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0).map(Zone::name);
+ Stream<String> ofRuns = undescribed.members().stream().filter(one -> one.id().equals(id)).map(one -> zoneOf(one, fleet));
+ return Stream.concat(ofRecords, ofRuns).findFirst().orElseThrow();
+}
 
-  /** Returns the members that an answer or any of its groups lists as missing. */
+private static String zoneOf(Member member, FleetModel fleet) { return zonesOf(member, fleet).findFirst().orElse(""); }
+
+private static Stream<String> zonesOf(Member member, FleetModel fleet) {
+ return fleet.runsOf(member.id()).stream().filter(run -> run.labels().equals(member.labels()))
+   .flatMap(run -> run.greetedUs.keySet().stream()).map(relay -> relay.host().zone());
+}
+
+/** Returns the members that an answer or any of its groups lists as missing. */
   public static List<Member> missingIn(Answer answer) {
     return Stream.concat(
             Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))

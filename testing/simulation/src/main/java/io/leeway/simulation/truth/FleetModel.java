@@ -44,12 +44,12 @@ public final class FleetModel implements Wiretap {
   /** A healthy cluster needs so many beats to record a change, and to count by it. */
   private static final int BEATS_TO_RECORD = 4;
 
-  /** A request to retire a server, which may take effect at any time until it has ended. */
-  private static final class Retirement {
+  /** An operator's request, which may take effect at any time until it has ended. */
+  private static final class Request {
     final long askedUs;
     long endedUs = NEVER;
 
-    Retirement(long askedUs) {
+    Request(long askedUs) {
       this.askedUs = askedUs;
     }
   }
@@ -58,8 +58,8 @@ public final class FleetModel implements Wiretap {
   private final Disturbances disturbances = new Disturbances();
   private final Map<String, List<Biography>> byId = new TreeMap<>();
   private final Map<Long, Biography> byIncarnation = new HashMap<>();
-  private final Map<String, List<Retirement>> retirements = new HashMap<>();
-  private final Set<String> everExpected = new HashSet<>();
+  private final Map<String, List<Request>> retirements = new HashMap<>();
+  private final Map<Request, FleetChange.StartMaintenance> maintenance = new HashMap<>(); private final Set<String> everExpected = new HashSet<>();
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
@@ -80,7 +80,11 @@ public final class FleetModel implements Wiretap {
       return onRetirement(retire.sources());
     } else if (command instanceof FleetChange.Expect expect) {
       expect.sources().forEach(member -> everExpected.add(member.id()));
-    } else if (command instanceof Command.Configure configure) {
+    } else if (command instanceof FleetChange.StartMaintenance start) {
+  Request request = new Request(timeline.nowUs());
+  maintenance.put(request, start);
+  return () -> request.endedUs = timeline.nowUs();
+} else if (command instanceof Command.Configure configure) {
       longestBeatUs = Math.max(longestBeatUs, configure.settings().timetable().beatUs());
     }
     return () -> {};
@@ -118,8 +122,8 @@ public final class FleetModel implements Wiretap {
       if (greeter != null) {
         greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
       }
-      Biography leaver = leaverIn(message);
-      if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
+      if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) { byIncarnation.get(report.incarnation()).noteReadings(report); }
+Biography leaver = leaverIn(message); if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
         leaver.goodbyeHeardUs = Math.min(leaver.goodbyeHeardUs, nowUs);
       }
     } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
@@ -136,18 +140,26 @@ public final class FleetModel implements Wiretap {
    * Returns who must be counted or missing at an instant. Each list has one run, and then those
    * that may have succeeded it. An answer must go by at least one run of each list.
    *
-   * @param evidentZones the zones whose digests the answer is known to have used
+   * @param beatUs the last beat by the instant. A run that is only heard is missing from a beat on
+ * @param evidentZones the zones whose digests the answer is known to have used
    */
-  public List<List<Biography>> requiredAt(long instantUs, Set<String> evidentZones) {
+  public List<List<Biography>> requiredAt(long instantUs, long beatUs, Set<String> evidentZones) {
     return byId.values().stream()
         .flatMap(List::stream)
-        .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, evidentZones))
+        .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, beatUs, evidentZones))
         .map(this::withSuccessors)
         .filter(runs -> runs.stream().allMatch(run -> run.goodbyeSaidUs == NEVER))
         .toList();
   }
 
-  /** Returns the runs of a server that could have reported for an instant. */
+  /** Returns whether an operator has asked for maintenance that may hold a server at an instant. */
+public boolean mayBeInMaintenance(String id, long instantUs) {
+ return maintenance.entrySet().stream()
+   .filter(window -> window.getValue().selector() != null || window.getValue().sources().contains(id))
+   .anyMatch(window -> window.getKey().endedUs >= instantUs - window.getValue().durationUs() - BEATS_TO_RECORD * longestBeatUs);
+}
+
+/** Returns the runs of a server that could have reported for an instant. */
   public Stream<Biography> aliveAt(String id, long instantUs) {
     return runsOf(id).stream().filter(one -> one.run.endedUs() >= instantUs);
   }
@@ -184,10 +196,10 @@ public final class FleetModel implements Wiretap {
   }
 
   /** A relay is reachable while no fault is at work, and whenever the answer used its digest. */
-  private boolean wasHeard(Biography run, long instantUs, Set<String> evidentZones) {
+  private boolean wasHeard(Biography run, long instantUs, long beatUs, Set<String> evidentZones) {
     return !mayBeRetiredSince(run, run.run.startedUs())
         && run.greetedUs.entrySet().stream()
-            .filter(greeting -> greeting.getValue() < instantUs)
+            .filter(greeting -> greeting.getValue() < beatUs)
             .anyMatch(
                 greeting ->
                     (wasServing(greeting.getKey(), greeting.getValue())
@@ -260,7 +272,7 @@ public final class FleetModel implements Wiretap {
   }
 
   private Runnable onRetirement(List<String> ids) {
-    Retirement retirement = new Retirement(timeline.nowUs());
+    Request retirement = new Request(timeline.nowUs());
     ids.forEach(id -> retirements.computeIfAbsent(id, first -> new ArrayList<>()).add(retirement));
     return () -> retirement.endedUs = timeline.nowUs();
   }

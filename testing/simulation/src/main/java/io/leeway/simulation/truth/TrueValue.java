@@ -88,7 +88,7 @@ public final class TrueValue {
                 term ->
                     term.selector().matchers().stream()
                         .filter(test -> !member.label(test.label()).isEmpty())
-                        .allMatch(test -> test.accepts(member.label(test.label()))));
+                        .allMatch(test -> test.accepts(labelOf(member, test.label()))));
   }
 
   /** The sources that a term's labels select, whether they have its metric or not. */
@@ -119,46 +119,8 @@ public final class TrueValue {
         .filter(member -> passes(member, term));
   }
 
-  /**
-   * A relabelled source that one of a query's groups has makes no new group until the roster
-   * changes. It is also in the group that it is moving to, if that has other members.
-   */
-  public static List<Roster> inOneGroupEach(Query query, List<Roster> rosters) {
-    return query.expression().isGrouped()
-        ? rosters.stream().map(roster -> inOneGroupEach(query, roster)).toList()
-        : rosters;
-  }
-
-  private static Roster inOneGroupEach(Query query, Roster roster) {
-    Zone last = roster.zones().isEmpty() ? null : roster.zone(roster.zones().size() - 1);
-    if (last == null || !last.isOfUnenrolled()) {
-      return roster;
-    }
-    List<Member> kept = new ArrayList<>(last.members());
-    query.expression().terms().stream()
-        .flatMap(term -> members(term, roster))
-        .filter(counted -> !last.members().contains(counted))
-        .forEach(counted -> kept.removeIf(later -> isMoved(counted, later, query)));
-    if (kept.size() == last.size()) {
-      return roster;
-    }
-    Set<Map<String, String>> groups =
-        groups(query, roster.withZone(roster.version(), last.number(), last.name(), kept));
-    List<Member> inThose =
-        last.members().stream()
-            .filter(one -> kept.contains(one) || groups.contains(groupOf(one, query)))
-            .toList();
-    return roster.withZone(roster.version(), last.number(), last.name(), inThose);
-  }
-
   private static Map<String, String> groupOf(Member member, Query query) {
-    return query.expression().by().stream().collect(Collectors.toMap(name -> name, member::label));
-  }
-
-  private static boolean isMoved(Member counted, Member later, Query query) {
-    return later.id().equals(counted.id())
-        && query.expression().by().stream()
-            .anyMatch(label -> !later.label(label).equals(counted.label(label)));
+    return query.expression().by().stream().collect(Collectors.toMap(name -> name, name -> labelOf(member, name)));
   }
 
   /** The labels of each group that has a member. */
@@ -252,9 +214,11 @@ public final class TrueValue {
     return metrics.open() || metrics.declared().contains(gauge) || metrics.former().contains(gauge);
   }
 
-  private static boolean passes(Member member, Term term) {
+  private static String labelOf(Member member, String name) { return ClaimedMembers.idOf(member.label(name)); }
+
+private static boolean passes(Member member, Term term) {
     return term.selector().matchers().stream()
-        .allMatch(matcher -> matcher.accepts(member.label(matcher.label())));
+        .allMatch(matcher -> matcher.accepts(labelOf(member, matcher.label())));
   }
 
   private static BigDecimal sum(Collection<Double> values) {
