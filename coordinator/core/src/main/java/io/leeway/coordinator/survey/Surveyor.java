@@ -15,6 +15,7 @@ import io.leeway.coordinator.frame.SurveyReply.ZoneRelays;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.zone.RelayManager;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.seal.Expiry;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,8 @@ import java.util.stream.Stream;
 public final class Surveyor {
   /** With the longest names, this many still fit in one entry of the log. */
   private static final int ZONES_RECORDED_AT_ONCE = 10;
+
+  private static final int MAX_FAILING_SOURCES = 1_000;
 
   private record Pending(
       long deadlineUs, Map<String, SurveyReply> replies, Consumer<Survey> done) {}
@@ -124,12 +127,20 @@ public final class Surveyor {
   }
 
   private SurveyReply replyTo(SurveyRequest request, long nowUs) {
-    return new SurveyReply(request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs));
+    return new SurveyReply(
+        request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs), failingInputs());
+  }
+
+  private List<FailingInputs> failingInputs() {
+    return ownZones().flatMap(relayManager::failingInputsOf).limit(MAX_FAILING_SOURCES).toList();
+  }
+
+  private Stream<Zone> ownZones() {
+    return zones().filter(zone -> replica.catalog().placement().owns(self, zone.number()));
   }
 
   private List<ZoneRelays> ownRelays(long nowUs) {
-    return zones()
-        .filter(zone -> replica.catalog().placement().owns(self, zone.number()))
+    return ownZones()
         .map(zone -> new ZoneRelays(zone.name(), relayManager.describeRelays(zone, nowUs)))
         .toList();
   }
