@@ -99,7 +99,8 @@ final class OwnRanges implements Invariant {
     }
     if (assumed.hi() != Double.POSITIVE_INFINITY) {
       return assumed.hi()
-          <= limitsOfRuns(id, metric, instantUs).reduce(limitOf(part.id(member), sum, instantUs), Math::max);
+          <= limitsOfRuns(id, metric, instantUs)
+              .reduce(limitOf(part.id(member), sum, instantUs), Math::max);
     } else if (limitsOfRuns(id, metric, instantUs)
         .anyMatch(
             limit -> truth.hearing().wasLastHeardAbove(id, metric.name(), instantUs + 1, limit))) {
@@ -108,13 +109,13 @@ final class OwnRanges implements Invariant {
     if (part.zone().isOfUnenrolled()
         && truth
             .hearing()
-            .wasLastHeardAbove(
-                id, metric.name(), instantUs + 1, sum.maxOf(part.id(member)))) {
+            .wasLastHeardAbove(id, metric.name(), instantUs + 1, sum.maxOf(part.id(member)))) {
       // An undescribed run is compared with the instant's declaration, whose roster does not list
       // it.
       return true;
     }
-    return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs) || truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric))
+    return narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_ABOVE, instantUs)
+        || truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric))
         || truth.catalogHistory().enrolments().stream()
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
   }

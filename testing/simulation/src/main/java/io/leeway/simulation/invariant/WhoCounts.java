@@ -1,7 +1,5 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.simulation.truth.Truth;
-import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
@@ -12,9 +10,11 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.simulation.truth.Biography;
+import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.FleetModel;
 import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,9 +24,12 @@ import java.util.stream.Stream;
 
 /** An answer has every member that the {@link FleetModel} requires, and none that it rules out. */
 final class WhoCounts {
-  private final FleetModel fleet; private final CatalogHistory history;
+  private final FleetModel fleet;
+  private final CatalogHistory history;
 
-  WhoCounts(Truth truth) { this.fleet = truth.fleet(); this.history = truth.catalogHistory();
+  WhoCounts(Truth truth) {
+    this.fleet = truth.fleet();
+    this.history = truth.catalogHistory();
   }
 
   /**
@@ -50,7 +53,12 @@ final class WhoCounts {
   }
 
   private Stream<String> complaints(Answer answer, Expression expression, Roster roster) {
-    long instantUs = answer.timestampUs(); long beatUs = history.timetablesSince(instantUs).stream().mapToLong(timetable -> timetable.beatAtOrBefore(instantUs)).min().orElseThrow();
+    long instantUs = answer.timestampUs();
+    long beatUs =
+        history.timetablesSince(instantUs).stream()
+            .mapToLong(timetable -> timetable.beatAtOrBefore(instantUs))
+            .min()
+            .orElseThrow();
     Set<String> missing =
         ClaimedMembers.missingIn(answer).stream().map(Member::id).collect(Collectors.toSet());
     boolean listsAll = answer.result().coverage().missing().areAllListed();
@@ -61,7 +69,16 @@ final class WhoCounts {
       List<Member> counted =
           members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
       fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster)).stream()
-          .filter(runs -> runs.stream().noneMatch(run -> missing.contains(run.id()) && lacksGroupOf(run, answer, expression))).filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs)).filter(runs -> runs.stream()
+          .filter(
+              runs ->
+                  runs.stream()
+                      .noneMatch(
+                          run ->
+                              missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
+          .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
+          .filter(
+              runs ->
+                  runs.stream()
                       .allMatch(
                           run ->
                               run.belongsTo(term)
@@ -69,7 +86,8 @@ final class WhoCounts {
                                       .noneMatch(member -> agree(run, member, identity))))
           .forEach(runs -> complaints.add("it leaves out " + runs.get(0)));
       members.stream()
-          .filter(member -> !fleet.allows(ClaimedMembers.idOf(member.id()), member.labels(), instantUs))
+          .filter(
+              member -> !fleet.allows(ClaimedMembers.idOf(member.id()), member.labels(), instantUs))
           .forEach(member -> complaints.add("it should not have " + describe(member)));
       counted.stream()
           .filter(
@@ -83,18 +101,28 @@ final class WhoCounts {
   }
 
   /** {@link MaintenanceEnds} checks that a roster keeps nobody out for too long. */
-private boolean isInMaintenance(Biography run, Roster roster, long instantUs) {
-  List<Zone> homes = roster.zones().stream().filter(zone -> zone.positionOf(run.id()) >= 0).toList();
-  return fleet.mayBeInMaintenance(run.id(), instantUs) && homes.stream().allMatch(zone -> zone.maintenance().containsKey(run.id()));
-}
+  private boolean isInMaintenance(Biography run, Roster roster, long instantUs) {
+    List<Zone> homes =
+        roster.zones().stream().filter(zone -> zone.positionOf(run.id()) >= 0).toList();
+    return fleet.mayBeInMaintenance(run.id(), instantUs)
+        && homes.stream().allMatch(zone -> zone.maintenance().containsKey(run.id()));
+  }
 
-/** A server whose labels are changing makes no new group while it is missing from its old one. */
-private static boolean lacksGroupOf(Biography run, Answer answer, Expression expression) {
- return expression.isGrouped() && answer.groups().stream().noneMatch(group -> expression.by().stream().allMatch(label -> run.label(label).equals(group.labels().getOrDefault(label, ""))));
-}
+  /** A server whose labels are changing makes no new group while it is missing from its old one. */
+  private static boolean lacksGroupOf(Biography run, Answer answer, Expression expression) {
+    return expression.isGrouped()
+        && answer.groups().stream()
+            .noneMatch(
+                group ->
+                    expression.by().stream()
+                        .allMatch(
+                            label ->
+                                run.label(label).equals(group.labels().getOrDefault(label, ""))));
+  }
 
-private static boolean agree(Biography run, Member member, List<String> labels) {
-    return labels.stream().allMatch(label -> run.label(label).equals(ClaimedMembers.idOf(member.label(label))));
+  private static boolean agree(Biography run, Member member, List<String> labels) {
+    return labels.stream()
+        .allMatch(label -> run.label(label).equals(ClaimedMembers.idOf(member.label(label))));
   }
 
   private static Set<String> zonesOf(List<Member> members, Roster roster) {
@@ -105,6 +133,9 @@ private static boolean agree(Biography run, Member member, List<String> labels) 
   }
 
   private String describe(Member member) {
-    return member.id() + member.labels() + ", whose runs are " + fleet.runsOf(ClaimedMembers.idOf(member.id()));
+    return member.id()
+        + member.labels()
+        + ", whose runs are "
+        + fleet.runsOf(ClaimedMembers.idOf(member.id()));
   }
 }

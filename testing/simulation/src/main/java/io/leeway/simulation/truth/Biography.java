@@ -1,13 +1,13 @@
 package io.leeway.simulation.truth;
 
-import java.util.HashMap;
-import java.util.List;
 import io.leeway.model.metric.Metric;
-import io.leeway.protocol.datagram.Report;
 import io.leeway.model.query.Term;
+import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.AgentRun;
 import io.leeway.simulation.world.RelayHost;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 
@@ -33,7 +33,8 @@ public final class Biography {
   long goodbyeSaidUs = NEVER;
   long goodbyeHeardUs = NEVER;
 
-  private final Map<String, Double> highest = new HashMap<>(); private boolean isReady;
+  private final Map<String, Double> highest = new HashMap<>();
+  private boolean isReady;
 
   Biography(AgentRun run) {
     this.run = run;
@@ -63,19 +64,24 @@ public final class Biography {
     return run.config().labels();
   }
 
-  /** Returns whether a relay has had a reading above the run's own limit. Successors inherit that. */
-public boolean wasHeardAboveItsLimit(Metric metric) {
- return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY) > metric.assumedRange(run.config().limits()).hi();
-}
+  /**
+   * Returns whether a relay has had a reading above the run's own limit. Successors inherit that.
+   */
+  public boolean wasHeardAboveItsLimit(Metric metric) {
+    return highest.getOrDefault(metric.name(), Double.NEGATIVE_INFINITY)
+        > metric.assumedRange(run.config().limits()).hi();
+  }
 
-void noteReadings(Report report) {
- List<String> gauges = run.config().gauges();
- for (int index = 0; index < Math.min(gauges.size(), report.readings().size()); index++) {
-   if (report.readings().get(index).isKnown()) { highest.merge(gauges.get(index), report.readings().get(index).hi(), Math::max); }
- }
-}
+  void noteReadings(Report report) {
+    List<String> gauges = run.config().gauges();
+    for (int index = 0; index < Math.min(gauges.size(), report.readings().size()); index++) {
+      if (report.readings().get(index).isKnown()) {
+        highest.merge(gauges.get(index), report.readings().get(index).hi(), Math::max);
+      }
+    }
+  }
 
-void noteReadiness(long nowUs) {
+  void noteReadiness(long nowUs) {
     if (run.saysItIsReady() && !isReady) {
       readyUs.add(nowUs);
     }

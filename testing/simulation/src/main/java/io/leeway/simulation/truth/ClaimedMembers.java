@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -86,7 +85,8 @@ public final class ClaimedMembers {
 
   /** Returns the id that a server's agent has, given the name that the invariants know it by. */
   public static String idOf(String name) {
-    int mark = name.indexOf('@'); return mark < 0 ? name : name.substring(0, mark);
+    int mark = name.indexOf('@');
+    return mark < 0 ? name : name.substring(0, mark);
   }
 
   private Result asModelled(Result result, long instantUs, FleetModel fleet) {
@@ -105,38 +105,55 @@ public final class ClaimedMembers {
   }
 
   private MissingMembers.Part renamed(MissingMembers.Part part, Roster roster, FleetModel fleet) {
- Zone zone = part.zone();
- if (zone.number() < roster.zones().size()) { return part; }
- List<Member> members = new ArrayList<>();
- for (int position : part.sources().stream().toArray()) {
-   Member one = zone.member(position);
-   String greeted = zoneOf(one, fleet);
-   boolean isAtHome = zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
-   String name = isAtHome || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
-   members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
- }
- Zone own = Zone.ofUndescribed(roster, members);
- return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), part.assumed());
-}
+    Zone zone = part.zone();
+    if (zone.number() < roster.zones().size()) {
+      return part;
+    }
+    List<Member> members = new ArrayList<>();
+    for (int position : part.sources().stream().toArray()) {
+      Member one = zone.member(position);
+      String greeted = zoneOf(one, fleet);
+      boolean isAtHome =
+          zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
+      String name = isAtHome || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
+      members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
+    }
+    Zone own = Zone.ofUndescribed(roster, members);
+    return new MissingMembers.Part(
+        own, Positions.of(own.occupied()), part.reason(), part.assumed());
+  }
 
-/** Returns the zone that has or gets the record of an id, or else the first that lists a run of it. */
-private String homeOf(String id, Zone undescribed, Roster roster, FleetModel fleet) {
- Stream<String> ofRecords = history.enrolments().stream().map(CatalogHistory.Enrolment::roster)
-    .filter(later -> later.version() >= roster.version())
-    .flatMap(later -> later.zones().stream())
-    .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0).map(Zone::name);
- Stream<String> ofRuns = undescribed.members().stream().filter(one -> one.id().equals(id)).map(one -> zoneOf(one, fleet));
- return Stream.concat(ofRecords, ofRuns).findFirst().orElseThrow();
-}
+  /**
+   * Returns the zone that has or gets the record of an id, or else the first that lists a run of
+   * it.
+   */
+  private String homeOf(String id, Zone undescribed, Roster roster, FleetModel fleet) {
+    Stream<String> ofRecords =
+        history.enrolments().stream()
+            .map(CatalogHistory.Enrolment::roster)
+            .filter(later -> later.version() >= roster.version())
+            .flatMap(later -> later.zones().stream())
+            .filter(zone -> !zone.isOfUnenrolled() && zone.positionOf(id) >= 0)
+            .map(Zone::name);
+    Stream<String> ofRuns =
+        undescribed.members().stream()
+            .filter(one -> one.id().equals(id))
+            .map(one -> zoneOf(one, fleet));
+    return Stream.concat(ofRecords, ofRuns).findFirst().orElseThrow();
+  }
 
-private static String zoneOf(Member member, FleetModel fleet) { return zonesOf(member, fleet).findFirst().orElse(""); }
+  private static String zoneOf(Member member, FleetModel fleet) {
+    return zonesOf(member, fleet).findFirst().orElse("");
+  }
 
-private static Stream<String> zonesOf(Member member, FleetModel fleet) {
- return fleet.runsOf(member.id()).stream().filter(run -> run.labels().equals(member.labels()))
-   .flatMap(run -> run.greetedUs.keySet().stream()).map(relay -> relay.host().zone());
-}
+  private static Stream<String> zonesOf(Member member, FleetModel fleet) {
+    return fleet.runsOf(member.id()).stream()
+        .filter(run -> run.labels().equals(member.labels()))
+        .flatMap(run -> run.greetedUs.keySet().stream())
+        .map(relay -> relay.host().zone());
+  }
 
-/** Returns the members that an answer or any of its groups lists as missing. */
+  /** Returns the members that an answer or any of its groups lists as missing. */
   public static List<Member> missingIn(Answer answer) {
     return Stream.concat(
             Stream.of(answer.result()), answer.groups().stream().map(Answer.Group::result))

@@ -59,7 +59,8 @@ public final class FleetModel implements Wiretap {
   private final Map<String, List<Biography>> byId = new TreeMap<>();
   private final Map<Long, Biography> byIncarnation = new HashMap<>();
   private final Map<String, List<Request>> retirements = new HashMap<>();
-  private final Map<Request, FleetChange.StartMaintenance> maintenance = new HashMap<>(); private final Set<String> everExpected = new HashSet<>();
+  private final Map<Request, FleetChange.StartMaintenance> maintenance = new HashMap<>();
+  private final Set<String> everExpected = new HashSet<>();
 
   /** By instant, the relays whose digests of it have reached a coordinator. */
   private final NavigableMap<Long, Set<RelayLife>> digested = new TreeMap<>();
@@ -81,10 +82,10 @@ public final class FleetModel implements Wiretap {
     } else if (command instanceof FleetChange.Expect expect) {
       expect.sources().forEach(member -> everExpected.add(member.id()));
     } else if (command instanceof FleetChange.StartMaintenance start) {
-  Request request = new Request(timeline.nowUs());
-  maintenance.put(request, start);
-  return () -> request.endedUs = timeline.nowUs();
-} else if (command instanceof Command.Configure configure) {
+      Request request = new Request(timeline.nowUs());
+      maintenance.put(request, start);
+      return () -> request.endedUs = timeline.nowUs();
+    } else if (command instanceof Command.Configure configure) {
       longestBeatUs = Math.max(longestBeatUs, configure.settings().timetable().beatUs());
     }
     return () -> {};
@@ -122,8 +123,11 @@ public final class FleetModel implements Wiretap {
       if (greeter != null) {
         greeter.greetedUs.putIfAbsent(RelayLife.of(relay), nowUs);
       }
-      if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) { byIncarnation.get(report.incarnation()).noteReadings(report); }
-Biography leaver = leaverIn(message); if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
+      if (message instanceof Report report && byIncarnation.containsKey(report.incarnation())) {
+        byIncarnation.get(report.incarnation()).noteReadings(report);
+      }
+      Biography leaver = leaverIn(message);
+      if (leaver != null && wasServing(RelayLife.of(relay), nowUs)) {
         leaver.goodbyeHeardUs = Math.min(leaver.goodbyeHeardUs, nowUs);
       }
     } else if (from instanceof RelayHost relay && message instanceof Digest digest) {
@@ -141,7 +145,7 @@ Biography leaver = leaverIn(message); if (leaver != null && wasServing(RelayLife
    * that may have succeeded it. An answer must go by at least one run of each list.
    *
    * @param beatUs the last beat by the instant. A run that is only heard is missing from a beat on
- * @param evidentZones the zones whose digests the answer is known to have used
+   * @param evidentZones the zones whose digests the answer is known to have used
    */
   public List<List<Biography>> requiredAt(long instantUs, long beatUs, Set<String> evidentZones) {
     return byId.values().stream()
@@ -153,13 +157,20 @@ Biography leaver = leaverIn(message); if (leaver != null && wasServing(RelayLife
   }
 
   /** Returns whether an operator has asked for maintenance that may hold a server at an instant. */
-public boolean mayBeInMaintenance(String id, long instantUs) {
- return maintenance.entrySet().stream()
-   .filter(window -> window.getValue().selector() != null || window.getValue().sources().contains(id))
-   .anyMatch(window -> window.getKey().endedUs >= instantUs - window.getValue().durationUs() - BEATS_TO_RECORD * longestBeatUs);
-}
+  public boolean mayBeInMaintenance(String id, long instantUs) {
+    return maintenance.entrySet().stream()
+        .filter(
+            window ->
+                window.getValue().selector() != null || window.getValue().sources().contains(id))
+        .anyMatch(
+            window ->
+                window.getKey().endedUs
+                    >= instantUs
+                        - window.getValue().durationUs()
+                        - BEATS_TO_RECORD * longestBeatUs);
+  }
 
-/** Returns the runs of a server that could have reported for an instant. */
+  /** Returns the runs of a server that could have reported for an instant. */
   public Stream<Biography> aliveAt(String id, long instantUs) {
     return runsOf(id).stream().filter(one -> one.run.endedUs() >= instantUs);
   }

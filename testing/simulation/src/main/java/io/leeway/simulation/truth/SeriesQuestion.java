@@ -84,7 +84,8 @@ public record SeriesQuestion(Kind kind, String label, String value) {
                 zone ->
                     zone.members().stream()
                         .filter(one -> !zone.maintenance().containsKey(one.id())))
-            .filter(member -> label.isEmpty() || ClaimedMembers.idOf(member.label(label)).equals(value))
+            .filter(
+                member -> label.isEmpty() || ClaimedMembers.idOf(member.label(label)).equals(value))
             .filter(member -> ids.add(member.id()))
             .toList();
     return pages.accountsAt(members.stream().map(Member::id).toList(), instantUs).stream()

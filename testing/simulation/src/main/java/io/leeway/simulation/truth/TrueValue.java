@@ -15,11 +15,9 @@ import io.leeway.model.reduction.TopK;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.MemberMetrics;
 import io.leeway.model.roster.Roster;
-import io.leeway.model.roster.Zone;
 import io.leeway.protocol.expression.Operator;
 import java.math.BigDecimal;
 import java.math.MathContext;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -120,7 +118,8 @@ public final class TrueValue {
   }
 
   private static Map<String, String> groupOf(Member member, Query query) {
-    return query.expression().by().stream().collect(Collectors.toMap(name -> name, name -> labelOf(member, name)));
+    return query.expression().by().stream()
+        .collect(Collectors.toMap(name -> name, name -> labelOf(member, name)));
   }
 
   /** The labels of each group that has a member. */
@@ -214,9 +213,11 @@ public final class TrueValue {
     return metrics.open() || metrics.declared().contains(gauge) || metrics.former().contains(gauge);
   }
 
-  private static String labelOf(Member member, String name) { return ClaimedMembers.idOf(member.label(name)); }
+  private static String labelOf(Member member, String name) {
+    return ClaimedMembers.idOf(member.label(name));
+  }
 
-private static boolean passes(Member member, Term term) {
+  private static boolean passes(Member member, Term term) {
     return term.selector().matchers().stream()
         .allMatch(matcher -> matcher.accepts(labelOf(member, matcher.label())));
   }
