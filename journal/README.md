@@ -38,6 +38,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 
 | entry | decision |
 | --- | --- |
+| [who-counts](who-counts.md) | A record names one run of an agent, and each digest lists the runs that the roster does not describe. |
 | [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
 | [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
 | [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |

@@ -1,5 +1,7 @@
 # Bug 1012: of two twins with different labels, one vanished from bounded answers
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 **How it showed.** Found by a tester of relays and membership, with real processes. A second agent with the id of a healthy server, and another `pool`, started in the same zone. The sum of the first one's pool was then bounded at zero, with no member, for good.
 
 **Cause.** The second agent's first hello looks like a restart, and relabels the source. Twins may not relabel it back, and the roster has one description for each id. Only a twin in another zone got a stand-in.

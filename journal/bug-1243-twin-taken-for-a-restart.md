@@ -1,5 +1,7 @@
 # Bug 1243: a twin's arrival left the first server out for a beat, and ended its page
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 **How it showed.** Found by a tester of the coordinators, with real processes. A server was paging when a second agent with its id started in another pool, just after a beat.
 The next beat of the first pool was bounded without the server. That ended the page, and the alert was unknown from then on.
 

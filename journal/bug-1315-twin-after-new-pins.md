@@ -1,5 +1,7 @@
 # Bug 1315: after a change of pins, a twin takes a running server out of its queries
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 Found by a tester who attacked the fix of 1281, with real processes.
 
 This bug is open, and older than that fix.

@@ -1,5 +1,7 @@
 # Bug 1319: a value outside its range is overlooked while its server has a twin
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 Found by a tester who attacked the fix of 1313, with real processes.
 
 This bug is open, and older than that fix.

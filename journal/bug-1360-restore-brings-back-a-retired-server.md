@@ -1,5 +1,7 @@
 # Bug 1360: a restore brought back a server that had been retired before the backup
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 Found by a tester of the fix of [bug 1070](bug-1070-former-owner-writes.md), with real processes. That fix caused it. No answer was wrong. It is mended but for the case at the end.
 
 **How it showed.** A server restarted, and died 6 s later. An operator retired it and took a backup. The catalog was then lost and restored, with the relays running.

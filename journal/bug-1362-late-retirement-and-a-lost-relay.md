@@ -1,5 +1,7 @@
 # Bug 1362: a late retirement leaves a server out if its relay fails just then
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 Found by a tester of the fixes of [bug 1070](bug-1070-former-owner-writes.md) and [bug 1240](bug-1240-late-relabelling.md), with real processes. It is what those fixes leave, and is open. **Answers can be wrong.**
 
 **How it shows.** The catalog stalls for some seconds, with a server's retirement or relabelling on its way. The server comes back as it was, and dies. The active relay is paused just as the stall ends.

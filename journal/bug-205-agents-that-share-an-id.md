@@ -9,7 +9,7 @@ found. A server with the id of one in another zone was left out for good: the su
 incarnation. Across zones no relay hears both agents, and the coordinator refused the second with only a line in its log.
 
 **Fix.** `TwinDetector` remembers 16 earlier incarnations, and takes more than that within two leases as proof of twins. It also notices one
-incarnation that reports from two addresses in turn, and the relay then has it spell out its keys anew. For a claim from another zone, `RosterUpdater` enrols a [stand-in](../docs/membership.md#one-id-in-two-zones)
+incarnation that reports from two addresses in turn, and the relay then has it spell out its keys anew. For a claim from another zone, `RosterUpdater` enrols a [stand-in](../docs/membership.md#joining)
 in the claimant's own zone. It is an ordinary member, so it is durable, is within the zone's pins and limits, and cannot affect the enrolled server.
 The relay retires it once the claimant has been silent for two leases (`UnclaimedStandIns`). At first it stayed until an operator retired it,
 and the simulation showed that one passing claim then widened a zone for good.

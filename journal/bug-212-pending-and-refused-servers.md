@@ -1,5 +1,7 @@
 # Bug 212: a server whose enrolment was pending or refused was left out of bounded answers
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 Found by the review of the limits that the documents admitted that examined bbc28c73.
 
 **How it showed.** A second server started with a value of 500, and the sum stayed bounded at 100 for a beat or two. One whose labels its zone's pins ruled out was left out for good.

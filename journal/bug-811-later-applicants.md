@@ -1,5 +1,7 @@
 # Bug 811: an answer counted a server that applied after its instant
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 The untrue interval and the later member are mended. So are the members that changed between beats, those on which coordinators disagreed during a commit, and the values that counted under a server's old labels. What is left is the open part of 212, and a relabelled server that is a missing member under both its labels.
 Found by the recorder, with real processes.
 

@@ -1,5 +1,7 @@
 # Bug 915: each server that joined opened its sums at both ends
 
+*Mended since, by [runs and the list in the digest](who-counts.md). This entry describes the code before that.*
+
 Found by a developer who was attacking the fixes of joining.
 
 **Part of this is open.** Every answer was true.

@@ -11,7 +11,7 @@ public interface Link {
   /** Closes it after what was sent. The listener is not told, and hears nothing more from it. */
   void close();
 
-  /** Returns the pins in the other end's present certificate, or null if the link has no TLS. */
+  /** Returns the pins in the other end's present certificate, or null if the link does not tell. */
   default @Nullable Pins pins() {
     return null;
   }

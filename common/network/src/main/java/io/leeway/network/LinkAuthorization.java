@@ -111,10 +111,10 @@ final class LinkAuthorization {
     }
   }
 
-  /** Returns the pins in the sender's certificate, or null on a link without TLS. */
-  @Nullable Pins pins() {
-    if (sender == null) {
-      return null;
+  /** Returns the pins in the sender's certificate, or none on a link without TLS. */
+ Pins pins() {
+ if (sender == null) {
+ return Pins.NONE;
     }
     SortedMap<String, List<String>> byLabel =
         sender.pins().stream()

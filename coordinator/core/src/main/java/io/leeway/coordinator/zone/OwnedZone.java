@@ -149,7 +149,7 @@ public final class OwnedZone {
     send(runs);
   }
 
-  /** Returns the pins of the active relay, or null if there is none or it has no certificate. */
+  /** Returns the pins of the active relay, or null if there is none or its link does not tell. */
   @Nullable Pins pins() {
     return active == null ? null : active.link().pins();
   }
