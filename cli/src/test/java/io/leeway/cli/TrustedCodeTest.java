@@ -38,7 +38,7 @@ class TrustedCodeTest {
     "io.leeway.relay.evidence",
     "io.leeway.coordinator.evidence",
     "io.leeway.coordinator.answer",
-"io.leeway.coordinator.membership",
+    "io.leeway.coordinator.membership",
     "io.leeway.model.."
   };
 

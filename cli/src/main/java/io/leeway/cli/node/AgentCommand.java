@@ -81,20 +81,20 @@ public final class AgentCommand implements Callable<Integer> {
           new MetricsServer(
               config.metricsListen().get(),
               page -> writeMetrics(page, reloader.running(), ownRelay));
- metrics.serveReadiness(this::isReady);
+      metrics.serveReadiness(this::isReady);
       LoggerFactory.getLogger(AgentCommand.class)
           .info("Metrics on http://{}/metrics", Addresses.format(metrics.address()));
     }
     SystemdNotifier.startIfWanted(this::isReady);
- reloader.run();
+    reloader.run();
     return Exit.OK.code();
   }
 
   private boolean isReady() {
- return daemon != null && daemon.isReady();
- }
+    return daemon != null && daemon.isReady();
+  }
 
- static void writeMetrics(MetricsPage page, Daemon daemon, @Nullable RunningRelay relay) {
+  static void writeMetrics(MetricsPage page, Daemon daemon, @Nullable RunningRelay relay) {
     Agent.Statistics agent = daemon.statistics();
     page.flag(
             "leeway_agent_connected",

@@ -1,6 +1,5 @@
 package io.leeway.cli.node;
 
-import java.util.function.BooleanSupplier;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Serves {@code GET /metrics} for an agent or a relay, in plain HTTP and to anyone. */
@@ -22,7 +22,7 @@ final class MetricsServer implements AutoCloseable {
 
   private static final long NO_BODY = -1;
 
- private final HttpServer server;
+  private final HttpServer server;
   private final ExecutorService threads =
       Executors.newFixedThreadPool(THREADS, MetricsServer::daemon);
 
@@ -40,11 +40,14 @@ final class MetricsServer implements AutoCloseable {
 
   /** Also serves {@code GET /ready}, which gives 200 while a test passes and 503 otherwise. */
   void serveReadiness(BooleanSupplier isReady) {
-    server.createContext("/ready", exchange -> {
-      try (exchange) {
-        exchange.sendResponseHeaders(isReady.getAsBoolean() ? HTTP_OK : HTTP_UNAVAILABLE, NO_BODY);
-      }
-    });
+    server.createContext(
+        "/ready",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(
+                isReady.getAsBoolean() ? HTTP_OK : HTTP_UNAVAILABLE, NO_BODY);
+          }
+        });
   }
 
   InetSocketAddress address() {

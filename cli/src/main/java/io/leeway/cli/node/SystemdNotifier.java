@@ -1,10 +1,11 @@
 package io.leeway.cli.node;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Tells systemd once that the agent is ready. Java 17 has no Unix datagram sockets, so it runs
  * systemd's own {@code systemd-notify}.

@@ -1,18 +1,19 @@
 package io.leeway.cli.node;
 
-import java.util.concurrent.atomic.AtomicBoolean;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.network.Addresses;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.leeway.network.Addresses;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReadinessTest {
   private final AtomicBoolean ready = new AtomicBoolean();
@@ -32,7 +33,8 @@ class ReadinessTest {
   @Test
   void systemdIsToldOnlyOnceTheAgentIsReady(@TempDir Path dir) throws Exception {
     Path told = dir.resolve("told");
-    Thread notifier = new Thread(new SystemdNotifier(ready::get, List.of("touch", told.toString())));
+    Thread notifier =
+        new Thread(new SystemdNotifier(ready::get, List.of("touch", told.toString())));
     notifier.start();
 
     notifier.join(300);
@@ -44,6 +46,8 @@ class ReadinessTest {
 
   private static int statusAt(MetricsServer server) throws Exception {
     URI uri = URI.create("http://" + Addresses.format(server.address()) + "/ready");
-    return HttpClient.newHttpClient().send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+    return HttpClient.newHttpClient()
+        .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.discarding())
+        .statusCode();
   }
 }

@@ -112,9 +112,9 @@ final class LinkAuthorization {
   }
 
   /** Returns the pins in the sender's certificate, or none on a link without TLS. */
- Pins pins() {
- if (sender == null) {
- return Pins.NONE;
+  Pins pins() {
+    if (sender == null) {
+      return Pins.NONE;
     }
     SortedMap<String, List<String>> byLabel =
         sender.pins().stream()

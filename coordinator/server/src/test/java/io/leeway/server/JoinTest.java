@@ -189,8 +189,11 @@ class JoinTest {
             for (byte[] request : requests) {
               thief.write(ByteBuffer.wrap(request));
             }
-            return answers.stream().filter(answer -> answer.members() - answer.missing() == SOURCES).count(); },
- whole -> whole >= 4);
+            return answers.stream()
+                .filter(answer -> answer.members() - answer.missing() == SOURCES)
+                .count();
+          },
+          whole -> whole >= 4);
 
       for (Answer answer : answers) {
         if (answer.members() - answer.missing() == SOURCES) {
@@ -209,13 +212,17 @@ class JoinTest {
       cluster.admin.putQuery("all", "sum(load) within 1");
       awaitAnswer(cluster, 1);
       Instant expiredAt = Instant.now().minusSeconds(1);
-      Files.writeString(dir.resolve("join.token"), cluster.authority.issueJoinToken(ZONE, expiredAt, null).text());
+      Files.writeString(
+          dir.resolve("join.token"),
+          cluster.authority.issueJoinToken(ZONE, expiredAt, null).text());
 
       Agent agent = cluster.own(Agent.start(config(cluster, "own.key").build()));
       agent.gauge(LOAD.name()).set(10);
 
       await(() -> cluster.admin.answer("all").missingSources(), List.of(ID)::equals);
-      await(() -> String.join(" ", cluster.admin.status().warnings()), all -> all.contains("join token has expired"));
+      await(
+          () -> String.join(" ", cluster.admin.status().warnings()),
+          all -> all.contains("join token has expired"));
       assertThat(agent.isReady()).isFalse();
       writeToken(cluster, null);
       awaitAnswer(cluster, 11);

@@ -1,6 +1,5 @@
 package io.leeway.relay.membership;
 
-import io.leeway.protocol.join.SourceStatus;
 import io.leeway.link.Assignment;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.RunRecords;
@@ -14,6 +13,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -284,10 +284,7 @@ public final class HeardRuns {
     for (RunsOfId ofId : unsettled) {
       isCrowded |= ofId.isCrowded(nowUs, timetable);
       for (Run run : ofId.runs()) {
-        if (run.knownSinceUs <= atUs
-            && !run.isDescribed()
-            && !run.leaving
-            && !run.hasEnded()) {
+        if (run.knownSinceUs <= atUs && !run.isDescribed() && !run.leaving && !run.hasEnded()) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
           listed.add(run.values.compare(run.member, state, metrics));
         }

@@ -97,10 +97,10 @@ final class Run {
   }
 
   boolean isDescribed() {
- return describedFromUs != Long.MAX_VALUE;
- }
+    return describedFromUs != Long.MAX_VALUE;
+  }
 
- boolean isAlive(long nowUs, Timetable timetable) {
+  boolean isAlive(long nowUs, Timetable timetable) {
     return nowUs - heardAtUs <= timetable.leaseUs();
   }
 

@@ -194,7 +194,7 @@ final class RunsOfId {
       return false;
     } else if (!run.leaving) {
       return !isRecorded(run) || !run.isDescribed();
- }
+    }
     return others(run)
         .noneMatch(
             other ->

@@ -94,7 +94,9 @@ public final class RecordedRuns {
   /** Returns whether the record of a source in this zone names the claim's run, with its key. */
   public boolean isRecorded(String zone, RunClaim claim) {
     Member record = recordIn(zone, claim.member().id());
-    return record != null && record.salt() == claim.member().salt() && of(record.id()).equals(claim.run());
+    return record != null
+        && record.salt() == claim.member().salt()
+        && of(record.id()).equals(claim.run());
   }
 
   /** Returns whether a goodbye has had all its effect. */

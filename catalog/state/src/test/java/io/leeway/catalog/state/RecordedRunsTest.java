@@ -1,19 +1,21 @@
 package io.leeway.catalog.state;
 
-import java.util.List;
-import java.util.Map;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.MemberMetrics;
-import io.leeway.model.metric.Metric;
-import io.leeway.model.membership.Pins;
-import io.leeway.model.roster.Progress;
-import io.leeway.catalog.state.LogEntry.Request;
-import io.leeway.model.roster.RosterScanner;
-import io.leeway.model.membership.RunClaim;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.LogEntry.Request;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.MemberMetrics;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.RosterScanner;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
 /** Claims are committed late, twice and in any order. */
 class RecordedRunsTest {
   private static final long SECOND_US = 1_000_000;
@@ -96,7 +98,8 @@ class RecordedRunsTest {
     record(start(inPool("q"), 3, 1));
 
     assertThat(recorded()).isEqualTo(3);
-    assertThat(requireNonNull(catalog.rosters().member("s")).metrics().former()).containsExactly("load");
+    assertThat(requireNonNull(catalog.rosters().member("s")).metrics().former())
+        .containsExactly("load");
   }
 
   @Test
@@ -130,7 +133,8 @@ class RecordedRunsTest {
   }
 
   private static Member inPool(String pool, String... gauges) {
-    return new Member("s", new TreeMap<>(Map.of("pool", pool))).withMetrics(MemberMetrics.of(List.of(gauges)));
+    return new Member("s", new TreeMap<>(Map.of("pool", pool)))
+        .withMetrics(MemberMetrics.of(List.of(gauges)));
   }
 
   private long recorded() {

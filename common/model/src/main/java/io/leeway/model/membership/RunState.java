@@ -1,8 +1,8 @@
 package io.leeway.model.membership;
 
 /**
- * Where one run of an agent stands. A run lasts from an agent's start to its stop, and has one id and
- * description throughout.
+ * Where one run of an agent stands. A run lasts from an agent's start to its stop, and has one id
+ * and description throughout.
  *
  * <pre>
  * state           in answers   leaves it when

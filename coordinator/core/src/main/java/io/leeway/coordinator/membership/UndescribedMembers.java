@@ -36,7 +36,10 @@ public final class UndescribedMembers {
 
   private static final Positions NOBODY = Positions.of(new BitSet());
 
-  /** One server, which may have several runs. A rival is another server than the one that its id's record is of. */
+  /**
+   * One server, which may have several runs. A rival is another server than the one that its id's
+   * record is of.
+   */
   private record Server(String id, int zone, boolean isRival) {}
 
   /** A run, and the record that the instant's roster has of its server. */
@@ -138,7 +141,9 @@ public final class UndescribedMembers {
     Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
     Server server = new Server(id, zone, isTaken && home != null);
     if (home == null || isTaken) {
-      return !isTaken && isResting.test(id) ? Optional.empty() : Optional.of(new Listed(server, run, null, false));
+      return !isTaken && isResting.test(id)
+          ? Optional.empty()
+          : Optional.of(new Listed(server, run, null, false));
     }
     Member record = home.member(home.positionOf(id));
     return home.maintenance().containsKey(id) || record.fingerprint() == run.member().fingerprint()
