@@ -8,6 +8,7 @@ It needs prometheus-alertmanager, and ends with an error at the first promise th
 
 import argparse
 import shutil
+import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -158,6 +159,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old", type=Path)
     old = parser.parse_args().old.resolve()
+    # This builds the checkout, which several processes must not do at once.
+    subprocess.run([NEW / "leeway", "--version"], check=True)
     folder = Path(tempfile.mkdtemp(prefix="leeway-upgrade-"))
     print(f"The logs are in {folder}, which stays if the upgrade fails", flush=True)
     for trial in (upgrade, upgrade_under_writes):

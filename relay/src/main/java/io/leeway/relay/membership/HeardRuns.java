@@ -13,6 +13,7 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Report;
+import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.time.RunTimes;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
@@ -69,6 +70,14 @@ public final class HeardRuns {
       return;
     }
     Run run = ofId.find(hello.incarnation());
+    if (run != null && run.member.salt() != member.salt()) {
+      // A run's number is no secret, so only a key that its record admits may take it over.
+      if (ofId.isRecorded(run) && !SourceStatus.admits(run.member.salt(), member.salt())) {
+        return;
+      }
+      ofId.runs().remove(run);
+      run = null;
+    }
     if (run == null) {
       run = add(ofId, new Run(hello.incarnation(), member, nowUs));
     }
@@ -264,7 +273,7 @@ public final class HeardRuns {
   public boolean awaitsAny(long sinceUs, long nowUs) {
     return unsettled.stream()
         .flatMap(ofId -> ofId.runs().stream())
-        .filter(run -> run.isServed && !run.leaving && run.describedFromUs == Long.MAX_VALUE)
+        .filter(run -> run.isServed && !run.leaving && !run.isDescribed())
         .anyMatch(run -> run.heardAtUs < sinceUs && run.isAlive(nowUs, timetable));
   }
 
@@ -275,10 +284,7 @@ public final class HeardRuns {
     for (RunsOfId ofId : unsettled) {
       isCrowded |= ofId.isCrowded(nowUs, timetable);
       for (Run run : ofId.runs()) {
-        if (run.knownSinceUs <= atUs
-            && run.describedFromUs == Long.MAX_VALUE
-            && !run.leaving
-            && !run.hasEnded()) {
+        if (run.knownSinceUs <= atUs && !run.isDescribed() && !run.leaving && !run.hasEnded()) {
           RunState state = ofId.stateOf(run, servingSinceUs, nowUs, timetable);
           listed.add(run.values.compare(run.member, state, metrics));
         }

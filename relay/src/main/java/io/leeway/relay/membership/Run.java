@@ -96,6 +96,10 @@ final class Run {
     }
   }
 
+  boolean isDescribed() {
+    return describedFromUs != Long.MAX_VALUE;
+  }
+
   boolean isAlive(long nowUs, Timetable timetable) {
     return nowUs - heardAtUs <= timetable.leaseUs();
   }

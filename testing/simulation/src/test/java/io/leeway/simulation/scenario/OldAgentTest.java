@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.protocol.number.Range;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,8 +90,7 @@ class OldAgentTest {
     fleet.runBeats(6);
 
     assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
-    assertThat(6.0)
-        .isBetween(fleet.latest("series").range().lo(), fleet.latest("series").range().hi());
+    assertHolds(fleet.latest("series"), 6);
   }
 
   private static void assertHolds(Answer answer, double truth) { Range range = requireNonNull(answer.range()); assertThat(truth).isBetween(range.lo(), range.hi()); }
