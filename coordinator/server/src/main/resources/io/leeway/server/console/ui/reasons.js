@@ -15,7 +15,7 @@ const REASONS = {
   },
   division_by_zero: {
     title: "Division by zero",
-    meaning: "The ratio's denominator is zero, or too near it to tell.",
+    meaning: "The ratio's denominator is zero or too near it to tell, or the value is NaN.",
     advice: "Nothing, if that is expected. Otherwise check the denominator's selector.",
   },
   value_too_large: {
