@@ -135,8 +135,7 @@ final class ReportCollector {
    * @param lagUs the {@link #lagUs} of the previous beat
    */
   void expectAll(Session current, long lagUs, long nowUs) {
-    BitSet all = new BitSet();
-    all.set(0, current.roster().size());
+    BitSet all = current.assignment().occupied();
     long delayUs = current.slots().delayUs();
     slotsEndAtUs = atUs + delayUs + ReportTimes.SPREAD_US;
     expect(current, all, delayUs + lagUs, nowUs);
@@ -403,7 +402,7 @@ final class ReportCollector {
     awaited.stream()
         .filter(position -> sourceAt(position).incarnation() != null)
         .forEach(likely::set);
-    Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
+    Presence presence = filed.presence(twins, complete);
     Digest digest = digests().next(presence, likely, nowUs);
     List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
     uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));

@@ -7,6 +7,7 @@ import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.wire.WireReader;
 import io.leeway.protocol.wire.WireWriter;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -29,7 +30,6 @@ public record Assignment(
    * A source, with {@link io.leeway.model.roster.Member#fingerprint} of its labels.
    *
    * @param lostGauges the declared metrics that only its earlier agents had as gauges
-   * @param series the declared metrics that it is known to have as series
    * @param salt that of the key that it enrolled with
    * @param fingerprintOfLabels zero if the zone's owner has version 5, and so does not tell it
    */
@@ -38,12 +38,14 @@ public record Assignment(
       long fingerprint,
       Limits limits,
       List<String> lostGauges,
-      List<String> series,
       long salt,
       long fingerprintOfLabels) {
-    /** Of a source that has lost no gauge, and has no series of a declared metric. */
+    /** Stands at each position that no source has. */
+    public static final Enrolled VACANT = new Enrolled("", 0, Limits.NONE);
+
+    /** Of a source that has lost no gauge. */
     public Enrolled(String id, long fingerprint, Limits limits) {
-      this(id, fingerprint, limits, List.of(), List.of(), 0, 0);
+      this(id, fingerprint, limits, List.of(), 0, 0);
     }
 
     /** Whether the roster chose it as a member by labels that its agent no longer has. */
@@ -53,21 +55,28 @@ public record Assignment(
           && fingerprintOfLabels != stated.fingerprintOfLabels();
     }
 
+    public boolean isVacant() {
+      return id.isEmpty();
+    }
+
     void write(WireWriter out) {
       limits.write(out.text(id).unsigned(fingerprint));
-      out.texts(lostGauges).texts(series).unsigned(salt).unsigned(fingerprintOfLabels);
+      out.texts(lostGauges).unsigned(salt).unsigned(fingerprintOfLabels);
     }
 
     static Enrolled read(WireReader in) {
       return new Enrolled(
-          in.text(),
-          in.unsigned(),
-          Limits.read(in),
-          in.texts(),
-          in.texts(),
-          in.unsigned(),
-          in.unsigned());
+          in.text(), in.unsigned(), Limits.read(in), in.texts(), in.unsigned(), in.unsigned());
     }
+  }
+
+  /** Returns the positions that have sources. */
+  public BitSet occupied() {
+    BitSet occupied = new BitSet();
+    for (int position = 0; position < sources.size(); position++) {
+      occupied.set(position, !sources.get(position).isVacant());
+    }
+    return occupied;
   }
 
   public Assignment withSources(List<Enrolled> roster) {

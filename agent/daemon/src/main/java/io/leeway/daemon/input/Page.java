@@ -1,13 +1,11 @@
 package io.leeway.daemon.input;
 
-import io.leeway.client.TlsTrust;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URL;
-import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -107,9 +105,9 @@ final class Page {
     if (login != null && mayBeToldTheSecret(url)) {
       connection.setRequestProperty("Authorization", login.authorization());
     }
-    Path caFile = endpoint.caFile();
-    if (caFile != null && connection instanceof HttpsURLConnection secure) {
-      tls = tls == null ? TlsTrust.inAuthority(caFile).getSocketFactory() : tls;
+    Endpoint.Authorities authorities = endpoint.authorities();
+    if (authorities != null && connection instanceof HttpsURLConnection secure) {
+      tls = tls == null ? authorities.sockets() : tls;
       secure.setSSLSocketFactory(tls);
     }
     return connection;

@@ -18,7 +18,6 @@ import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
-import io.leeway.model.roster.MemberSet;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Roster;
@@ -117,7 +116,8 @@ final class Round {
   }
 
   /**
-   * A zone has a new session. If no partial covers it yet, its relay may still have the reports.
+   * A zone has a new session or roster. If no partial covers it yet, its relay may still have the
+   * reports.
    */
   void onSession(RelaySession relaySession, long nowUs) {
     int zone = relaySession.zone().number();
@@ -125,8 +125,7 @@ final class Round {
       return;
     }
     if (isBeat()) {
-      BitSet all = new BitSet();
-      all.set(0, relaySession.zone().size());
+      BitSet all = relaySession.zone().occupied();
       context.sendToRelay(relaySession, new Poll(all, new Probe(instantUs, List.of())));
       await(relaySession, nowUs, nowUs);
     } else {
@@ -139,7 +138,8 @@ final class Round {
     int zone = relaySession.zone().number();
     // If another coordinator's partial covers the zone, covering it too would get one of the two
     // partials ignored.
-    if (accepts(relaySession) && (own.evidence(zone) != null || !merger.covers(zone))) {
+    boolean isOfRoster = isBeat() ? claims.matches(roster()) : relaySession.canSpeakOf(roster());
+    if (isOfRoster && (own.evidence(zone) != null || !merger.covers(zone))) {
       own.add(claims, nowUs);
     }
     if (own.evidence(zone) != null || merger.covers(zone)) {
@@ -325,14 +325,6 @@ final class Round {
           }
           own.await(slice.zone().number(), context.roundTripUs(relaySession), nowUs);
         }
-      }
-      // A zone whose selected servers are all excluded is asked whether any has gained series.
-      MemberSet candidates = term.resolveCandidates(roster());
-      if (candidates != term.resolveMembers(roster())) {
-        candidates.slicesIn(zones).stream()
-            .map(slice -> relaySessions.get(slice.zone().number()))
-            .filter(relaySession -> relaySession != null && accepts(relaySession))
-            .forEach(relaySession -> polls.computeIfAbsent(relaySession, absent -> emptyPoll()));
       }
     }
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));

@@ -5,21 +5,21 @@ import static java.util.Objects.requireNonNull;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.admission.TimeBudget;
-import io.leeway.coordinator.evidence.MemberSetCache;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Query;
-import io.leeway.model.query.Selector;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
+import io.leeway.model.roster.MemberSetCache;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
+import io.leeway.model.roster.Zone;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +39,8 @@ public final class TermRegistry {
   private final Map<String, LiveQuery> queries = new LinkedHashMap<>();
   private final List<@Nullable LiveQuery> byNumber = new ArrayList<>();
   private final BitSet numbers = new BitSet();
-  private final Map<Selector, MemberSetCache> memberships = new HashMap<>();
+  private final Map<MemberSetCache, List<LiveTerm>> byMembership = new IdentityHashMap<>();
+  private final Set<LiveQuery> grouped = new LinkedHashSet<>();
   private final SortedMap<String, StandingQuery> frequent = new TreeMap<>();
 
   /** By version, with the least recently admitted first. */
@@ -69,6 +70,14 @@ public final class TermRegistry {
 
   public @Nullable LiveTerm withKey(long key) {
     return byKey.get(key);
+  }
+
+  /** Returns the terms whose members may differ between two versions of a zone. */
+  public Collection<LiveTerm> termsChangedBetween(Zone before, Zone after) {
+    return scanner.touchedBetween(before, after).stream()
+        .flatMap(membership -> byMembership.getOrDefault(membership, List.of()).stream())
+        .sorted(Comparator.comparingLong(LiveTerm::serial))
+        .toList();
   }
 
   /** Those of all the queries. Not to be changed. */
@@ -129,7 +138,7 @@ public final class TermRegistry {
         rosters.remove(rosters.keySet().iterator().next());
       }
       review();
-      queries.values().forEach(query -> query.regroup(rosters.values()));
+      grouped.forEach(query -> query.regroup(rosters.values()));
     }
   }
 
@@ -140,7 +149,7 @@ public final class TermRegistry {
   public void keepOnly(Collection<Roster> inUse) {
     long oldest = inUse.stream().mapToLong(Roster::version).min().orElseThrow();
     if (rosters.keySet().removeIf(admitted -> admitted < oldest)) {
-      queries.values().forEach(query -> query.regroup(rosters.values()));
+      grouped.forEach(query -> query.regroup(rosters.values()));
     }
     review();
   }
@@ -166,8 +175,12 @@ public final class TermRegistry {
       followBudget(query);
       queries.put(standing.id(), query);
       byNumber.set(query.number(), query);
+      if (standing.query().expression().isGrouped()) {
+        grouped.add(query);
+      }
       // The old query is released last, so that a term that both need keeps its statistics.
       if (old != null) {
+        grouped.remove(old);
         old.suspend();
       }
     }
@@ -181,6 +194,7 @@ public final class TermRegistry {
       return false;
     }
     budget.remove(id);
+    grouped.remove(query);
     query.suspend();
     byNumber.set(query.number(), null);
     numbers.clear(query.number());
@@ -207,9 +221,9 @@ public final class TermRegistry {
     if (term.groups().isEmpty()) {
       terms.remove(term.term());
       byKey.remove(term.key());
-      if (term.membership().release()) {
-        memberships.remove(term.term().selector());
-      }
+      byMembership.computeIfPresent(
+          term.membership(), (same, users) -> users.remove(term) && users.isEmpty() ? null : users);
+      scanner.release(term.membership());
       version++;
     }
   }
@@ -251,12 +265,10 @@ public final class TermRegistry {
   }
 
   private LiveTerm create(Term term) {
-    MemberSetCache membership =
-        memberships.computeIfAbsent(
-            term.selector(), selector -> new MemberSetCache(selector, scanner));
-    membership.retain();
+    MemberSetCache membership = scanner.retain(term.selector());
     LiveTerm live = new LiveTerm(term, ++version, membership);
     byKey.put(live.key(), live);
+    byMembership.computeIfAbsent(membership, first -> new ArrayList<>(1)).add(live);
     return live;
   }
 }

@@ -189,7 +189,7 @@ public final class RosterUpdater {
   boolean canRecord(Member applicant, String zone, RosterRequests applications, TimeFix now) {
     Member member =
         stands(applicant, zone, applications, now)
-            ? toEnrol(withSeriesThatCount(applicant), zone, applications.pins(), now.monotonicUs())
+            ? toEnrol(applicant, zone, applications.pins(), now.monotonicUs())
             : null;
     return member != null
         && (hasRoomFor(member, zone, now.monotonicUs()) || fitsAnnex(member, zone));
@@ -211,12 +211,6 @@ public final class RosterUpdater {
                 zone,
                 applications,
                 now),
-            lackingAmong(
-                applications.twins().stream().filter(twin -> isIn(twin.id(), zone)),
-                twin -> addsOnlySeries(twin) ? twin : null,
-                zone,
-                applications,
-                now),
             unrecordedTwins(zone, applications, now))
         .flatMap(Function.identity());
   }
@@ -232,7 +226,6 @@ public final class RosterUpdater {
     return applications.twins().stream()
         .filter(twin -> isIn(twin.id(), zone))
         .filter(twin -> !isOnRosterAsDescribed(twin))
-        .map(this::withSeriesThatCount)
         .filter(twin -> stands(twin, zone, applications, now))
         .collect(Collectors.groupingBy(Member::id, TreeMap::new, Collectors.toList()))
         .values()
@@ -272,12 +265,6 @@ public final class RosterUpdater {
     return standIns;
   }
 
-  /** A twin, or a server that only a standby hears, may add to its entry's series. */
-  private boolean addsOnlySeries(Member twin) {
-    List<String> listed = requireNonNull(rosters().member(twin.id())).metrics().series();
-    return isOnRosterAsDescribed(twin) && !listed.containsAll(twin.metrics().series());
-  }
-
   private boolean isOnRosterAsDescribed(Member member) {
     Member entry = rosters().member(member.id());
     return entry != null && entry.fingerprint() == member.fingerprint();
@@ -296,7 +283,6 @@ public final class RosterUpdater {
       RosterRequests applications,
       TimeFix now) {
     return applicants
-        .map(this::withSeriesThatCount)
         .filter(applicant -> stands(applicant, zone, applications, now))
         .flatMap(
             applicant ->
@@ -345,20 +331,12 @@ public final class RosterUpdater {
         .anyMatch(one -> retirements.isAfter(one, heardByUs, now.time().latestUs()));
   }
 
-  private Member withSeriesThatCount(Member applicant) {
-    return applicant.withSeries(
-        applicant.metrics().series().stream()
-            .filter(name -> rosters().latest().metricIndex(name) >= 0)
-            .toList());
-  }
-
-  /** The names of a member's series, and a stand-in's id, come on top of what fits a hello. */
+  /** A stand-in's id comes on top of what fits a hello. */
   private static int membersPerCommand(List<Member> members) {
     int mostBytes = 0;
     for (Member member : members) {
-      int bytes = member.metrics().series().stream().mapToInt(name -> name.length() + 1).sum();
       int idBytes = StandIns.isStandIn(member.id()) ? StandIns.MAX_ID_BYTES : 0;
-      mostBytes = Math.max(mostBytes, bytes + idBytes);
+      mostBytes = Math.max(mostBytes, idBytes);
     }
     return MEMBERS_PER_COMMAND * Datagram.MAX_BYTES / (Datagram.MAX_BYTES + mostBytes);
   }

@@ -92,6 +92,19 @@ class PlantedBugsTest {
             "&& sources.allIn(present)",
             "&& (sources.allIn(present) || latest.presence().complete())")),
 
+    /** The relay goes on checking a filter against the members that its group used to have. */
+    A_FILTER_VOUCHES_FOR_A_GROUP_THAT_HAS_CHANGED(
+        "Containment",
+        new Patch(
+            "relay.evidence.DigestChecker",
+            "layout.apply(plan);",
+            "layout.apply(new Plan(plan.serial(), plan.removed(), plan.added(), plan.sinceUs(), plan.rules(), plan.moves()));")),
+    A_TALLY_OUTLASTS_A_CHANGE_OF_ITS_GROUP(
+        "AnyProposal",
+        new Patch(
+            "coordinator.evidence.ZoneEvidence",
+            "&& tally.subject().equals(subject)",
+            "&& tally.subject().question().equals(subject.question())")),
     A_REUSED_NUMBER_KEEPS_THE_LAST_SUBJECTS_TALLY(
         "AnyProposal",
         new Patch("coordinator.evidence.ZoneEvidence", "&& tally.subject().equals(subject)", "")),
@@ -192,7 +205,7 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
           one.key(), one.hi(), one.hi(), one.surely(), one.possibly()))
       .toList();
   var summary = new io.leeway.model.keyed.KeyedSummary(ceilings, tally.summary().unlisted());
-  tally = new Tally(subject, summary, tally.unknown(), tally.peak(), false);
+  tally = new Tally(subject, summary, tally.unknown(), 0, tally.peak(), false);
 }
 """)),
 
@@ -441,7 +454,7 @@ reports[source] = new SourceReport(
 
     A_SOURCE_WITHOUT_THE_METRIC_IS_A_MEMBER(
         "Membership|TrueGroups",
-        new Patch("model.roster.Zone", "member.metrics().hasGaugeOrSeries(metric) &&", "")),
+        new Patch("model.roster.Zone", "member.metrics().mayHave(metric) &&", "")),
 
     A_GAUGE_HIDES_THE_SERIES_OF_OTHER_SOURCES(
         "GaugesAsSeries",
