@@ -4,8 +4,7 @@ import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code offset}: each series as it was at the checkpoint nearest to that long ago. A scrape that
- * lacks series has no result of its own, and is not kept to become one later.
+ * {@code offset}: each series as it was at the checkpoint nearest to that long ago.
  */
 final class Delay implements Stage {
   private final Checkpoints past;
@@ -27,10 +26,8 @@ final class Delay implements Stage {
         && Math.abs(past.ageUs(0) - offsetUs) > past.spacingUs() + longestStepUs / 2) {
       problem = Unknown.INPUT_FAILED;
     }
-    if (scrape.isWhole()) {
-      past.offer(values);
-      values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
-    }
+past.offer(values);
+ values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
     return problem;
   }
 

@@ -87,7 +87,7 @@ final class Evaluator {
     change(
         () -> {
           if (!feed.isClosed()) {
-            feed.onRead(scrape, context.isWhole(), clock.monotonicUs());
+            feed.onRead(scrape, clock.monotonicUs());
             evaluate(feed, leaf -> leaf.take(feed, scrape, context));
           }
         });

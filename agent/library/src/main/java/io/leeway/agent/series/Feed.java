@@ -53,7 +53,7 @@ public final class Feed implements AutoCloseable {
 
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
-    evaluator.publish(this, scrape, contextOf(earliestUs, doubtUs, true));
+    evaluator.publish(this, scrape, new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs()));
   }
 
   /**
@@ -61,11 +61,6 @@ public final class Feed implements AutoCloseable {
    */
   public boolean tryToPublish(Scrape scrape, long sampledAtUs) {
     return evaluator.runIfIdle(() -> publish(scrape, sampledAtUs));
-  }
-
-  /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
-  public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, contextOf(sampledAtUs, 0, false));
   }
 
   /** Changes how long a scrape stands if no other follows. */
@@ -89,13 +84,8 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  private ScrapeContext contextOf(long atUs, long doubtUs, boolean isWhole) {
-    return new ScrapeContext(
-        this, atUs, doubtUs, evaluator.wallUs(), config.newCounters(), isWhole);
-  }
-
-  void onRead(Scrape scrape, boolean isWhole, long nowUs) {
-    failed = !isWhole;
+  void onRead(Scrape scrape, long nowUs) {
+    failed = false;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {

@@ -83,6 +83,11 @@ abstract class Node {
     return operands[index];
   }
 
+  /** Has the rates below it remember their {@link Span}s, which most expressions need not pay for. */
+  void keepSpans() {
+    Arrays.stream(operands).forEach(Node::keepSpans);
+  }
+
   /** Whether its value depends on the present value of a gauge. */
   boolean readsGauge() {
     return readsGauge;

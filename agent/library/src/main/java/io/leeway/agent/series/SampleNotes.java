@@ -1,5 +1,6 @@
 package io.leeway.agent.series;
 
+import io.leeway.agent.series.FeedConfig.NewCounters;
 import io.leeway.agent.series.Scrape.Family;
 import io.leeway.protocol.expression.NumericLabels;
 import io.leeway.protocol.number.Range;
@@ -43,9 +44,9 @@ final class SampleNotes {
     return hasResiduals() ? family.residuals().get(indexes[series]) : null;
   }
 
-  /** Returns whether a total may have risen by less than it seems to have. */
-  boolean hasDoubtfulRise(int series) {
-    return !family.doubtfulRises().isEmpty() && family.doubtfulRises().contains(indexes[series]);
+  /** Returns what it means that a counter was not in the feed's scrape before. */
+  NewCounters newCounters(Feed feed) {
+    return scrape.mayBeOld().contains(metric) ? NewCounters.MAY_BE_OLD : feed.config().newCounters();
   }
 
   boolean hasStamps() {

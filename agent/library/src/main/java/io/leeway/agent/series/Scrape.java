@@ -30,9 +30,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
    *
    * @param upperValues the same array, unless each value is only known to be in a range
    * @param residuals by index, what rounding has taken from each total that the agent keeps exactly
-   * @param doubtfulRises the indexes of the totals that may have risen by less than they seem to
-   *     have since the scrape before
-   * @param falls the series of the totals that have fallen since then, and were not reset
+   * @param falls the series of the totals that have fallen since the scrape before, and were not reset
    * @param stampsUs by index, when the input says that each value was taken, on a clock of its own
    * @param problem why they are not given, though the input may have some
    */
@@ -41,7 +39,6 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       double[] values,
       double[] upperValues,
       Map<Integer, Range> residuals,
-      Set<Integer> doubtfulRises,
       List<Labels> falls,
       Map<Integer, Long> stampsUs,
       @Nullable Unknown problem) {
@@ -50,7 +47,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
     private static final Family WITHHELD = unknown(Unknown.INPUT_FAILED);
 
     public static Family of(List<Labels> series, double[] values) {
-      return new Family(series, values, values, Map.of(), Set.of(), List.of(), Map.of(), null);
+      return new Family(series, values, values, Map.of(), List.of(), Map.of(), null);
     }
 
     /** Makes one series without labels, for an input that no window will be taken of. */
@@ -60,7 +57,6 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
           new double[] {lo},
           new double[] {hi},
           Map.of(),
-          Set.of(),
           List.of(),
           Map.of(),
           null);
@@ -72,7 +68,6 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
           new double[0],
           new double[0],
           Map.of(),
-          Set.of(),
           List.of(),
           Map.of(),
           problem);
@@ -174,14 +169,6 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
       return this;
     }
 
-    /** Says that the metric's last total may have risen by any part of what it seems to have. */
-    public void doubtLastRise(String metric) {
-      Gathered family = gathered.get(metric);
-      if (family != null) {
-        family.doubtfulRises.add(family.series.size() - 1);
-      }
-    }
-
     /** Says that the metric's last total has fallen, and was not reset. */
     public void noteLastFall(String metric) {
       Gathered family = gathered.get(metric);
@@ -265,7 +252,6 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
                       it.values,
                       it.values,
                       it.residuals,
-                      it.doubtfulRises,
                       it.falls,
                       it.stampsUs,
                       null)));
@@ -300,7 +286,6 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
   private static final class Gathered {
     final List<Labels> series = new ArrayList<>();
     final Map<Integer, Range> residuals = new HashMap<>();
-    final Set<Integer> doubtfulRises = new HashSet<>();
     final List<Labels> falls = new ArrayList<>();
     final Map<Integer, Long> stampsUs = new HashMap<>();
     double[] values = new double[4];

@@ -8,15 +8,8 @@ import io.leeway.agent.series.FeedConfig.NewCounters;
  * @param atUs when the samples were taken, on the input's own clock
  * @param doubtUs how much later than that they may have been taken
  * @param wallUs the host's wall clock when the scrape was published
- * @param newCounters what it means that a counter was not in the scrape before
- * @param isWhole false if the scrape is known to lack some series
  */
-record ScrapeContext(
-    Feed feed, long atUs, long doubtUs, long wallUs, NewCounters newCounters, boolean isWhole) {
-  ScrapeContext withCountersThatMayBeOld() {
-    return new ScrapeContext(feed, atUs, doubtUs, wallUs, NewCounters.MAY_BE_OLD, isWhole);
-  }
-
+record ScrapeContext(Feed feed, long atUs, long doubtUs, long wallUs) {
   /** Converts seconds since 1970 to the input's clock. The result may be early, and is not late. */
   long timeOf(double unixSeconds) {
     return atUs + doubtUs - (wallUs - (long) (unixSeconds * 1e6));

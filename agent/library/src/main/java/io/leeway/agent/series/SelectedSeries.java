@@ -63,7 +63,7 @@ final class SelectedSeries {
   }
 
   /** Takes a scrape's samples. If the selection overruns its budget, nothing has changed. */
-  Change take(Scrape samples, ScrapeContext scrape) {
+  Change take(Scrape samples, ScrapeContext scrape, boolean keepsSpans) {
     Family family = samples.family(selection.metric());
     if (family.isWithheld()) {
       problem = family.problem();
@@ -85,6 +85,9 @@ final class SelectedSeries {
       offered = List.copyOf(family.series());
       rearrange(selected, atUs);
     }
+    if (keepsSpans && stages.length > 0) {
+ values.keepSpans();
+ }
     sample(family, scrape, new SampleNotes(samples, selection.metric(), indexes));
     if (series != before) {
       return Change.SERIES;
@@ -146,13 +149,7 @@ final class SelectedSeries {
   }
 
   private boolean wouldBeMisledBy(Family family) {
-    if (stages.length == 0) {
-      return false;
-    }
-    // Only the functions of counters allow for doubtful rises, and they read a fall as a reset.
-    return stages[0].allowsForDoubtfulRises()
-        ? !family.falls().isEmpty() && selectsAnyOf(family.falls())
-        : !family.doubtfulRises().isEmpty();
+    return !family.falls().isEmpty() && stages.length > 0 && stages[0].readsFallsAsResets() && selectsAnyOf(family.falls());
   }
 
   private boolean selectsAnyOf(List<Labels> some) {

@@ -17,6 +17,7 @@ final class SelectorNode extends Node {
   private final Selection selection;
   private final List<SelectedSeries> byFeed = new ArrayList<>(1);
   private boolean seriesChanged;
+ private boolean keepsSpans;
   private @Nullable Gauge gauge;
 
   SelectorNode(Selection selection) {
@@ -36,8 +37,7 @@ final class SelectorNode extends Node {
       if (selected.feed() == feed) {
         // An input that was in doubt may turn out to have no bearing, which is a change too.
         changed |= problem != null;
-        boolean mayBeOld = scrape.mayBeOld().contains(selection.metric());
-        note(selected.take(scrape, mayBeOld ? context.withCountersThatMayBeOld() : context));
+note(selected.take(scrape, context, keepsSpans));
       }
     }
   }
@@ -55,6 +55,11 @@ final class SelectorNode extends Node {
   @Nullable Gauge gauge() {
     return gauge;
   }
+
+  @Override
+ void keepSpans() {
+ keepsSpans = true;
+ }
 
   @Override
   boolean readsGauge() {

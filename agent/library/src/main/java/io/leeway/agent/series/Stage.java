@@ -12,8 +12,8 @@ interface Stage {
    */
   @Nullable Unknown apply(Values values, ScrapeContext scrape, SampleNotes notes);
 
-  /** Whether its results allow for a doubtful rise. If not, its history must start again at one. */
-  default boolean allowsForDoubtfulRises() {
+  /** Whether its history must start again when a total falls without having been reset. */
+  default boolean readsFallsAsResets() {
     return false;
   }
 

@@ -108,7 +108,7 @@ final class StepWindow implements Stage {
   }
 
   @Override
-  public boolean allowsForDoubtfulRises() {
+  public boolean readsFallsAsResets() {
     return isOfCounters;
   }
 
@@ -156,9 +156,9 @@ final class StepWindow implements Stage {
       return;
     } else if (order == Stamps.Order.EARLIER) {
       add(series, Arithmetic.UNKNOWN);
-    } else if (notes.hasDoubtfulRise(series)) {
-      add(series, stepFromLast(series, value, residual).hull(ZERO));
-    } else if (isOfCounters && (lastSeenUs[series] != lastAtUs || value < lastValues[series])) {
+    } else if (lastSeenUs[series] == lastAtUs && value >= lastValues[series]) {
+ add(series, stepFromLast(series, value, residual));
+ } else if (isOfCounters) {
       addStepOfCounterThatMayBeNew(series, value, scrape, notes);
     } else {
       addStepOfSameSeries(series, value, residual);
@@ -175,6 +175,7 @@ final class StepWindow implements Stage {
     Range residual = notes.residual(series);
     Range fromZero = exactStep(0, null, value, residual);
     long seenUs = lastSeenUs[series];
+ NewCounters newCounters = notes.newCounters(scrape.feed());
     double createdS = notes.createdS(series);
     boolean isDated = createdS > 0 && createdS * 1e6 <= scrape.wallUs();
     boolean isSameCounter = createdS > 0 && createdS == creationsS[series];
@@ -182,12 +183,12 @@ final class StepWindow implements Stage {
     creationsS[series] = createdS;
     if (past.size() == 0) {
       add(series, ZERO);
-    } else if (seenUs != lastAtUs && scrape.newCounters() == NewCounters.START_AT_ZERO) {
+    } else if (seenUs != lastAtUs && newCounters == NewCounters.START_AT_ZERO) {
       add(series, fromZero);
     } else if (createdUs > seenUs) {
       boolean wasHidden = createdUs < Math.min(past.timeUs(0), scrape.atUs() - SURELY_OLD_US);
       addSince(createdUs, series, wasHidden ? ZERO : fromZero);
-    } else if (seenUs == NEVER && scrape.newCounters() == NewCounters.MAY_BE_OLD) {
+    } else if (seenUs == NEVER && newCounters == NewCounters.MAY_BE_OLD) {
       add(series, fromZero.hull(ZERO));
     } else if (isSameCounter && Windows.isSmallFall(lastValues[series], value)) {
       add(series, Windows.difference(lastValues[series], value).hull(ZERO));
@@ -299,37 +300,39 @@ final class StepWindow implements Stage {
   }
 
   private void write(Values results, int series, Span span, long endDoubtUs) {
-    Range sum = sumSince(0, series);
-    results.set(series, sum);
-    if (scale != Scale.NONE) {
-      results.divide(series, span);
-    }
+    writeSumSince(0, series, results);
     if (scale == Scale.PER_WINDOW && span.divisor().hi() > 1) {
-      // Scaling down takes nothing from the steps that are certainly inside the window.
-      Range inside = sumInside(series, endDoubtUs).hull(sum);
-      results.narrow(
-          series,
-          sum.lo() > 0 ? inside.lo() : Double.NEGATIVE_INFINITY,
-          sum.hi() < 0 ? inside.hi() : Double.POSITIVE_INFINITY);
+      scaleDown(results, series, span, endDoubtUs);
+    } else if (scale != Scale.NONE) {
+      results.divide(series, span);
     }
   }
 
-  private Range sumInside(int series, long endDoubtUs) {
+  /** Scaling down takes nothing from the steps that are certainly inside the window. */
+  private void scaleDown(Values results, int series, Span span, long endDoubtUs) {
+    Range sum = results.get(series);
+    Range unscaled = sum.hull(ZERO);
     for (int row = 1; row < past.size(); row++) {
       if (coveredUs(row, series) + endDoubtUs <= lengthUs) {
-        return sumSince(row, series);
+        writeSumSince(row, series, results);
+        unscaled = sum.hull(results.get(series));
+        break;
       }
     }
-    return ZERO;
+    Range known =
+        new Range(
+            sum.lo() > 0 ? unscaled.lo() : Double.NEGATIVE_INFINITY,
+            sum.hi() < 0 ? unscaled.hi() : Double.POSITIVE_INFINITY);
+    results.setQuotient(series, sum, span, known);
   }
 
   /** Adds up the steps since a checkpoint. A counter that has slipped back has not risen. */
-  private Range sumSince(int row, int series) {
-    Values cells = past.cells();
-    int index = past.indexOf(row, series);
-    Range total = totals.get(series);
-    Range sum = cells.isPresent(index) ? Arithmetic.plus(total, cells.get(index)) : total;
-    return isOfCounters && sum.lo() < 0 && Arithmetic.isFinite(sum) ? sum.max(ZERO) : sum;
+  private void writeSumSince(int row, int series, Values results) {
+    results.set(series, totals.get(series));
+    results.add(series, past.cells(), past.indexOf(row, series));
+    if (isOfCounters && results.get(series).lo() < 0 && Arithmetic.isFinite(results.get(series))) {
+      results.set(series, results.get(series).max(ZERO));
+    }
   }
 
   private long coveredUs(int row, int series) {

@@ -84,6 +84,11 @@ final class Values {
     Arrays.fill(lows, ABSENT);
   }
 
+  /** Lets the quotients that are made from now on remember their spans. */
+ void keepSpans() {
+ spans = spans();
+ }
+
   /** Returns what a value that is present was divided by, or null if it is no such quotient. */
   @Nullable Span spanOf(int index) {
     return spans == null ? null : spans[index];
@@ -94,23 +99,24 @@ final class Values {
     return amounts == null || spanOf(index) == null ? get(index) : amounts.get(index);
   }
 
-  /** Divides a value that is present by a span, and remembers both if the result is finite. */
+  /** Divides a value that is present by a span, and remembers both if it {@linkplain #keepSpans may}. */
   void divide(int index, Span span) {
     double lo = lows[index];
     double hi = highs[index];
     Range divisor = span.divisor();
     double least = Range.quotientAtMost(lo, lo < 0 ? divisor.lo() : divisor.hi());
     double most = 0 - Range.quotientAtMost(-hi, hi < 0 ? divisor.hi() : divisor.lo());
-    if (setIfFinite(index, least, most)) {
-      amounts().set(index, lo, hi);
-      spans()[index] = span;
-    } else {
+    if (!setIfFinite(index, least, most)) {
       set(index, Arithmetic.dividedBy(get(index), divisor));
+    } else if (spans != null) {
+      amounts().set(index, lo, hi);
+      spans[index] = span;
     }
   }
 
   /** Sets a value to an amount over a span, given another range that holds it. */
   void setQuotient(int index, Range amount, Span span, Range known) {
+    keepSpans();
     set(index, amount);
     divide(index, span);
     narrow(index, known.lo(), known.hi());
