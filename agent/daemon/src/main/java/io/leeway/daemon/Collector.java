@@ -12,6 +12,8 @@ import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.TokenBucket;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -29,7 +31,9 @@ final class Collector {
   private static final int WARNINGS_IN_A_BURST = 5;
   private static final double WARNINGS_PER_SECOND = 1 / 60.0;
 
-  /** The scheduler has a time in every beat, so it is left only the end of a longer interval. */
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(1);
+
+  /** The scheduler waits for one step at most, so it is left only the end of a longer interval. */
   private static final long SCHEDULED_US = 950_000;
 
   private final Input input;
@@ -76,6 +80,7 @@ final class Collector {
   void stop() {
     synchronized (this) {
       stopped = true;
+      noteFailing(false);
     }
     input.close();
     thread.interrupt();
@@ -100,7 +105,7 @@ final class Collector {
   }
 
   private SamplingScheduler scheduler() {
-    return agent.get().samplingScheduler(interval);
+    return agent.get().samplingScheduler(Collections.min(List.of(interval, LONGEST_STEP)));
   }
 
   /** Once it has been stopped, the gauges may be another input's. */
@@ -110,6 +115,12 @@ final class Collector {
     }
     input.metrics().forEach(metric -> agent.get().gauge(metric).set(sample.get(metric)));
     input.publish(sample);
+    noteFailing(!working);
+  }
+
+  /** A URL's query stays on the server, since it may hold a secret. */
+  private void noteFailing(boolean isFailing) {
+    agent.get().noteInput(input.name().split("\\?", 2)[0], isFailing);
   }
 
   private InputSample takeSample() {

@@ -5,6 +5,7 @@ import io.leeway.agent.series.SeriesStore;
 import io.leeway.protocol.datagram.Datagram;
 import io.leeway.protocol.datagram.DatagramPort;
 import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.FailingInputs;
 import io.leeway.protocol.datagram.Fragment;
 import io.leeway.protocol.datagram.Hello;
 import io.leeway.protocol.datagram.Move;
@@ -17,14 +18,18 @@ import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.time.Clock;
 import io.leeway.protocol.time.ClockSync;
 import io.leeway.protocol.time.ClockTimes;
+import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.ReportTimes;
 import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.protocol.time.Timetable;
+import io.leeway.protocol.wire.Versions;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +56,17 @@ public final class Source implements StateMachine {
   private final SeriesStore series;
   private final ExpressionReporter expressions;
   private final GaugeSeries gaugeSeries;
+  private final Set<String> failingInputs = new ConcurrentSkipListSet<>();
+  private long failingInputsDueAtUs = Long.MIN_VALUE;
 
   private final long lookAheadUs;
 
   private final Runnable wakeUp;
 
   private long incarnation;
+
+  /** The incarnation that this process has stopped for the present one, or 0. */
+  private long earlierIncarnation;
 
   /** Whether this run has said hello as one without inputs. */
   private boolean deniedInputs;
@@ -102,9 +112,9 @@ public final class Source implements StateMachine {
 
   /**
    * Creates a source that takes over the gauges, feeds, expressions and windows of one that has
-   * stopped. The two must have the same id and labels.
+   * stopped. The two must have the same id.
    */
-  Source(
+  public Source(
       SourceConfig config,
       Clock clock,
       RandomGenerator random,
@@ -121,6 +131,7 @@ public final class Source implements StateMachine {
         predecessor == null
             ? new SeriesStore(clock, config.id(), config.labels())
             : predecessor.series;
+    series.relabel(config.labels());
     series.whenAnInputIsAdded(wakeUp);
     this.incarnation = random.nextLong();
     this.offsetUs = random.nextLong(ReportTimes.SPREAD_US);
@@ -146,6 +157,8 @@ public final class Source implements StateMachine {
     this.expressions = new ExpressionReporter(series, gaugeSeries);
     if (predecessor != null) {
       expressions.takeOver(predecessor.expressions);
+      earlierIncarnation = predecessor.incarnation;
+      enrolled = predecessor.isReady() && config.labels().equals(predecessor.config.labels());
     }
   }
 
@@ -168,9 +181,17 @@ public final class Source implements StateMachine {
     return series;
   }
 
-  /** Whether the relay last said that this source is on the roster. Any thread may ask. */
+  /** Returns whether the relay last said that this run counts. Any thread may ask. */
   public boolean isEnrolled() {
     return enrolled;
+  }
+
+  /**
+   * Returns whether the catalog's record names this run, and it has not said goodbye. Any thread
+   * may ask.
+   */
+  public boolean isReady() {
+    return enrolled && !leaving;
   }
 
   /** Whether it is enrolled, and its latest requests for the time were answered. Any thread. */
@@ -208,7 +229,7 @@ public final class Source implements StateMachine {
    * Whether a relay that knew of its leaving has said that it is no longer enrolled. Until it has
    * been enrolled, that may yet happen. Any thread may ask.
    */
-  boolean isRetired() {
+  public boolean isRetired() {
     return retired;
   }
 
@@ -236,10 +257,20 @@ public final class Source implements StateMachine {
     }
   }
 
+  /** Any thread may call. */
+  void noteInput(String name, boolean isFailing) {
+    if (isFailing) {
+      failingInputs.add(name);
+    } else {
+      failingInputs.remove(name);
+    }
+  }
+
   @Override
   public long poll() {
     if (deniedInputs && series.hasInputs()) {
       // A run never changes what it has said of itself, so another takes its place.
+      earlierIncarnation = incarnation;
       incarnation = random.nextLong();
       deniedInputs = false;
       expressions.onNewReader();
@@ -253,6 +284,7 @@ public final class Source implements StateMachine {
       return pollHello();
     }
     long reportAtUs = Math.min(pollBeat(now), pollReportRequest(now));
+    nameFailingInputs(now.monotonicUs());
     long sampleAtUs = gaugeSeries.poll(now.monotonicUs(), beatPhase);
     long workAtUs = Math.min(Math.min(reportAtUs, sampleAtUs), pollFilters(now));
     return Math.min(workAtUs, time.nextReadAtUs());
@@ -338,6 +370,9 @@ public final class Source implements StateMachine {
       if (wantsTime && ++unansweredBeats > (twinned ? 1 : UNANSWERED_BEATS_LIMIT)) {
         answered = false;
         sendHello(relays);
+      } else if (!isReady()) {
+        // A standby that takes over must know of this run, or of its goodbye.
+        sendHello(relays.stream().filter(other -> !other.equals(relay)).toList());
       }
     }
     long lookAtUs = now.monotonicBefore(nextBeatUs) - lookAheadUs;
@@ -445,6 +480,13 @@ public final class Source implements StateMachine {
     addresses.forEach(address -> port.send(address, hello()));
   }
 
+  private void nameFailingInputs(long nowUs) {
+    if (!failingInputs.isEmpty() && nowUs >= failingInputsDueAtUs) {
+      failingInputsDueAtUs = nowUs + LivenessTimes.FAILING_INPUTS_US;
+      port.send(relay, new FailingInputs(id(), List.copyOf(failingInputs)));
+    }
+  }
+
   private Hello hello() {
     deniedInputs |= !series.hasInputs();
     return new Hello(
@@ -455,6 +497,8 @@ public final class Source implements StateMachine {
         config.labels(),
         config.gauges(),
         config.limits(),
-        !deniedInputs);
+        Versions.CURRENT,
+        !deniedInputs,
+        earlierIncarnation);
   }
 }

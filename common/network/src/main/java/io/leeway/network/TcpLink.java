@@ -11,6 +11,7 @@ import io.leeway.link.transport.LinkAccepted;
 import io.leeway.link.transport.LinkEndpoint;
 import io.leeway.link.transport.LinkEndpoint.Role;
 import io.leeway.link.transport.LinkSockets;
+import io.leeway.model.membership.Pins;
 import io.leeway.protocol.time.Clock;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -110,6 +111,11 @@ final class TcpLink implements Link, TcpConnection.Listener {
       after(UNOWNED_TIMEOUT_US, () -> onEnded("closed"));
     }
     closed = true;
+  }
+
+  @Override
+  public @Nullable Pins pins() {
+    return authorization == null ? null : authorization.pins();
   }
 
   @Override
@@ -274,12 +280,12 @@ final class TcpLink implements Link, TcpConnection.Listener {
         certificates.onOffer(offer);
         return;
       }
-      Frame authorized = requireNonNull(authorization).authorize(frame);
+      requireNonNull(authorization).authorize(frame);
       if (!knownToListener) {
         knownToListener = true;
         endpoint.accept(links.datagrams().newOffer());
       }
-      links.listener().onFrame(TcpLink.this, authorized);
+      links.listener().onFrame(TcpLink.this, frame);
     }
 
     @Override

@@ -8,8 +8,14 @@ import io.leeway.link.Frame;
 import io.leeway.link.Link;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
-import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
+import io.leeway.link.RunClaims;
+import io.leeway.link.evidence.Digest;
+import io.leeway.link.evidence.Presence;
+import io.leeway.link.evidence.Update;
+import io.leeway.model.membership.Pins;
+import io.leeway.model.membership.RunClaim;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.Member;
 import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.wire.Versions;
@@ -24,8 +30,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -84,14 +92,25 @@ class RelayQuotaTest implements Link.Listener {
   @Test
   void aSmallFrameOfMillionsOfElementsCostsTheLink() throws Exception {
     List<String> empties = Collections.nCopies(RelayQuota.MAX_FRAME_ELEMENTS + 1, "");
-    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(List.of(), empties)));
+    UndescribedRuns list =
+        new UndescribedRuns(
+            List.of(),
+            1,
+            new Pins(new TreeMap<>(Map.of("l", empties))),
+            UndescribedRuns.Extent.WHOLE,
+            false);
+    BitSet none = new BitSet();
+    Digest.Changes changes = new Digest.Changes(0, List.of(), Update.encode(List.of()), false, 0);
+    Digest digest =
+        new Digest(0, 0, 0, true, new Presence(none, none, none, true), List.of(), changes, none);
+    assertOnlyTheHostileZoneIsCutOff(List.of(digest.withUndescribed(list)));
   }
 
   @Test
   void aFrameOfMoreMembersThanCanBeReadQuicklyCostsTheLink() throws Exception {
-    List<Member> members = Collections.nCopies(100_000, new Member("x", new TreeMap<>()));
+    RunClaim claim = new RunClaim(new Member("x", new TreeMap<>()), 1, 1, 0, false);
 
-    assertOnlyTheHostileZoneIsCutOff(List.of(new RosterRequests(members, List.of())));
+    assertOnlyTheHostileZoneIsCutOff(List.of(new RunClaims(Collections.nCopies(100_000, claim))));
   }
 
   @Test
@@ -206,7 +225,7 @@ class RelayQuotaTest implements Link.Listener {
 
   @Override
   public void onFrame(Link link, Frame frame) {
-    if (frame instanceof Route || frame instanceof RosterRequests) {
+    if (frame instanceof Route || frame instanceof RunClaims || frame instanceof Digest) {
       endings.add("delivered");
     }
   }

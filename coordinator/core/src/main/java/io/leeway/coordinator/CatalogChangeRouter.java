@@ -11,7 +11,6 @@ import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RecordRead;
-import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
 import io.leeway.coordinator.admission.Capacity;
@@ -25,6 +24,7 @@ import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.RelayManager;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.Clock;
 import java.util.Comparator;
 import java.util.List;
@@ -69,16 +69,21 @@ record CatalogChangeRouter(
     if (command instanceof Announce announce) {
       failover.onAnnounced(announce.coordinator(), clock.monotonicUs());
     } else if (command instanceof Retire retire) {
-      relayManager.onRetired(retire.sources());
+      relayManager.onRetired(retire.sources(), replica.catalog().rosters().latestStartUs());
     } else if (command instanceof FleetChange.RetireSilent retire) {
-      RosterHistory rosters = replica.catalog().rosters();
-      relayManager.onRetired(
-          retire.sources().stream().filter(id -> !rosters.isEnrolled(id)).toList());
+      relayManager.onRetired(retire.sources(), retire.silentAtUs());
+    } else if (command instanceof FleetChange.RecordRuns runs) {
+      relayManager.onRecorded(runs);
+    } else if (command instanceof FleetChange.RestoreSources || command instanceof Command.Enrol) {
+      relayManager.onRecordsReplaced();
+    } else if (command instanceof Command.ForgetRelay gone) {
+      forgetListIfAbandoned(gone.zone());
     }
   }
 
   /** The whole catalog has been replaced, as by a snapshot. */
   void onReplaced() {
+    relayManager.onRecordsReplaced();
     budget.setCapacity(capacity.get());
     registry.admit(replica.catalog().rosters().latest());
     List.copyOf(registry.queryIds()).forEach(this::syncQuery);
@@ -88,6 +93,14 @@ record CatalogChangeRouter(
         .forEach(query -> syncQuery(query.id()));
     latestAnswers.onRosterChanged(replica.catalog().queries());
     syncPlacement();
+  }
+
+  /** A zone's last list would stay in force for ever once all its relays are gone for good. */
+  private void forgetListIfAbandoned(String name) {
+    Zone zone = replica.catalog().rosters().zoneNamed(name);
+    if (zone != null && replica.catalog().knownRelays().of(name).isEmpty()) {
+      rounds.zoneLists().forget(zone.number());
+    }
   }
 
   private void syncChangedQueries() {

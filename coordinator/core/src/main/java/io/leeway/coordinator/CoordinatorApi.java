@@ -33,6 +33,7 @@ import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.TermRegistry;
 import io.leeway.coordinator.zone.SilenceRetirer;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.query.Query;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
@@ -48,6 +49,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -361,7 +363,7 @@ public final class CoordinatorApi {
         zones,
         rounds.outliers().breaches(silentSources.roster()),
         catalog().slowedQueries(),
-        catalog().rosters().latest());
+        latestLists());
   }
 
   /** Empty if there is no such query. It draws on the same budget as an explanation. */
@@ -377,5 +379,20 @@ public final class CoordinatorApi {
   private int costOfRefreshing(LiveQuery query, Roster roster) {
     long steps = registry.time().stepsMeasured(query.standing().id());
     return query.membersIn(roster) + (int) (steps / STEPS_LIKE_ONE_SOURCE);
+  }
+
+  private Map<String, UndescribedRuns> latestLists() {
+    Map<String, UndescribedRuns> byName = new TreeMap<>();
+    rounds
+        .zoneLists()
+        .at(Long.MAX_VALUE)
+        .forEach(
+            (number, list) -> {
+              Zone zone = catalog().rosters().latest().zone(number);
+              if (zone != null) {
+                byName.put(zone.name(), list);
+              }
+            });
+    return byName;
   }
 }

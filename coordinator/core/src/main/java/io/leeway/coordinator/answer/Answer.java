@@ -3,7 +3,9 @@ package io.leeway.coordinator.answer;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,25 @@ public record Answer(
       StandingQuery query, long timestampUs, long expiresUs, Result none) {
     Result result = query.query().alert() == null ? none : none.withAlert(AlertDecision.UNKNOWN);
     return new Answer(query.id(), query.revision(), timestampUs, expiresUs, result, List.of());
+  }
+
+  /**
+   * Returns the same answer, in which some missing members of one zone are neither counted nor
+   * named.
+   */
+  public Answer notCounting(Zone zone, BitSet positions) {
+    List<Group> recounted =
+        groups.stream()
+            .map(group -> new Group(group.labels(), group.result().notCounting(zone, positions)))
+            .toList();
+    return new Answer(
+        query,
+        revision,
+        timestampUs,
+        expiresUs,
+        result.notCounting(zone, positions),
+        recounted,
+        unlisted);
   }
 
   public Status status() {

@@ -8,15 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.evidence.Applications;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
@@ -110,11 +108,11 @@ class ApplicantsTest {
     scene.world.relaysOf("b").forEach(relay -> config.relay(relay.address()));
     SourceHost claimant = scene.world.addSource("claimant", config.build());
     claimant.start();
-    scene.run(runsForUs);
-    assertThat(scene.catalog().rosters().latest().sources()).isEqualTo(9);
-
+    List<Told> told = new ArrayList<>(scene.run(runsForUs));
     claimant.kill();
-    scene.run(8 * BEAT_US);
+    told.addAll(scene.run(8 * BEAT_US));
+
+    assertThat(answersTo("all", told).get(0).missingSources()).containsExactly("a1");
 
     assertThat(answersTo("all", scene.run(15 * BEAT_US)))
         .isNotEmpty()
@@ -198,7 +196,7 @@ class ApplicantsTest {
     fleet.runBeats(4);
 
     for (String id : List.of("new1", "new2")) {
-      fleet.addServer(id, "a", config -> config.gauges(gauge)).set(0, 90);
+      fleet.addServerWithOnly(gauge, id, "a").set(0, 90);
     }
 
     Answer answer = fleet.answers("total", 1).get(0);
@@ -260,7 +258,7 @@ class ApplicantsTest {
         .allMatch(answer -> answer.groups().size() == 2);
     Result second = answersTo("second", told).get(0).groups().get(0).result();
     assertThat(second.reason()).isEqualTo(Reason.NOT_ENROLLED);
-    assertThat(second.members()).isEqualTo(2);
+    assertThat(second.members()).isOne();
 
     scene.run(2 * BEAT_US);
     assertThat(answersTo("runs", scene.run(BEAT_US)))
@@ -305,12 +303,12 @@ class ApplicantsTest {
   }
 
   @Test
-  void aServerWhoseZoneIsFullIsMissedUntilItHasRoomOrIsRetired() {
+  void aServerWhoseZoneIsFullIsMissedUntilItHasRoomOrStops() {
     ExporterFleet fleet = withFullZone();
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
     assertThat(fleet.answers("site", 5).subList(1, 5))
         .allMatch(answer -> answer.reason() == Reason.NOT_ENROLLED)
-        .allMatch(answer -> answer.missingSources().equals(List.of("late@a~full")));
+        .allMatch(answer -> answer.missingSources().equals(List.of("late")));
 
     fleet.submit(new Command.Retire(List.of("other1")));
     fleet.runBeats(4);
@@ -318,21 +316,11 @@ class ApplicantsTest {
 
     SourceHost brief = fleet.addServer("brief", "a", config -> config.gauges("load"));
     fleet.runBeats(3);
+    assertThat(fleet.latest("site").missingSources()).containsExactly("brief");
+
     brief.kill();
-    fleet.runBeats(3);
-    assertThat(fleet.latest("site").missingSources()).containsExactly("brief@a~full");
-    fleet.submit(new Command.Retire(List.of("brief@a~full")));
     fleet.runBeats(4);
     assertThat(fleet.latest("site")).matches(answer -> isBounded(answer) && answer.members() == 2);
-  }
-
-  @Test
-  void aServerIsMissedThoughItsZoneAndItsAnnexAreFull() {
-    ExporterFleet fleet = withFullZone();
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
-    fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
-
-    assertThat(fleet.answers("site", 5).get(4).reason()).isEqualTo(Reason.NOT_ENROLLED);
   }
 
   @Test
@@ -358,11 +346,11 @@ class ApplicantsTest {
   }
 
   @Test
-  void aServerIsMissedThoughAHundredOthersAreBeyondTheAnnex() {
+  void aServerIsMissedThoughItsZonesListIsFull() {
     ExporterFleet fleet = withFullZone();
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
-    for (int index = 0; index < Applications.MAX_IN_ZONE; index++) {
-      fleet.addServer("without" + index, "a", config -> config.gauges("other"));
+
+    for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
+      fleet.addServerWithOnly("other", "without" + index, "a");
     }
     fleet.runBeats(1);
     fleet.addServer("late", "a", config -> config.gauges("load")).set(0, 10);
@@ -377,8 +365,8 @@ class ApplicantsTest {
     fleet.addServer("web", "b", config -> config.label("pool", "web").gauges("load")).set(0, 10);
     fleet.put("db", "sum(load{pool=\"db\"}) within 1");
     fleet.put("web", "sum(load{pool=\"web\"}) within 1");
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
-    for (int index = 0; index < Applications.MAX_IN_ZONE; index++) {
+
+    for (int index = 0; index < UndescribedRuns.MAX_NAMED; index++) {
       fleet.addServer("idle" + index, "a", config -> config.label("pool", "idle").gauges("other"));
     }
     fleet.runBeats(3);
@@ -401,8 +389,8 @@ class ApplicantsTest {
   @Test
   void anApplicationThatTheCatalogCannotTakeDoesNotSilenceItsZone() {
     ExporterFleet fleet = withFullZone();
-    fleet.submit(new FleetChange.TurnAway("a", elsewhere("refused", StandIns.MAX_IN_ANNEX)));
-    fleet.addServer("late", "a", config -> config.gauges("other"));
+
+    fleet.addServerWithOnly("other", "late", "a");
     fleet.runBeats(4);
 
     fleet.world.coordinators().forEach(Host::kill);

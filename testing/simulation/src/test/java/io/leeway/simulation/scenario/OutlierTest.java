@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutlierTest {
   private final ScenarioCluster scene = new ScenarioCluster();
@@ -136,8 +135,6 @@ class OutlierTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 1319: the reports of twins are dropped before they are compared with a range")
   void aValueOutsideThatOnlyATwinReportsOpensTheRange() {
     scene.startRun("a3", "a", 1, 100);
     scene.run(4 * BEAT_US);

@@ -4,15 +4,14 @@ import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 
-import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.coordinator.ClusterOverview;
 import io.leeway.coordinator.ClusterOverview.ZoneState;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
+import io.leeway.protocol.datagram.Names;
 import io.leeway.server.http.gateway.CoordinatorGateway;
 import io.leeway.server.http.gateway.RedundancyChecks;
 import io.leeway.server.http.request.ApiClock;
@@ -119,15 +118,8 @@ public final class ClusterEndpoints {
             request.flag("silent"), request.parameter("zone"), request.parameter("without_metric"));
     long limit = Math.min(request.whole("limit", DEFAULT_SOURCES), MAX_SOURCES);
     return gateway
-        .read(Catalog::revision)
-        .compose(current -> gateway.ask(CoordinatorApi::knowsWhoIsSilent))
-        .compose(knows -> knows ? gateway.overview() : Future.failedFuture(cannotTell()))
+        .overviewOfSilence()
         .compose(seen -> routes.offLoop(request, () -> Reply.json(page(seen, filter, limit))));
-  }
-
-  private static ApiException cannotTell() {
-    return ApiException.unavailable(
-        "it cannot tell who is silent until it has been in touch with the others for a beat");
   }
 
   private static SourcePage page(ClusterOverview overview, Filter filter, long limit) {
@@ -146,7 +138,7 @@ public final class ClusterEndpoints {
 
   private Future<Reply> retire(ApiRequest request) {
     String id = request.pathPart("id");
-    StandIns.checkId(id);
+    Names.checkText("source id", id);
     return gateway
         .write(request, new Command.Retire(List.of(id)))
         .map(done -> Reply.json(new Retirement(id, done.effectiveUs())));
