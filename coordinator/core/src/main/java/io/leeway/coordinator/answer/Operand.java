@@ -40,7 +40,7 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
         !term.isOfHistogram()
             && term.keys().contains(HistogramQuantile.EDGE)
             && expression.formula().parts().anyMatch(HistogramQuantile.class::isInstance);
-    Set<Key> doubted = expression.isRanking() ? Set.of() : keysThatMayBeNaN(result, term);
+    Set<Key> doubted = keysThatMayBeNaN(result, term, expression.isRanking());
     UnaryOperator<KeyedSummary> prepare =
         summary ->
             opened(
@@ -144,17 +144,17 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
   }
 
   /**
-   * Returns the keys whose filters leave it open whether they are numbers. That matters to a
-   * comparison, but not to a ranking, in which they are behind either way.
+   * Returns the keys whose filters leave it open whether they are numbers. Those that a ranking
+   * only keeps under a ceiling are left out, since they are behind either way.
    */
-  private static Set<Key> keysThatMayBeNaN(TermResult result, Term term) {
-    if (!carriesNaN(term) || term.reduction() instanceof TopK) {
+  private static Set<Key> keysThatMayBeNaN(TermResult result, Term term, boolean isRanked) {
+    if (!carriesNaN(term) || term.reduction() instanceof TopK || (isRanked && !term.reduction().combination().adds())) {
       return Set.of();
     }
     ReportedNaN nan = ReportedNaN.of(term.expression());
     Set<Key> keys = new HashSet<>();
     for (KeyedValue value : result.overReported().listed()) {
-      if (nan.mayBeIn(value.range()) && !nan.isIn(value.range())) {
+      if (nan.mayBeIn(value.range()) && !nan.isIn(value.range()) && (!isRanked || value.surely() > 0)) {
         keys.add(value.key());
       }
     }
