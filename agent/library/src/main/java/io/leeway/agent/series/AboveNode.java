@@ -23,7 +23,7 @@ final class AboveNode extends Node {
   AboveNode(Node operand) {
     super(List.of(operand));
     this.operand = operand;
- keepSpans();
+    keepSpans();
   }
 
   @Override

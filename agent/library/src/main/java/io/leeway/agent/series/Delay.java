@@ -3,9 +3,7 @@ package io.leeway.agent.series;
 import io.leeway.protocol.expression.Unknown;
 import org.jspecify.annotations.Nullable;
 
-/**
- * {@code offset}: each series as it was at the checkpoint nearest to that long ago.
- */
+/** {@code offset}: each series as it was at the checkpoint nearest to that long ago. */
 final class Delay implements Stage {
   private final Checkpoints past;
 
@@ -26,8 +24,8 @@ final class Delay implements Stage {
         && Math.abs(past.ageUs(0) - offsetUs) > past.spacingUs() + longestStepUs / 2) {
       problem = Unknown.INPUT_FAILED;
     }
-past.offer(values);
- values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
+    past.offer(values);
+    values.copy(0, past.cells(), past.indexOf(0, 0), values.size());
     return problem;
   }
 

@@ -53,7 +53,8 @@ public final class Feed implements AutoCloseable {
 
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
-    evaluator.publish(this, scrape, new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs()));
+    evaluator.publish(
+        this, scrape, new ScrapeContext(this, earliestUs, doubtUs, evaluator.wallUs()));
   }
 
   /**

@@ -37,7 +37,7 @@ final class JoinNode extends Node {
     this.many = isSwapped() ? right : left;
     this.one = isSwapped() ? left : right;
     this.budget = budget;
- keepSpans();
+    keepSpans();
   }
 
   @Override

@@ -83,7 +83,9 @@ abstract class Node {
     return operands[index];
   }
 
-  /** Has the rates below it remember their {@link Span}s, which most expressions need not pay for. */
+  /**
+   * Has the rates below it remember their {@link Span}s, which most expressions need not pay for.
+   */
   void keepSpans() {
     Arrays.stream(operands).forEach(Node::keepSpans);
   }

@@ -46,7 +46,9 @@ final class SampleNotes {
 
   /** Returns what it means that a counter was not in the feed's scrape before. */
   NewCounters newCounters(Feed feed) {
-    return scrape.mayBeOld().contains(metric) ? NewCounters.MAY_BE_OLD : feed.config().newCounters();
+    return scrape.mayBeOld().contains(metric)
+        ? NewCounters.MAY_BE_OLD
+        : feed.config().newCounters();
   }
 
   boolean hasStamps() {

@@ -30,7 +30,8 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
    *
    * @param upperValues the same array, unless each value is only known to be in a range
    * @param residuals by index, what rounding has taken from each total that the agent keeps exactly
-   * @param falls the series of the totals that have fallen since the scrape before, and were not reset
+   * @param falls the series of the totals that have fallen since the scrape before, and were not
+   *     reset
    * @param stampsUs by index, when the input says that each value was taken, on a clock of its own
    * @param problem why they are not given, though the input may have some
    */
@@ -64,13 +65,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
 
     public static Family unknown(Unknown problem) {
       return new Family(
-          List.of(),
-          new double[0],
-          new double[0],
-          Map.of(),
-          List.of(),
-          Map.of(),
-          problem);
+          List.of(), new double[0], new double[0], Map.of(), List.of(), Map.of(), problem);
     }
 
     /** Whether the metric is unknown in this scrape alone, so that windows may bridge the gap. */
@@ -248,13 +243,7 @@ public record Scrape(Map<String, Family> metrics, Family others, Set<String> may
               metrics.put(
                   name,
                   new Family(
-                      it.series,
-                      it.values,
-                      it.values,
-                      it.residuals,
-                      it.falls,
-                      it.stampsUs,
-                      null)));
+                      it.series, it.values, it.values, it.residuals, it.falls, it.stampsUs, null)));
       return new Scrape(metrics, others, mayBeOld);
     }
 

@@ -1,7 +1,5 @@
 package io.leeway.agent.series;
 
-import io.leeway.agent.series.FeedConfig.NewCounters;
-
 /**
  * What windows and offsets must know of a scrape, besides its samples.
  *

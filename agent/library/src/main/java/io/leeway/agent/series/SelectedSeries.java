@@ -87,8 +87,8 @@ final class SelectedSeries {
       rearrange(selected, atUs);
     }
     if (keepsSpans && stages.length > 0) {
- values.keepSpans();
- }
+      values.keepSpans();
+    }
     sample(family, scrape, new SampleNotes(samples, selection.metric(), indexes));
     if (series != before) {
       return Change.SERIES;
@@ -165,7 +165,10 @@ final class SelectedSeries {
   }
 
   private boolean wouldBeMisledBy(Family family) {
-    return !family.falls().isEmpty() && stages.length > 0 && stages[0].readsFallsAsResets() && selectsAnyOf(family.falls());
+    return !family.falls().isEmpty()
+        && stages.length > 0
+        && stages[0].readsFallsAsResets()
+        && selectsAnyOf(family.falls());
   }
 
   private boolean selectsAnyOf(List<Labels> some) {

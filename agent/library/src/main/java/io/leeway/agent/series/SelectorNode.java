@@ -17,7 +17,7 @@ final class SelectorNode extends Node {
   private Selection selection;
   private final List<SelectedSeries> byFeed = new ArrayList<>(1);
   private boolean seriesChanged;
- private boolean keepsSpans;
+  private boolean keepsSpans;
   private @Nullable Gauge gauge;
 
   SelectorNode(Selection selection) {
@@ -48,7 +48,7 @@ final class SelectorNode extends Node {
       if (selected.feed() == feed) {
         // An input that was in doubt may turn out to have no bearing, which is a change too.
         changed |= problem != null;
-note(selected.take(scrape, context, keepsSpans));
+        note(selected.take(scrape, context, keepsSpans));
       }
     }
   }
@@ -68,9 +68,9 @@ note(selected.take(scrape, context, keepsSpans));
   }
 
   @Override
- void keepSpans() {
- keepsSpans = true;
- }
+  void keepSpans() {
+    keepsSpans = true;
+  }
 
   @Override
   boolean readsGauge() {

@@ -26,7 +26,7 @@ final class SetNode extends Node {
     this.binary = binary;
     this.left = left;
     this.right = right;
- keepSpans();
+    keepSpans();
   }
 
   @Override

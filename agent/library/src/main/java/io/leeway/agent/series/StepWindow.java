@@ -157,8 +157,8 @@ final class StepWindow implements Stage {
     } else if (order == Stamps.Order.EARLIER) {
       add(series, Arithmetic.UNKNOWN);
     } else if (lastSeenUs[series] == lastAtUs && value >= lastValues[series]) {
- add(series, stepFromLast(series, value, residual));
- } else if (isOfCounters) {
+      add(series, stepFromLast(series, value, residual));
+    } else if (isOfCounters) {
       addStepOfCounterThatMayBeNew(series, value, scrape, notes);
     } else {
       addStepOfSameSeries(series, value, residual);
@@ -175,7 +175,7 @@ final class StepWindow implements Stage {
     Range residual = notes.residual(series);
     Range fromZero = exactStep(0, null, value, residual);
     long seenUs = lastSeenUs[series];
- NewCounters newCounters = notes.newCounters(scrape.feed());
+    NewCounters newCounters = notes.newCounters(scrape.feed());
     double createdS = notes.createdS(series);
     boolean isDated = createdS > 0 && createdS * 1e6 <= scrape.wallUs();
     boolean isSameCounter = createdS > 0 && createdS == creationsS[series];

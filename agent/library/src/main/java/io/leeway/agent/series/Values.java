@@ -85,9 +85,9 @@ final class Values {
   }
 
   /** Lets the quotients that are made from now on remember their spans. */
- void keepSpans() {
- spans = spans();
- }
+  void keepSpans() {
+    spans = spans();
+  }
 
   /** Returns what a value that is present was divided by, or null if it is no such quotient. */
   @Nullable Span spanOf(int index) {
@@ -99,7 +99,10 @@ final class Values {
     return amounts == null || spanOf(index) == null ? get(index) : amounts.get(index);
   }
 
-  /** Divides a value that is present by a span, and remembers both if it {@linkplain #keepSpans may}. */
+  /**
+   * Divides a value that is present by a span, and remembers both if it {@linkplain #keepSpans
+   * may}.
+   */
   void divide(int index, Span span) {
     double lo = lows[index];
     double hi = highs[index];

@@ -148,13 +148,17 @@ public record Operand(Vector overAll, Vector overReported, TermResult result) {
    * only keeps under a ceiling are left out, since they are behind either way.
    */
   private static Set<Key> keysThatMayBeNaN(TermResult result, Term term, boolean isRanked) {
-    if (!carriesNaN(term) || term.reduction() instanceof TopK || (isRanked && !term.reduction().combination().adds())) {
+    if (!carriesNaN(term)
+        || term.reduction() instanceof TopK
+        || (isRanked && !term.reduction().combination().adds())) {
       return Set.of();
     }
     ReportedNaN nan = ReportedNaN.of(term.expression());
     Set<Key> keys = new HashSet<>();
     for (KeyedValue value : result.overReported().listed()) {
-      if (nan.mayBeIn(value.range()) && !nan.isIn(value.range()) && (!isRanked || value.surely() > 0)) {
+      if (nan.mayBeIn(value.range())
+          && !nan.isIn(value.range())
+          && (!isRanked || value.surely() > 0)) {
         keys.add(value.key());
       }
     }
