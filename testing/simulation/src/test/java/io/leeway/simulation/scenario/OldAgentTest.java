@@ -1,15 +1,15 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.Answer;
-import io.leeway.protocol.number.Range;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.ExpressionOrder;
 import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,9 +93,12 @@ class OldAgentTest {
     assertHolds(fleet.latest("series"), 6);
   }
 
-  private static void assertHolds(Answer answer, double truth) { Range range = requireNonNull(answer.range()); assertThat(truth).isBetween(range.lo(), range.hi()); }
+  private static void assertHolds(Answer answer, double truth) {
+    Range range = requireNonNull(answer.range());
+    assertThat(truth).isBetween(range.lo(), range.hi());
+  }
 
-private static Hello ofOldAgent(Hello hello) {
+  private static Hello ofOldAgent(Hello hello) {
     return new Hello(
         hello.source(),
         hello.incarnation(),
