@@ -21,7 +21,7 @@ def write(cluster: Cluster, method: str, path: str, body: object = None, after: 
 
 
 def put(cluster: Cluster, name: str, query: str, **metadata: object) -> None:
-    write(cluster, "PUT", f"queries/{name}", {"query": query, **metadata})
+    write(cluster, "PUT", f"queries/{name}", dict(metadata, query=query))
 
 
 def put_queries(cluster: Cluster, prefix: str) -> None:

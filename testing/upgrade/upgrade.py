@@ -49,7 +49,9 @@ def open_pages() -> set[tuple[str, str]]:
 
 def stored(backup: Any) -> dict[str, object]:
     return {
-        "queries": {query["id"]: query["revision"] for query in backup["queries"]},
+        # Version 5 also saved the rankings that coordinators register for as long as they need.
+        "queries": {query["id"]: query["revision"] for query in backup["queries"]
+                    if query["owner"] != "(alerting)"},
         "sources": {source["id"]: (zone["name"], source["labels"])
                     for zone in backup["zones"] for source in zone["sources"]},
         "inventory": {source["id"]: source["labels"] for source in backup["inventory"]},
