@@ -13,11 +13,22 @@ import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Echo;
 import io.leeway.protocol.time.LivenessTimes;
 import io.leeway.protocol.time.RoundTrip;
+import io.leeway.protocol.time.TimeFix;
+import io.leeway.protocol.time.TimeInterval;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection from a relay to a coordinator: whether it works, and how long its path is. */
 final class CoordinatorLink {
+  /**
+   * A path is taken to have become slower once this many frames in a row were: two beats' worth.
+   */
+  private static final int ARRIVALS_KEPT = 4;
+
   /** The least of so many round trips is taken as the distance. */
   private static final int SAMPLES_NEEDED = 3;
 
@@ -47,6 +58,11 @@ final class CoordinatorLink {
   private long waitingSinceUs;
 
   private @Nullable RelayHeartbeat lastSent;
+
+  /** When the last few frames that were echoed were sent and arrived, and the quickest of them. */
+  private final Deque<TimeFix> arrivals = new ArrayDeque<>();
+
+  private @Nullable TimeFix quickest;
   private List<Expiry> keysSent = List.of();
   private int heartbeatsSent;
   private boolean heartbeatWanted;
@@ -96,6 +112,7 @@ final class CoordinatorLink {
 
   void onEcho(Echo echo, long nowUs) {
     roundTrip.onEcho(echo, nowUs);
+    noteArrival(echo, nowUs);
   }
 
   void onHeard(long nowUs) {
@@ -141,9 +158,21 @@ final class CoordinatorLink {
     return roundTrip.leastUs();
   }
 
-  /** How long a frame may seem to have taken, without having been held up. */
-  long punctualUs() {
-    return new LivenessTimes(roundTrip.latelyUs()).punctualUs();
+  /**
+   * Returns the latest time, by the coordinator's clock, at which a frame that is sent now should
+   * arrive, or {@link Long#MIN_VALUE} if that is not known.
+   */
+  long arrivalUs(long nowUs) {
+    return quickest == null ? Long.MIN_VALUE : quickest.at(nowUs).latestUs();
+  }
+
+  private void noteArrival(Echo echo, long nowUs) {
+    long arrivedUs = echo.time().latestUs() - echo.heldUs();
+    arrivals.add(new TimeFix(echo.askedAtUs(), new TimeInterval(arrivedUs, arrivedUs)));
+    if (arrivals.size() > ARRIVALS_KEPT) {
+      arrivals.remove();
+    }
+    quickest = Collections.min(arrivals, Comparator.comparingLong(fix -> fix.at(nowUs).latestUs()));
   }
 
   /** Has the next poll send a heartbeat. */

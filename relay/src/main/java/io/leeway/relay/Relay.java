@@ -6,7 +6,6 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
-import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.OutdatedApplications;
 import io.leeway.link.Poll;
@@ -56,6 +55,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final Clock clock;
   private final DatagramPort port;
   private final ClockSync time;
+  private final ProvableTime provable;
   private final Uplink uplink;
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
@@ -89,7 +89,8 @@ public final class Relay implements StateMachine, Link.Listener {
     this.port = port;
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
-    this.collectors = new ReportCollectors(clock, port);
+    this.provable = new ProvableTime(time, uplink);
+    this.collectors = new ReportCollectors(clock, provable::begunAtUs, port);
     this.standbyCheck = new StandbyCheck(port);
     this.declared = new DeclaredMetrics(port);
     this.stalls = new StallWatch(clock.monotonicUs());
@@ -118,7 +119,7 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (assignment != null && datagram instanceof Hello) {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     // A relay that has lost its owner may have been replaced by one that will not find the agent.
     boolean isStranded = !assignedOnThisLink && sender != null && sourceTable.isNews(sender);
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
@@ -161,7 +162,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   @Override
   public long poll() {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     long nowUs = clock.monotonicUs();
     if (stalls.mustReadFirst(nowUs)) {
       return nowUs;
@@ -176,6 +177,7 @@ public final class Relay implements StateMachine, Link.Listener {
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
+      nextUs = Math.min(nextUs, provable.poll(now, assignment.timetable()));
       nextUs =
           Math.min(nextUs, collectors.poll(now, rosterBatcher.digestSender(assignment, nowUs)));
     }
@@ -195,7 +197,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
   public @Nullable SourceStatus statusOf(String id) {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     if (now == null || !assignedOnThisLink) {
       return null;
     }
@@ -403,7 +405,7 @@ public final class Relay implements StateMachine, Link.Listener {
       assignedOnThisLink = true;
       rosterBatcher.onNewOwner(next, nowUs);
     }
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     if (takingOver && now != null) {
       // They report at the next beat anyway. This makes them send here, and starts their leases.
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
@@ -412,7 +414,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private void onSessionFrame(Session current, Frame frame) {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     if (frame instanceof Plan plan) {
       current.checker().follow(plan);
       memory.onMembers(current.checker().columns().memberBytes());
@@ -439,6 +441,7 @@ public final class Relay implements StateMachine, Link.Listener {
     InetSocketAddress address = source.address();
     Order order = source.order(slots(assigned), assigned, now);
     if (address != null && order != null) {
+      provable.onTold(now, assigned.timetable());
       port.send(address, order);
     }
   }
@@ -469,11 +472,6 @@ public final class Relay implements StateMachine, Link.Listener {
     @Override
     public boolean onStamp(TimeInterval sent, long roundTripUs) {
       return time.onStamp(sent, roundTripUs);
-    }
-
-    @Override
-    public void onHeartbeat(Heartbeat heartbeat, long punctualUs) {
-      collectors.onHeartbeat(heartbeat, punctualUs, time.read());
     }
 
     @Override

@@ -65,7 +65,6 @@ final class ReportCollector {
 
   private final long instantUs;
   private final long atUs;
-  private final LagCheck lagCheck;
   private final Map<SourceState, SourceReport> reports = new LinkedHashMap<>();
 
   /** By position, the sources that have not reported and are still waited for. */
@@ -86,6 +85,7 @@ final class ReportCollector {
   private long digestAtUs = NEVER;
   private long nextBatchAtUs;
   private long giveUpDatingAtUs;
+  private long begunAtUs = Long.MIN_VALUE;
 
   /**
    * Whether a digest is held back for the session's first plan, without which it could cover
@@ -101,7 +101,6 @@ final class ReportCollector {
   ReportCollector(long instantUs, long atUs) {
     this.instantUs = instantUs;
     this.atUs = atUs;
-    this.lagCheck = new LagCheck(instantUs);
     this.filed = new InstantReports(instantUs, List.of(), List.of());
     this.slotsEndAtUs = atUs;
   }
@@ -110,8 +109,9 @@ final class ReportCollector {
     return atUs;
   }
 
-  LagCheck lagCheck() {
-    return lagCheck;
+  /** Takes a reading of the monotonic clock by which the readings of a report had begun. */
+  void onReadingsBegun(long byAtUs) {
+    begunAtUs = Math.max(begunAtUs, byAtUs);
   }
 
   /** How long after their slots most reports had arrived; zero if most never did. */
@@ -406,7 +406,10 @@ final class ReportCollector {
     Presence presence = filed.presence(twins, complete).withNewSeries(session().newSeries());
     Digest digest = digests().next(presence, likely, nowUs);
     List<Newcomer> newcomers = session().newcomers().describe(session().assignment(), nowUs);
-    uplink.accept(digest.withLatestSentUs(lagCheck.dateDigest(nowUs)).withNewcomers(newcomers));
+    uplink.accept(
+        digest
+            .withBegunAtUs(begunAtUs == Long.MIN_VALUE ? null : begunAtUs)
+            .withNewcomers(newcomers));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

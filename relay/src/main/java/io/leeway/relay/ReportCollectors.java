@@ -1,6 +1,6 @@
 package io.leeway.relay;
 
-import io.leeway.link.Heartbeat;
+import java.util.function.ToLongBiFunction;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -17,7 +17,6 @@ import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.protocol.time.TokenBucket;
 import io.leeway.protocol.wire.WireReader;
-import io.leeway.relay.LagCheck.Punctual;
 import io.leeway.relay.evidence.SourceReport;
 import java.net.InetSocketAddress;
 import java.util.NavigableMap;
@@ -40,6 +39,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   private static final int MAX_BYTES_OF_NAMES = 4 * EncodedReadings.MAX_BYTES_OF_NAMES;
 
   private final Clock clock;
+  private final ToLongBiFunction<Report, TimeFix> begunAtUs;
   private final DatagramPort port;
   private final NavigableMap<Long, ReportCollector> byInstant = new TreeMap<>();
 
@@ -49,10 +49,11 @@ final class ReportCollectors implements ReportCollector.Requester {
   private long beatUs = Long.MIN_VALUE;
 
   private long lagUs;
-  private @Nullable Punctual lastPunctual;
 
-  ReportCollectors(Clock clock, DatagramPort port) {
+  /** Takes {@link ProvableTime#begunAtUs}. */
+  ReportCollectors(Clock clock, ToLongBiFunction<Report, TimeFix> begunAtUs, DatagramPort port) {
     this.clock = clock;
+    this.begunAtUs = begunAtUs;
     this.port = port;
   }
 
@@ -99,7 +100,7 @@ final class ReportCollectors implements ReportCollector.Requester {
     if (!source.renew(report, now, stalledUs, timetable)) {
       collector.onLapsedReport(source);
     } else if (!collector.hasReportFrom(source) && sourceReport.isCredible(now.time())) {
-      collector.lagCheck().onReport(now);
+      collector.onReadingsBegun(begunAtUs.applyAsLong(report, now));
       collector.onReport(source, sourceReport, now.monotonicUs());
     }
     return true;
@@ -126,15 +127,6 @@ final class ReportCollectors implements ReportCollector.Requester {
     }
     if (source.limits().mayAskAgain(nowUs)) {
       ask(source, instantUs);
-    }
-  }
-
-  /** Takes a coordinator's heartbeat, and how long it may seem to have taken. */
-  void onHeartbeat(Heartbeat received, long punctualUs, @Nullable TimeFix now) {
-    Punctual heartbeat = now == null ? null : Punctual.of(received, punctualUs, now);
-    if (heartbeat != null) {
-      lastPunctual = heartbeat;
-      byInstant.values().forEach(collector -> collector.lagCheck().onHeartbeat(heartbeat));
     }
   }
 
@@ -228,9 +220,7 @@ final class ReportCollectors implements ReportCollector.Requester {
   }
 
   private ReportCollector collectorFor(long instantUs, TimeFix now) {
-    ReportCollector collector =
-        byInstant.computeIfAbsent(instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
-    collector.lagCheck().onHeartbeat(lastPunctual);
-    return collector;
+    return byInstant.computeIfAbsent(
+        instantUs, at -> new ReportCollector(at, now.monotonicAfter(at)));
   }
 }

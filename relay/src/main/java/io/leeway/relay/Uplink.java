@@ -39,9 +39,6 @@ final class Uplink {
     /** Takes a heartbeat's time of sending, and returns whether to ask the time. */
     boolean onStamp(TimeInterval sent, long roundTripUs);
 
-    /** Follows either of those, with how long the heartbeat may seem to have taken. */
-    void onHeartbeat(Heartbeat heartbeat, long punctualUs);
-
     void onAssignment(Assignment assignment);
 
     /** Any other frame from the owner. */
@@ -100,6 +97,11 @@ final class Uplink {
   /** To the coordinator that gave the last assignment, or the longest if that has been lost. */
   long roundTripUs() {
     return assignedBy == null ? Timetable.LONGEST_ROUND_TRIP_US : assignedBy.roundTripUs();
+  }
+
+  /** See {@link CoordinatorLink#arrivalUs}. It is of the coordinator that gave the assignment. */
+  long arrivalUs(long nowUs) {
+    return assignedBy == null ? Long.MIN_VALUE : assignedBy.arrivalUs(nowUs);
   }
 
   void onFrame(Link from, Frame frame, long nowUs) {
@@ -226,7 +228,6 @@ final class Uplink {
       link.wantHeartbeat();
       reviewAtUs = Long.MIN_VALUE;
     }
-    listener.onHeartbeat(heartbeat, link.punctualUs());
   }
 
   private void onShortAssignment(CoordinatorLink link, ShortAssignment brief) {

@@ -61,9 +61,6 @@ class UplinkTest {
     }
 
     @Override
-    public void onHeartbeat(Heartbeat heartbeat, long punctualUs) {}
-
-    @Override
     public void onAssignment(Assignment assignment) {
       sessions.add(assignment.session());
     }

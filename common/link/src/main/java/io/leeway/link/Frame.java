@@ -29,6 +29,7 @@ public interface Frame extends MessageCodec.Message {
         .with(46, GaugeRequest.class, GaugeRequest::read)
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
         .with(48, OutdatedApplications.class, OutdatedApplications::read)
+        .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

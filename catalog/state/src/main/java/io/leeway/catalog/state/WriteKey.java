@@ -49,7 +49,6 @@ public record WriteKey(String id, Check check, long sequence, String writer, boo
     out.choice(check).unsigned(sequence).text(writer).flag(isUndated);
   }
 
-  
   static WriteKey readCheck(String id, WireReader in) {
     return new WriteKey(id, in.choice(Check.values()), in.unsigned(), in.text(), in.flag());
   }

@@ -151,7 +151,8 @@ public final class ZonePlacement {
   }
 
   static ZonePlacement read(WireReader in) {
-    ZonePlacement zone = new ZonePlacement(); zone.owner = in.text();
+    ZonePlacement zone = new ZonePlacement();
+    zone.owner = in.text();
     zone.successor = in.text();
 
     zone.adoptions = Backoff.read(in);

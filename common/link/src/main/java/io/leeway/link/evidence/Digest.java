@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param ranges one for each declared metric of which the relay knows anything
  * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
  *     gives, or else is inside its filters
- * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
- *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
+ * @param begunAtUs the relay's monotonic clock when every reading that it rests on had begun, or
+ *     null if it rests on none. The digest counts once that is proved to be before the instant
  * @param newcomers the servers that have lately asked to join
  */
 public record Digest(
@@ -32,7 +32,7 @@ public record Digest(
     List<RangeCheck> ranges,
     Changes changes,
     BitSet covered,
-    @Nullable Long latestSentUs,
+    @Nullable Long begunAtUs,
     List<Newcomer> newcomers)
     implements Frame {
   /** Of reports whose time is not in doubt. */
@@ -85,23 +85,14 @@ public record Digest(
     }
   }
 
-  public Digest withLatestSentUs(@Nullable Long timeUs) {
+  public Digest withBegunAtUs(@Nullable Long timeUs) {
     return new Digest(
         session, sentAtUs, instantUs, first, presence, ranges, changes, covered, timeUs, newcomers);
   }
 
   public Digest withNewcomers(List<Newcomer> heard) {
     return new Digest(
-        session,
-        sentAtUs,
-        instantUs,
-        first,
-        presence,
-        ranges,
-        changes,
-        covered,
-        latestSentUs,
-        heard);
+        session, sentAtUs, instantUs, first, presence, ranges, changes, covered, begunAtUs, heard);
   }
 
   @Override
@@ -114,7 +105,7 @@ public record Digest(
     presence.write(out.unsigned(session).signed(sentAtUs).signed(instantUs).flag(first));
     changes.write(out.list(ranges, RangeCheck::write));
     Runs.write(covered, out);
-    out.optional(latestSentUs, (timeUs, o) -> o.signed(timeUs));
+    out.optional(begunAtUs, (timeUs, o) -> o.signed(timeUs));
     Newcomer.writeAll(newcomers, out);
   }
 

@@ -276,7 +276,8 @@ public final class ClockSync {
     return new Dating(sent, doubted ? Dating.Basis.DOUBTED : Dating.Basis.EARLIER_ROUND_TRIPS);
   }
 
-  private boolean believesWall() {
+  /** Whether the time rests on a declared error of the wall clock. */
+  public boolean believesWall() {
     return wall.isErrorKnown() && !wallRefuted;
   }
 

@@ -48,6 +48,15 @@ public final class ClockTimes {
    */
   public static final long UNSEEN_LAG_US = ReportTimes.SITE_ROUND_TRIP_US;
 
+  /**
+   * A relay's readings begin this much sooner than its frames' usual delay demands, so that a frame
+   * which is slower by as much still proves their time.
+   */
+  public static final long PROOF_MARGIN_US = 5_000;
+
+  /** A relay's stamps of one beat are this far apart, so that they are not lost together. */
+  public static final long STAMP_GAP_US = 20_000;
+
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 
@@ -68,6 +77,11 @@ public final class ClockTimes {
       Timetable.LONGEST_ROUND_TRIP_US + AnswerTimes.FRESH_GRID_US / 2;
 
   private ClockTimes() {}
+
+  /** A far relay sends more stamps, since to ask it for another proof would take long. */
+  public static int stampsPerBeat(long roundTripUs) {
+    return roundTripUs > 2 * STAMP_GAP_US ? 3 : 1;
+  }
 
   static void check(long beatUs) {
     require(

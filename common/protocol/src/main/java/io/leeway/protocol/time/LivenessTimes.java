@@ -106,11 +106,6 @@ public record LivenessTimes(long roundTripUs) {
     return RETRANSMIT_MARGIN_US + 2 * HEARTBEAT_SLACK_US + 4 * roundTripUs;
   }
 
-  /** A frame that seems to have taken longer was held up, or else its relay's clocks lag. */
-  public long punctualUs() {
-    return roundTripUs + HEARTBEAT_SLACK_US;
-  }
-
   /** The waits are linear in the round trip, so what holds at both ends holds between them. */
   static void check() {
     new LivenessTimes(0).checkOrderings();

@@ -11,21 +11,10 @@ public final class RoundTrip {
   private long leastNowUs = LONGEST_ROUND_TRIP_US;
   private long leastBeforeUs = LONGEST_ROUND_TRIP_US;
 
-  /* The last two that did not overlap, so that one packet which is held up lengthens only one. */
-  private long lastUs;
-  private long lastButOneUs;
-  private long lastEndedAtUs = Long.MIN_VALUE;
-
   /** Ignores an echo of a time that has not come, which is of an earlier run's clock. */
   public void onEcho(Echo echo, long nowUs) {
     if (echo.askedAtUs() <= nowUs) {
-      long sampleUs = nowUs - echo.askedAtUs() - echo.heldUs();
-      onSample(sampleUs);
-      if (echo.askedAtUs() >= lastEndedAtUs) {
-        lastButOneUs = lastUs;
-        lastUs = sampleUs;
-        lastEndedAtUs = nowUs;
-      }
+      onSample(nowUs - echo.askedAtUs() - echo.heldUs());
     }
   }
 
@@ -47,10 +36,5 @@ public final class RoundTrip {
    */
   public long leastUs() {
     return Math.min(leastNowUs, leastBeforeUs);
-  }
-
-  /** The same, or what two round trips in a row have just taken if the path has become slow. */
-  public long latelyUs() {
-    return Math.max(leastUs(), Math.min(lastUs, lastButOneUs));
   }
 }

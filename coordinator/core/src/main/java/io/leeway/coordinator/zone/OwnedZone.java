@@ -68,7 +68,6 @@ public final class OwnedZone {
   private final KeyPool keys;
   private final long ownedSinceUs;
   private final RelayChoice choice;
-  private final DoubtedDigests doubted = new DoubtedDigests();
   private final OverdueApplications overdue = new OverdueApplications();
   private final OverheardSources overheard;
   private final Set<RelayConnection> assigned = new HashSet<>();
@@ -76,6 +75,7 @@ public final class OwnedZone {
 
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
+  private TimeProofs proofs = new TimeProofs();
   private Timetable timetable = Timetable.DEFAULT;
 
   /** The id of the relay that was last made active. No other has been active since the time. */
@@ -220,21 +220,26 @@ public final class OwnedZone {
   }
 
   /**
-   * Returns the digests that become evidence with this one. If it comes late from a relay that may
-   * lag, that is none, and the relay is told the time and asked for another.
+   * Returns the digests that become evidence with this one. If its time is not proved, the relay is
+   * told the time and asked for another.
    */
   List<Claims> admit(Claims claims, TimeFix now) {
-    long earliestUs = now.time().earliestUs();
-    doubted.forgetBefore(earliestUs - timetable.answerLifetimeUs());
-    Long sentUs = claims.digest().latestSentUs();
-    if (sentUs == null || sentUs >= earliestUs - new LivenessTimes(roundTripUs()).punctualUs()) {
-      return doubted.releaseWith(claims);
-    }
-    if (doubted.keep(claims)) {
+    proofs.add(claims);
+    List<Claims> proved = onStamp(claims.digest().sentAtUs(), now);
+    if (proofs.wantsAnother(claims.digest().instantUs())) {
       tellTime(now);
       send(new Probe(claims.digest().instantUs(), List.of()));
     }
-    return List.of();
+    return proved;
+  }
+
+  /** Returns the digests whose time is proved by the arrival of the active relay's stamp. */
+  List<Claims> onStamp(long sentAtUs, TimeFix now) {
+    return proofs.onArrival(sentAtUs, now.time(), timetable.answerLifetimeUs());
+  }
+
+  boolean isActive(RelayConnection relay) {
+    return relay == active && relaySession != null;
   }
 
   /** A spike that is dropped still rides on its source's next report. */
@@ -317,7 +322,7 @@ public final class OwnedZone {
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
       sessionBeganAtUs = nowUs;
-      doubted.clear();
+      proofs = new TimeProofs();
       assigned.clear();
     }
     for (RelayConnection relay : relays()) {

@@ -22,6 +22,7 @@ final class RelayConnection {
   private final RelayHello hello;
   private final long arrivedAtUs;
   private long heardAtUs;
+  private long stampedAtUs;
   private long unreachableSinceUs;
   private OptionalLong relayClockUs = OptionalLong.empty();
   private @Nullable RelayHeartbeat heartbeat;
@@ -97,8 +98,14 @@ final class RelayConnection {
   }
 
   void onStamp(long sentAtUs, long nowUs) {
-    relayClockUs = OptionalLong.of(sentAtUs);
+    echoNext(sentAtUs, nowUs);
     heardAtUs = nowUs;
+  }
+
+  /** Has the next heartbeat tell the relay when a frame with this stamp arrived. */
+  void echoNext(long sentAtUs, long nowUs) {
+    relayClockUs = OptionalLong.of(sentAtUs);
+    stampedAtUs = nowUs;
   }
 
   void sendRouteIfNew(Route next) {
@@ -111,7 +118,7 @@ final class RelayConnection {
   void sendHeartbeat(TimeFix now, boolean tellTime) {
     Echo echo = null;
     if (tellTime && relayClockUs.isPresent()) {
-      echo = new Echo(relayClockUs.getAsLong(), now.monotonicUs() - heardAtUs, now.time());
+      echo = new Echo(relayClockUs.getAsLong(), now.monotonicUs() - stampedAtUs, now.time());
       relayClockUs = OptionalLong.empty();
     }
     link.send(new Heartbeat(echo, tellTime && echo == null ? now.time() : null));

@@ -27,6 +27,7 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.Route;
+import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
@@ -360,9 +361,15 @@ public final class RelayManager {
       if (relaySession != null) {
         Claims claims = ownedZone.read(relaySession, digest, nowUs);
         if (!ownedZone.overdue().mayBeLackingAt(digest.instantUs(), now)) {
-          (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
-              .forEach(listener::onDigest);
+          if (health.trustsClock()) {
+            ownedZone.admit(claims, now).forEach(listener::onDigest);
+          }
         }
+      }
+    } else if (frame instanceof Stamp stamp) {
+      connection.echoNext(stamp.sentAtUs(), nowUs);
+      if (health.trustsClock() && ownedZone.isActive(connection)) {
+        ownedZone.onStamp(stamp.sentAtUs(), now).forEach(listener::onDigest);
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);

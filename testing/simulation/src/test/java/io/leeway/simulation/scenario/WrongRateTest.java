@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Both clocks of a host stand still or run at the wrong rate, so it sees no step. One server's
@@ -91,7 +90,6 @@ class WrongRateTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 210: a pause looks like a link that has become slower by more than it")
   void aRelayThatIsPausedWhileItsOwnersHeartbeatsAreHeldUpGivesNoWrongAnswer() {
     List<Host> hosts = startSharpSourceBesideItsRelays("");
     scene.runPastBeat(BEAT_US - 110_000);
@@ -105,6 +103,29 @@ class WrongRateTest {
     freeze(hosts, 100);
 
     scene.run(2 * BEAT_US);
+  }
+
+  /** The pause ends just before the beat, and is hidden by frames from the owner that are slow. */
+  @ParameterizedTest
+  @CsvSource({"0, 25, 60", "0, 60, 60", "0, 250, 700", "100, 60, 200", "300, 100, 100"})
+  void noPauseHidesInALinkThatHasBecomeSlow(long roundTripMs, long pauseMs, long heldMs) {
+    scene = new ScenarioCluster(world -> world.network().lengthenUplinks(roundTripMs * 1_000));
+    List<Host> hosts = startSharpSourceBesideItsRelays("");
+    scene.runPastBeat(BEAT_US - 10_000 - (pauseMs + roundTripMs / 2) * 1_000);
+
+    Runnable lift =
+        scene
+            .world
+            .network()
+            .impair(
+                (from, to) -> from instanceof CoordinatorHost && hosts.contains(to),
+                Conditions.delayed(heldMs * 1_000, 0));
+    freeze(hosts, pauseMs);
+    scene.run(3 * BEAT_US);
+    lift.run();
+    scene.run(3 * BEAT_US);
+
+    assertIsCounted(scene.run(3 * BEAT_US));
   }
 
   @ParameterizedTest
