@@ -168,6 +168,14 @@ final class CoordinatorLink {
 
   private void noteArrival(Echo echo, long nowUs) {
     long arrivedUs = echo.time().latestUs() - echo.heldUs();
+    if (quickest != null) {
+      long slowerOutUs = arrivedUs - arrivalUs(echo.askedAtUs());
+      long slowerBackUs = nowUs - echo.askedAtUs() - echo.heldUs() - roundTripUs() - slowerOutUs;
+      // A busy end delays only the frames that come to it, so this is a longer path.
+      if (Math.min(slowerOutUs, slowerBackUs) > ClockTimes.UNSEEN_LAG_US) {
+        arrivals.clear();
+      }
+    }
     arrivals.add(new TimeFix(echo.askedAtUs(), new TimeInterval(arrivedUs, arrivedUs)));
     if (arrivals.size() > ARRIVALS_KEPT) {
       arrivals.remove();

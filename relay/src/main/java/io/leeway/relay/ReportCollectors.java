@@ -1,6 +1,5 @@
 package io.leeway.relay;
 
-import java.util.function.ToLongBiFunction;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
 import io.leeway.link.evidence.Digest;
@@ -22,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -152,6 +152,23 @@ class WrongRateTest {
         .containsOnly(Status.BOUNDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {30, 150})
+  void aLinkThatBecomesSlowTowardsTheOwnerCostsOneBeatAtMost(long delayMs) {
+    scene
+        .world
+        .network()
+        .impair(
+            (from, to) -> !(from instanceof CoordinatorHost) && to instanceof CoordinatorHost,
+            Conditions.delayed(delayMs * 1_000, 0));
+    scene.run(BEAT_US + BEAT_US / 4);
+
+    assertThat(answersTo("all", scene.run(4 * BEAT_US)))
+        .isNotEmpty()
+        .extracting(Answer::status)
+        .containsOnly(Status.BOUNDED);
+  }
+
   @Test
   void aFarRelayThatIsPausedForLessThanItsRoundTripGivesNoWrongAnswer() {
     moveRelaysFarAway();
