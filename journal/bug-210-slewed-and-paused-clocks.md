@@ -49,6 +49,8 @@ so a busy owner or a lost packet alone costs nothing. Both together cost a round
 
 ## Why the rest cannot be mended
 
+*This argument was wrong: see [time-is-proved](time-is-proved.md), which also replaces `LagCheck` and `DoubtedDigests`.*
+
 Take a relay and its servers that are paused for P, while frames from its owner begin to take D longer, with D at least P. Take another that is never paused, while frames from its owner begin to take D − P longer, and frames to it P longer.
 Every process sees the same messages at the same readings of its clocks, for as long as the delay lasts, and the reports are of different instants.
 

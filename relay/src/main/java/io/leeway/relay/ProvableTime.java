@@ -23,7 +23,7 @@ final class ProvableTime {
   private final ClockSync sync;
   private final Uplink uplink;
   private final RecentFixes told = new RecentFixes();
-  private long stampedAtUs = Long.MIN_VALUE;
+  private long stampedBeatUs = Long.MIN_VALUE;
 
   ProvableTime(ClockSync sync, Uplink uplink) {
     this.sync = sync;
@@ -60,23 +60,15 @@ final class ProvableTime {
     return atUs - assumedUs;
   }
 
-  /** Sends the stamps that go with the beginning of each beat, and returns when the next is due. */
+  /** Sends a stamp once the readings of each beat have begun, and returns when the next is due. */
   long poll(TimeFix now, Timetable timetable) {
-    TimeFix provable = sync.believesWall() ? asProvable(now) : now;
-    long nowUs = now.monotonicUs();
-    long beatUs = timetable.beatAtOrBefore(provable.time().latestUs());
-    long intoBeatUs = provable.time().latestUs() - beatUs;
-    long nextBeatAtUs = nowUs + timetable.beatUs() - intoBeatUs;
-    long spanUs = ClockTimes.stampsPerBeat(uplink.roundTripUs()) * ClockTimes.STAMP_GAP_US;
-    if (intoBeatUs >= spanUs) {
-      return nextBeatAtUs;
+    long latestUs = (sync.believesWall() ? asProvable(now) : now).time().latestUs();
+    long beatUs = timetable.beatAtOrBefore(latestUs);
+    if (beatUs != stampedBeatUs) {
+      stampedBeatUs = beatUs;
+      uplink.send(new Stamp(now.monotonicUs()));
     }
-    if (nowUs >= stampedAtUs + ClockTimes.STAMP_GAP_US) {
-      stampedAtUs = nowUs;
-      uplink.send(new Stamp(nowUs));
-    }
-    long nextAtUs = stampedAtUs + ClockTimes.STAMP_GAP_US;
-    return intoBeatUs + nextAtUs - nowUs < spanUs ? nextAtUs : nextBeatAtUs;
+    return now.monotonicUs() + timetable.beatAfter(beatUs) - latestUs;
   }
 
   private TimeFix asProvable(TimeFix now) {

@@ -21,7 +21,6 @@ import io.leeway.protocol.datagram.MovePause;
 import io.leeway.protocol.datagram.Order;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.protocol.datagram.ReportRequest;
-import io.leeway.protocol.datagram.SeriesNotice;
 import io.leeway.protocol.datagram.StandbyReply;
 import io.leeway.protocol.join.SourceStatus;
 import io.leeway.protocol.keyed.KeyPool;
@@ -34,6 +33,7 @@ import io.leeway.protocol.time.StateMachine;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.relay.SourceState.Incarnation;
+import io.leeway.relay.estimate.TrackedSource;
 import io.leeway.relay.estimate.TrackedZone;
 import io.leeway.relay.evidence.DigestChecker;
 import io.leeway.relay.evidence.SourceReport;
@@ -65,7 +65,6 @@ public final class Relay implements StateMachine, Link.Listener {
   private final RosterBatcher rosterBatcher;
   private final UnclaimedStandIns standIns;
   private final StandbyCheck standbyCheck;
-  private final DeclaredMetrics declared;
   private final StallWatch stalls;
 
   /** The latest one. Agents are still served by it while the link is down. */
@@ -92,7 +91,6 @@ public final class Relay implements StateMachine, Link.Listener {
     this.provable = new ProvableTime(time, uplink);
     this.collectors = new ReportCollectors(clock, provable::begunAtUs, port);
     this.standbyCheck = new StandbyCheck(port);
-    this.declared = new DeclaredMetrics(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
     this.rosterBatcher = new RosterBatcher(zone, sourceTable, uplink, time, port);
@@ -144,9 +142,6 @@ public final class Relay implements StateMachine, Link.Listener {
       onFragment(from, fragment, salt, assignment, now);
     } else if (datagram instanceof Move move) {
       onMove(move, assignment, now);
-    } else if (datagram instanceof SeriesNotice notice && sender != null) {
-      declared.onNotice(sender, notice, now.monotonicUs());
-      rosterBatcher.onAgentHeard(sender, assignment, now.monotonicUs());
     }
   }
 
@@ -224,7 +219,11 @@ public final class Relay implements StateMachine, Link.Listener {
                   .filter(source -> source.incarnation() != null && source.heardAtUs() >= sinceUs)
                   .count();
     }
-    return new RelayState(assignedOnThisLink, isActive(), roster.size(), reporting);
+    return new RelayState(
+        assignedOnThisLink,
+        isActive(),
+        assignment == null ? 0 : assignment.occupied().cardinality(),
+        reporting);
   }
 
   /** Hangs up on every coordinator. The relay must not be used afterwards. */
@@ -280,7 +279,6 @@ public final class Relay implements StateMachine, Link.Listener {
     }
     sourceTable.locate(source, from, nowUs);
     source.onHeard(report.sentAtUs(), nowUs);
-    declared.onHeld(source, report.held(), nowUs);
     source.lease().forgetRenewalBefore(time.awakeSinceUs());
     SourceReport said =
         new SourceReport(
@@ -372,14 +370,18 @@ public final class Relay implements StateMachine, Link.Listener {
     }
   }
 
-  private void onAssignment(Assignment next, long nowUs) {
+  /**
+   * Takes a roster.
+   *
+   * @param continued the session that goes on with this roster, or null if a new one begins
+   */
+  private void onAssignment(Assignment next, @Nullable Session continued, long nowUs) {
     boolean takingOver = next.active() && !isActive();
     assignment = next;
     if (!assignedOnThisLink) {
       sourceTable.onOwnerChanged(nowUs);
     }
     List<SourceState> dropped = sourceTable.assign(next.sources(), nowUs);
-    declared.follow(next, sourceTable.all(), nowUs);
     if (takingOver) {
       sourceTable.roster().forEach(source -> source.await(nowUs, next.timetable()));
       sourceTable.all().forEach(source -> source.lastHeard().forget());
@@ -388,7 +390,7 @@ public final class Relay implements StateMachine, Link.Listener {
     rosterBatcher.onRoster(next, dropped, nowUs);
     session =
         next.active()
-            ? Session.of(next, sourceTable, slots(next), new DigestChecker(next, keys, budget))
+            ? Session.of(next, sourceTable, slots(next), checkerFor(next, continued))
             : null;
     List<SourceState> roster = sourceTable.roster();
     roster.forEach(this::recall);
@@ -396,10 +398,12 @@ public final class Relay implements StateMachine, Link.Listener {
         next.active()
             ? new ExpressionOrderer(roster.size(), source -> roster.get(source).agent(), port)
             : null;
-    moves =
-        next.active()
-            ? new TrackedZone(next, roster.stream().map(SourceState::tracked).toList(), nowUs)
-            : null;
+    List<TrackedSource> tracked = roster.stream().map(SourceState::tracked).toList();
+    if (continued != null) {
+      requireNonNull(moves).reassign(next, tracked);
+    } else {
+      moves = next.active() ? new TrackedZone(next, tracked, nowUs) : null;
+    }
     collectors.attach(session);
     if (!assignedOnThisLink) {
       assignedOnThisLink = true;
@@ -411,6 +415,12 @@ public final class Relay implements StateMachine, Link.Listener {
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
       sourceTable.all().forEach(source -> collectors.askToIntroduce(source, beatUs));
     }
+  }
+
+  private DigestChecker checkerFor(Assignment next, @Nullable Session continued) {
+    return continued == null
+        ? new DigestChecker(next, keys, budget)
+        : continued.checker().reassigned(next);
   }
 
   private void onSessionFrame(Session current, Frame frame) {
@@ -476,7 +486,12 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onAssignment(Assignment next) {
-      Relay.this.onAssignment(next, clock.monotonicUs());
+      Relay.this.onAssignment(next, null, clock.monotonicUs());
+    }
+
+    @Override
+    public void onReassignment(Assignment changed) {
+      Relay.this.onAssignment(changed, session, clock.monotonicUs());
     }
 
     @Override

@@ -4,10 +4,8 @@ import io.leeway.link.Assignment.Enrolled;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.roster.KeyValidator;
 import io.leeway.protocol.datagram.Reading;
-import io.leeway.protocol.expression.Aggregation;
 import io.leeway.protocol.expression.Binary;
 import io.leeway.protocol.expression.Constant;
-import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Operator;
 import io.leeway.protocol.expression.SeriesSelector;
 import io.leeway.protocol.expression.ServerExpression;
@@ -38,7 +36,6 @@ final class Column {
 
   private final @Nullable KeyValidator validator;
   private final @Nullable String gauge;
-  private final boolean isCorrected;
   private final @Nullable EncodedExpression screen;
 
   Column(EncodedExpression encoded) {
@@ -46,17 +43,8 @@ final class Column {
     this.expression = decode(encoded);
     this.validator = expression == null ? null : new KeyValidator(expression);
     this.gauge = gaugeIn(expression);
-    this.isCorrected =
-        expression != null
-            && expression.parts().stream()
-                .anyMatch(part -> part instanceof SeriesSelector series && series.isCorrected());
     this.screen =
         expression == null ? null : Screens.of(expression).map(EncodedExpression::of).orElse(null);
-  }
-
-  /** Whether agents are asked for it only because some server lacks a label or a gauge. */
-  boolean isCorrected() {
-    return isCorrected;
   }
 
   /** Returns its {@linkplain Screens screen}, if it has one. */
@@ -70,13 +58,6 @@ final class Column {
 
   @Nullable ServerExpression expression() {
     return expression;
-  }
-
-  /** Returns the labels whose values make up each of its keys, if it names them. */
-  List<String> keyLabels() {
-    return expression instanceof Aggregation root && root.by().mode() == LabelChoice.Mode.ONLY
-        ? root.by().labels()
-        : List.of();
   }
 
   boolean isEvaluatedByAgents() {

@@ -13,10 +13,14 @@ import io.leeway.model.keyed.Combiner;
 import io.leeway.model.keyed.KeyedSummary;
 import io.leeway.model.keyed.Listing;
 import io.leeway.model.roster.Positions;
+import io.leeway.protocol.expression.Aggregation;
+import io.leeway.protocol.expression.LabelChoice;
 import io.leeway.protocol.expression.Unknown;
 import io.leeway.protocol.keyed.ExpressionReading;
 import io.leeway.protocol.keyed.KeyedValue;
 import io.leeway.protocol.keyed.ReadingsDecoder.Readings;
+import io.leeway.protocol.keyed.ReportedNaN;
+import io.leeway.protocol.number.Range;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
@@ -45,6 +49,7 @@ public final class TrueTallies {
     Listing listing;
     Combiner combiner;
     @Nullable Map<Unknown, BitSet> unknown;
+    int extraSeries;
     double peak = Double.NaN;
     @Nullable Tally whole;
 
@@ -69,18 +74,18 @@ public final class TrueTallies {
      * Replaces the sum of a histogram's buckets with its cells, which have only those of the
      * listing's window.
      */
-    void makeCells(double q, List<String> labels) {
+    void makeCells(double q, Aggregation sum) {
       KeyedSummary buckets = combiner.uncut();
       combiner = new Combiner(subject.combination());
       KeyedSummary cells =
-          HistogramCells.of(buckets, labels, q, listing.window(), subject.sources().size());
-      combiner.add(HistogramCells.fit(cells, labels, q, listing.wanted()));
+          HistogramCells.of(buckets, sum, q, listing.window(), subject.sources().size());
+      combiner.add(HistogramCells.fit(cells, sum.by().labels(), q, listing.wanted()));
       listing = Listing.ALL;
     }
 
     Tally whole() {
       if (whole == null) {
-        whole = new Tally(subject, combiner.uncut(), leftOut(), peak, true);
+        whole = new Tally(subject, combiner.uncut(), leftOut(), extraSeries, peak, true);
       }
       return whole;
     }
@@ -90,6 +95,7 @@ public final class TrueTallies {
       refused = presentMembers;
       combiner = new Combiner(combination);
       unknown = null;
+      extraSeries = 0;
       peak = Double.NaN;
     }
 
@@ -126,6 +132,7 @@ public final class TrueTallies {
   private final int[] demands;
   private final double[] peaks;
   private final double[] troughs;
+  private @Nullable Map<Long, ExpressionReading> evaluated;
 
   /** Combines the subjects that have a listing, which is null for the others. */
   TrueTallies(
@@ -211,8 +218,10 @@ public final class TrueTallies {
   private void finish(int number) {
     Running running = requireNonNull(bySubject[number]);
     Double q = running.subject.question().histogramQuantile();
-    if (q != null) {
-      running.makeCells(q, columns.all().get(columns.columnOf(number)).keyLabels());
+    if (q != null
+        && columns.all().get(columns.columnOf(number)).expression() instanceof Aggregation sum
+        && sum.by().mode() == LabelChoice.Mode.ONLY) {
+      running.makeCells(q, sum);
     }
   }
 
@@ -234,17 +243,12 @@ public final class TrueTallies {
     for (int index = 0; index < subjects.size(); index++) {
       Running running = bySubject[subjects.getInt(index)];
       if (running != null && running.refused == null) {
-        int column = columns.columnOf(subjects.getInt(index));
-        ExpressionReading reading = requireNonNull(readings[column]);
-        Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
-        demands[column] += reading.values().size();
-        if (reason == null) {
-          cells -= running.combiner.cells();
-          running.combiner.add(said.report().source(), reading.values());
-          cells += running.combiner.cells();
-          values += reading.values().size();
-          addPeak(running, column);
-        } else {
+        Columns.Choice choice = columns.choiceOf(subjects.getInt(index), source);
+        Unknown reason =
+            choice.column() == Columns.NONE
+                ? Unknown.TOO_MUCH_WORK
+                : add(running, said, choice, share);
+        if (reason != null) {
           running.leaveOut(source, reason);
         }
       }
@@ -252,6 +256,64 @@ public final class TrueTallies {
     if (cells > budget.cells()) {
       makeRoom();
     }
+  }
+
+  /** Adds the present source's values to a tally, or else returns why it has none. */
+  private @Nullable Unknown add(
+      Running running, SourceReport said, Columns.Choice choice, int share) {
+    int column = choice.column();
+    ExpressionReading reading = requireNonNull(readings[column]);
+    Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
+    demands[column] += reading.values().size();
+    if (reason == null && choice.standsForGauge()) {
+      reading = withoutNaN(reading, running.combination);
+      reason =
+          reading.reason() != null
+              ? reading.reason()
+              : countSeries(running, reading.values(), choice.countColumn());
+    }
+    if (reason == null) {
+      cells -= running.combiner.cells();
+      running.combiner.add(said.report().source(), reading.values());
+      cells += running.combiner.cells();
+      values += reading.values().size();
+      addPeak(running, column);
+    }
+    return reason;
+  }
+
+  /**
+   * Among gauges, a series that is NaN makes a sum unknown, and a max or a ranking passes over it.
+   */
+  private static ExpressionReading withoutNaN(ExpressionReading reading, Combination combination) {
+    ReportedNaN nan = combination.direction() > 0 ? ReportedNaN.BELOW_ALL : ReportedNaN.ABOVE_ALL;
+    List<KeyedValue> numbers =
+        reading.values().stream().filter(value -> !nan.isIn(value.range())).toList();
+    if (numbers.size() == reading.values().size()) {
+      return reading;
+    }
+    return combination.adds()
+        ? ExpressionReading.unknown(Unknown.INPUT_FAILED)
+        : new ExpressionReading(null, numbers);
+  }
+
+  /** Series can stand in for a gauge only if it is certain how many they are. */
+  private @Nullable Unknown countSeries(Running running, List<KeyedValue> found, int countColumn) {
+    int series = found.size();
+    if (series == 0) {
+      return Unknown.NO_SERIES;
+    } else if (found.stream().anyMatch(value -> value.surely() == 0)) {
+      return Unknown.NOT_EVALUATED;
+    } else if (countColumn != Columns.NONE) {
+      ExpressionReading counted = requireNonNull(readings[countColumn]);
+      Range count = counted.values().size() == 1 ? counted.values().get(0).range() : Range.ALL;
+      series = (int) Math.ceil(count.lo());
+      if (series < 1 || series > MAX_VALUES_PER_SOURCE || series != Math.floor(count.hi())) {
+        return requireNonNullElse(counted.reason(), Unknown.NOT_EVALUATED);
+      }
+    }
+    running.extraSeries += series - 1;
+    return null;
   }
 
   /** Once half of the zone's budget is spent, the sources have equal shares of the other half. */
@@ -294,23 +356,31 @@ public final class TrueTallies {
   private void read(int source, SourceReport said, IntList subjects) {
     Arrays.fill(readings, null);
     Arrays.fill(demands, 0);
-    Map<Long, ExpressionReading> evaluated = null;
+    evaluated = null;
     for (int index = 0; index < subjects.size(); index++) {
       Running running = bySubject[subjects.getInt(index)];
       if (running != null && running.refused == null) {
-        int column = columns.columnOf(subjects.getInt(index));
-        if (readings[column] == null) {
-          Column asked = columns.all().get(column);
-          if (evaluated == null && asked.isEvaluatedByAgents()) {
-            evaluated = said.expressions().decode();
-          }
-          readings[column] = read(source, asked, requireNonNullElse(evaluated, Map.of()));
-          peaks[column] = asked.peak(said, 1);
-          troughs[column] = asked.peak(said, -1);
-        }
-        demands[column] += requireNonNull(readings[column]).values().size();
+        Columns.Choice choice = columns.choiceOf(subjects.getInt(index), source);
+        demand(source, said, choice.column());
+        demand(source, said, choice.countColumn());
       }
     }
+  }
+
+  private void demand(int source, SourceReport said, int column) {
+    if (column == Columns.NONE) {
+      return;
+    }
+    if (readings[column] == null) {
+      Column asked = columns.all().get(column);
+      if (evaluated == null && asked.isEvaluatedByAgents()) {
+        evaluated = said.expressions().decode();
+      }
+      readings[column] = read(source, asked, requireNonNullElse(evaluated, Map.of()));
+      peaks[column] = asked.peak(said, 1);
+      troughs[column] = asked.peak(said, -1);
+    }
+    demands[column] += requireNonNull(readings[column]).values().size();
   }
 
   private ExpressionReading read(

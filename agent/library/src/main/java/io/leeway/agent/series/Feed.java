@@ -24,7 +24,6 @@ public final class Feed implements AutoCloseable {
   private boolean closed;
   private volatile boolean listsAllItsMetrics;
   private volatile boolean hasHadTooManyMetrics;
-  private volatile boolean hasLeftOutNames;
   private long readAtUs;
 
   /** Every metric that the input has had, because a page that lacks one may only be incomplete. */
@@ -54,8 +53,7 @@ public final class Feed implements AutoCloseable {
 
   /** Replaces all the input's series with values that were taken at some time in a span. */
   public void publish(Scrape scrape, long earliestUs, long doubtUs) {
-    evaluator.publish(
-        this, scrape, new ScrapeContext(earliestUs, doubtUs, config.newCounters(), true));
+    evaluator.publish(this, scrape, contextOf(earliestUs, doubtUs, true));
   }
 
   /**
@@ -67,7 +65,7 @@ public final class Feed implements AutoCloseable {
 
   /** Gives windows the samples of a scrape that lacks some series. The input is then unknown. */
   public void publishIncomplete(Scrape scrape, long sampledAtUs) {
-    evaluator.publish(this, scrape, new ScrapeContext(sampledAtUs, 0, config.newCounters(), false));
+    evaluator.publish(this, scrape, contextOf(sampledAtUs, 0, false));
   }
 
   /** Changes how long a scrape stands if no other follows. */
@@ -91,16 +89,15 @@ public final class Feed implements AutoCloseable {
     evaluator.remove(this);
   }
 
-  /** Returns whether the input may have a metric that it has not had before. */
-  boolean onRead(Scrape scrape, boolean isWhole, long nowUs) {
+  private ScrapeContext contextOf(long atUs, long doubtUs, boolean isWhole) {
+    return new ScrapeContext(
+        this, atUs, doubtUs, evaluator.wallUs(), config.newCounters(), isWhole);
+  }
+
+  void onRead(Scrape scrape, boolean isWhole, long nowUs) {
     failed = !isWhole;
     readAtUs = nowUs;
     listsAllItsMetrics = scrape.others().problem() == null;
-    boolean beginsToLeaveOut =
-        !hasLeftOutNames && scrape.others().problem() == Unknown.TOO_MANY_SERIES;
-    if (beginsToLeaveOut) {
-      hasLeftOutNames = true;
-    }
     if (!hasHadTooManyMetrics && !metrics.containsAll(scrape.metrics().keySet())) {
       Set<String> all = new HashSet<>(metrics);
       all.addAll(scrape.metrics().keySet());
@@ -108,9 +105,7 @@ public final class Feed implements AutoCloseable {
       hasHadTooManyMetrics =
           all.size() > SeriesLimits.SERIES_PER_INPUT || characters > MAX_NAME_CHARACTERS;
       metrics = Set.copyOf(all);
-      return true;
     }
-    return beginsToLeaveOut;
   }
 
   /** An input that fails before it has shown any metric may have any. */
@@ -130,12 +125,6 @@ public final class Feed implements AutoCloseable {
   boolean mayHave(String metric) {
     return config.mayHave().test(metric)
         && (!listsAllItsMetrics || hasHadTooManyMetrics || hasHad(metric));
-  }
-
-  /** Whether the input has had the metric, or more metrics than are remembered. */
-  boolean mayHaveHad(String metric) {
-    return config.mayHave().test(metric)
-        && (hasHadTooManyMetrics || hasLeftOutNames || hasHad(metric));
   }
 
   boolean hasHad(String metric) {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -115,8 +116,7 @@ public final class Fleet {
     Member entry = rosters.member(server);
     return entry != null
         && isIn(server, zone)
-        && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint()
-        && entry.metrics().series().containsAll(applicant.metrics().series());
+        && StandIns.named(applicant.id(), entry).fingerprint() == applicant.fingerprint();
   }
 
   private @Nullable Member afterPlacing(Member applicant, String zone) {
@@ -237,8 +237,7 @@ public final class Fleet {
     if (dateUs > effect.stampUs()) {
       return false;
     }
-    String key =
-        applicant.id() + " " + applicant.fingerprint() + " " + applicant.metrics().series().size();
+    String key = applicant.id() + " " + applicant.fingerprint();
     boolean isKnown = enrolments.isAfter(key, dateUs - 1, dateUs);
     enrolments.record(key, dateUs);
     return isKnown;
@@ -425,9 +424,7 @@ public final class Fleet {
       return saved;
     }
     MemberMetrics had = saved.metrics();
-    boolean hasLostNone =
-        had.names().stream().allMatch(live.metrics()::includes)
-            && live.metrics().series().containsAll(had.series());
+    boolean hasLostNone = had.names().stream().allMatch(live.metrics()::includes);
     return hasLostNone ? live : live.withMetrics(had);
   }
 
@@ -477,7 +474,9 @@ public final class Fleet {
     Map<String, Long> ofSources = maintenance.untilUsBySource();
     List<String> standIns =
         edit.drafts().stream()
-            .flatMap(draft -> draft.members().keySet().stream())
+            .flatMap(draft -> draft.changes().values().stream())
+            .filter(Objects::nonNull)
+            .map(Member::id)
             .filter(id -> replacesItsServer(id) && ofSources.containsKey(StandIns.serverOf(id)))
             .toList();
     if (standIns.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.leeway.link.transport;
 
+import io.leeway.link.Stamp;
 import io.leeway.link.Frame;
 import io.leeway.link.transport.DatagramPath.Route;
 import io.leeway.protocol.time.TokenBucket;
@@ -45,7 +46,8 @@ final class FrameSender {
     NumberedFrame numbered = new NumberedFrame(nextNumber++, frame.reports(), bytes);
     Route route = path.chooseRoute(nowUs);
     boolean inDatagrams = route != Route.STREAM && trySendShards(numbered, nowUs);
-    if (inDatagrams && route == Route.DATAGRAMS) {
+    // A stamp that had to be sent again would prove nothing, so it goes both ways at once.
+    if (inDatagrams && route == Route.DATAGRAMS && !(frame instanceof Stamp)) {
       unacknowledged.put(
           numbered.number(), new Unacknowledged(numbered, nowUs + path.ackTimeoutUs()));
     } else if (route == Route.STREAM && numbered.number() == nextOnStream) {

@@ -3,6 +3,7 @@ package io.leeway.model.query;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.model.metric.Threshold;
+import io.leeway.protocol.expression.Texts;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Optional;
@@ -138,7 +139,7 @@ public final class ServerRanking {
   }
 
   private static String textOf(Cause cause, Query alert) {
-    String by = String.join(", ", alert.expression().by());
+    String by = String.join(", ", alert.expression().by().stream().map(Texts::name).toList());
     return "%s(%d, %s)%s %s"
         .formatted(
             cause.direction(),

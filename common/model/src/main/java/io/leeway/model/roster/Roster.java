@@ -32,6 +32,9 @@ public final class Roster {
   /** Holds a deleted metric's index until another takes it, so that no other metric's changes. */
   public static final Metric DELETED = new Metric("__deleted", "", 0, 1, 1);
 
+  /** What is known of so many metrics is handed on, though some may have been deleted since. */
+  static final int METRICS_KEPT = 2 * MAX_METRICS;
+
   private final long version;
   private final List<Metric> metrics;
   private final Zone[] byNumber;
@@ -46,6 +49,7 @@ public final class Roster {
   private volatile @Nullable Set<String> labelNames;
 
   private volatile @Nullable CommonNames commonNames;
+  private volatile int sources = -1;
 
   Roster(long version, List<Metric> metrics, Zone[] byNumber) {
     this.version = version;
@@ -85,6 +89,11 @@ public final class Roster {
 
   /** Whether there are sources and none has the label, so that only series can have it. */
   public boolean lacksLabel(String label) {
+    return !labelNames().isEmpty() && !labelNames().contains(label);
+  }
+
+  /** The names of the labels that any source has. The caller must not change the set. */
+  public Set<String> labelNames() {
     Set<String> names = labelNames;
     if (names == null) {
       names =
@@ -94,10 +103,10 @@ public final class Roster {
               .collect(Collectors.toSet());
       labelNames = names;
     }
-    return !names.isEmpty() && !names.contains(label);
+    return names;
   }
 
-  CommonNames commonNames() {
+  public CommonNames commonNames() {
     CommonNames names = commonNames;
     if (names == null) {
       names = CommonNames.ofAll(zones.stream().map(Zone::commonNames));
@@ -117,7 +126,10 @@ public final class Roster {
   }
 
   public int sources() {
-    return zones.stream().mapToInt(Zone::size).sum();
+    if (sources < 0) {
+      sources = zones.stream().mapToInt(Zone::size).sum();
+    }
+    return sources;
   }
 
   /** Null if the zone was opened after this version. */
@@ -128,7 +140,7 @@ public final class Roster {
   /** The zone as it is here: empty, if it was opened after this version. */
   public Zone versionOf(Zone zone) {
     Zone here = zone(zone.number());
-    return here != null ? here : new Zone(zone.number(), zone.name(), 0, List.of(), Map.of());
+    return here != null ? here : Zone.empty(zone.number(), zone.name());
   }
 
   /**
@@ -175,9 +187,24 @@ public final class Roster {
       String name,
       Collection<Member> members,
       Map<String, Long> maintenanceUntilUs) {
-    Zone[] changed = Arrays.copyOf(byNumber, Math.max(byNumber.length, number + 1));
-    changed[number] = new Zone(number, name, newVersion, members, maintenanceUntilUs);
-    return new Roster(newVersion, metrics, changed);
+    return withZones(
+        newVersion, List.of(new Zone(number, name, newVersion, members, maintenanceUntilUs)));
+  }
+
+  /** Replaces some zones, and adds those whose numbers are the next. */
+  public Roster withZones(long newVersion, List<Zone> others) {
+    int count =
+        others.stream().mapToInt(zone -> zone.number() + 1).reduce(byNumber.length, Math::max);
+    Zone[] changed = Arrays.copyOf(byNumber, count);
+    others.forEach(zone -> changed[zone.number()] = zone);
+    Roster next = new Roster(newVersion, metrics, changed);
+    zonesExcludingByMetric.forEach(
+        (metric, known) -> {
+          BitSet numbers = (BitSet) known.clone();
+          others.forEach(zone -> numbers.set(zone.number(), excludesAny(zone, metric)));
+          next.zonesExcludingByMetric.put(metric, numbers);
+        });
+    return next;
   }
 
   /**
@@ -199,13 +226,20 @@ public final class Roster {
       // EMPTY is shared by all threads, so it must cache nothing.
       return new BitSet();
     }
+    if (zonesExcludingByMetric.size() > METRICS_KEPT) {
+      zonesExcludingByMetric.clear();
+    }
     return zonesExcludingByMetric.computeIfAbsent(metric, this::findZonesExcluding);
+  }
+
+  private static boolean excludesAny(Zone zone, String metric) {
+    return zone.countingFor(metric).cardinality() < zone.size();
   }
 
   private BitSet findZonesExcluding(String metric) {
     BitSet numbers = new BitSet();
     zones.stream()
-        .filter(zone -> zone.countingFor(metric).cardinality() < zone.size())
+        .filter(zone -> excludesAny(zone, metric))
         .forEach(zone -> numbers.set(zone.number()));
     return numbers;
   }

@@ -54,9 +54,6 @@ public final class ClockTimes {
    */
   public static final long PROOF_MARGIN_US = 5_000;
 
-  /** A relay's stamps of one beat are this far apart, so that they are not lost together. */
-  public static final long STAMP_GAP_US = 20_000;
-
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 
@@ -77,11 +74,6 @@ public final class ClockTimes {
       Timetable.LONGEST_ROUND_TRIP_US + AnswerTimes.FRESH_GRID_US / 2;
 
   private ClockTimes() {}
-
-  /** A far relay sends more stamps, since to ask it for another proof would take long. */
-  public static int stampsPerBeat(long roundTripUs) {
-    return roundTripUs > 2 * STAMP_GAP_US ? 3 : 1;
-  }
 
   static void check(long beatUs) {
     require(

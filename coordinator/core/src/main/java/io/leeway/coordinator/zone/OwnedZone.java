@@ -2,7 +2,6 @@ package io.leeway.coordinator.zone;
 
 import static io.leeway.protocol.wire.WireReader.require;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import io.leeway.coordinator.cluster.Decisions;
 import io.leeway.coordinator.evidence.Claims;
@@ -15,12 +14,14 @@ import io.leeway.link.Assignment;
 import io.leeway.link.Assignment.Enrolled;
 import io.leeway.link.Frame;
 import io.leeway.link.Probe;
+import io.leeway.link.Reassignment;
 import io.leeway.link.RelayHeartbeat.Hearing;
 import io.leeway.link.RosterRequests;
 import io.leeway.link.ShortAssignment;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Layout;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.model.roster.StandIns;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.keyed.KeyPool;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
@@ -83,7 +85,7 @@ public final class OwnedZone {
 
   private long servingSinceUs;
 
-  private long sessionBeganAtUs;
+  private long assignedAtUs;
   private long agentsFoundAtUs = Long.MIN_VALUE / 2;
 
   /** When the active relay last found an agent while the zone had no members. */
@@ -266,7 +268,7 @@ public final class OwnedZone {
 
   void onDeadline(long beatAtUs, long nowUs) {
     if (relaySession != null
-        && sessionBeganAtUs < beatAtUs
+        && assignedAtUs < beatAtUs
         && (hasAgents(relaySession.zone()) || doesOnlyAStandbyHearAgents(nowUs))) {
       choice.onDeadline(beatAtUs, timetable.beatUs(), nowUs);
     }
@@ -297,7 +299,7 @@ public final class OwnedZone {
   /**
    * Makes sure that a relay is active and that each has the roster.
    *
-   * @return whether a new session has begun
+   * @return whether the active relay has been given a new session or a new roster
    */
   boolean assign(Zone zone, List<Metric> metrics, Timetable newTimetable, long nowUs) {
     choice.choose(nowUs);
@@ -314,16 +316,20 @@ public final class OwnedZone {
     }
     boolean begins =
         relaySession == null
-            || relaySession.zone().version() != zone.version()
+            || relaySession.zone().slots() > zone.slots()
             || !relaySession.metrics().equals(metrics)
             || !timetable.equals(newTimetable);
     if (begins) {
       relaySession =
           new RelaySession(sessionNumbers.getAsLong(), zone, metrics, keys, active::heapBytes);
       timetable = newTimetable;
-      sessionBeganAtUs = nowUs;
-      proofs = new TimeProofs();
+
       assigned.clear();
+    }
+    boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
+    if (isNews) {
+      assignedAtUs = nowUs;
+      proofs = new TimeProofs();
     }
     for (RelayConnection relay : relays()) {
       if (assigned.add(relay)) {
@@ -332,7 +338,26 @@ public final class OwnedZone {
       }
     }
 
-    return begins;
+    return isNews;
+  }
+
+  /** Sends the relays what has changed in the zone, and returns whether it has a new version. */
+  private boolean reassign(RelaySession session, Zone zone) {
+    if (session.zone().version() == zone.version()) {
+      return false;
+    }
+    List<Reassignment.Slot> changed =
+        zone.positionsUnlike(session.zone()).stream()
+            .mapToObj(
+                position ->
+                    new Reassignment.Slot(
+                        position, enrolled(zone.occupant(position), session.metrics())))
+            .toList();
+    session.reassign(zone);
+    relays().stream()
+        .filter(assigned::contains)
+        .forEach(relay -> relay.link().send(new Reassignment(zone.slots(), changed)));
+    return true;
   }
 
   void forget(List<String> sources) {
@@ -371,20 +396,25 @@ public final class OwnedZone {
     return nowUs - atUs <= timetable.leaseUs() + relay.timeouts().lateRelayUs();
   }
 
+  private static Enrolled enrolled(@Nullable Member member, List<Metric> metrics) {
+    if (member == null) {
+      return Enrolled.VACANT;
+    }
+    return new Enrolled(
+        member.id(),
+        member.fingerprint(),
+        member.limits(),
+        member.metrics().former().stream()
+            .filter(name -> metrics.stream().anyMatch(metric -> metric.name().equals(name)))
+            .toList(),
+        member.salt(),
+        member.fingerprintOfLabels());
+  }
+
   private Assignment assignment(Zone zone, List<Metric> metrics, boolean isActive) {
-    Set<String> declared = metrics.stream().map(Metric::name).collect(toSet());
     List<Enrolled> sources =
-        zone.members().stream()
-            .map(
-                member ->
-                    new Enrolled(
-                        member.id(),
-                        member.fingerprint(),
-                        member.limits(),
-                        member.metrics().former().stream().filter(declared::contains).toList(),
-                        member.metrics().series(),
-                        member.salt(),
-                        member.fingerprintOfLabels()))
+        IntStream.range(0, zone.slots())
+            .mapToObj(position -> enrolled(zone.occupant(position), metrics))
             .toList();
     return new Assignment(
         requireNonNull(relaySession).id(), isActive, timetable, spreadUs, metrics, sources);

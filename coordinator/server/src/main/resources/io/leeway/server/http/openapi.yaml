@@ -1244,7 +1244,9 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         limits: {type: object, additionalProperties: {type: number}}
         metrics: {type: array, items: {type: string}}
-        series: {type: array, items: {type: string}, description: The declared metrics that it has had as series.}
+        inputs:
+          type: boolean
+          description: Whether its agent has an input of series, and so may have any metric. Left out, it is true.
         salt: {type: integer, format: int64, description: Names the key that the source enrolled with. It is no secret.}
 
     SavedEpisode:
