@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.agent.SourceConfig;
@@ -15,12 +13,11 @@ import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import io.leeway.simulation.world.Wiretap;
 import io.leeway.simulation.world.Writes;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a zone's relay is told of the other zones. */
 class RelayLearnsTest {
@@ -44,7 +41,8 @@ class RelayLearnsTest {
                   moves.targets().stream()
                       .map(MovePlan.NewTarget::target)
                       .filter(Objects::nonNull)
-                      .filter(target -> Math.abs(target.level() - 537) < 6).forEach(target -> told.add(to));
+                      .filter(target -> Math.abs(target.level() - 537) < 6)
+                      .forEach(target -> told.add(to));
                 }
               }
             });
@@ -52,10 +50,14 @@ class RelayLearnsTest {
     Writes writes = new Writes(fleet.world);
     writes.submit(new Command.DeclareMetric(new Metric("load", "", 0, 1_000, 1)), outcome -> {});
     fleet.runBeats(4);
-    writes.submit(new Command.PutQuery("total", Query.parse("sum(load{id=~\"a|b\"}) within 1%")), outcome -> {});
+    writes.submit(
+        new Command.PutQuery("total", Query.parse("sum(load{id=~\"a|b\"}) within 1%")),
+        outcome -> {});
     fleet.runBeats(6);
 
-    assertThat(told).containsExactlyInAnyOrder(fleet.world.relaysOf("a").get(0), fleet.world.relaysOf("b").get(0));
+    assertThat(told)
+        .containsExactlyInAnyOrder(
+            fleet.world.relaysOf("a").get(0), fleet.world.relaysOf("b").get(0));
   }
 
   private void addServer(String site, double load) {
