@@ -2,6 +2,7 @@ package io.leeway.relay;
 
 import io.leeway.link.Assignment;
 import io.leeway.relay.evidence.DigestChecker;
+import io.leeway.relay.membership.HeardRuns;
 import java.util.List;
 
 /**
@@ -14,17 +15,17 @@ record Session(
     List<SourceState> roster,
     ReportSchedule slots,
     DigestChecker checker,
-    Newcomers newcomers) {
+    HeardRuns runs) {
   Session(
       Assignment assignment,
       List<SourceState> roster,
       ReportSchedule slots,
       DigestChecker checker) {
-    this(assignment, roster, slots, checker, new Newcomers());
-  }
-
-  static Session of(
-      Assignment assignment, SourceTable sources, ReportSchedule slots, DigestChecker checker) {
-    return new Session(assignment, sources.roster(), slots, checker, sources.newcomers());
+    this(
+        assignment,
+        roster,
+        slots,
+        checker,
+        new HeardRuns((id, fingerprint) -> true, Long.MIN_VALUE / 2));
   }
 }

@@ -1,6 +1,8 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.query.Tolerance;
+import io.leeway.model.roster.Zone;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -41,6 +43,18 @@ public record Coverage(int members, MissingMembers missing, boolean tolerated, i
       tolerated &= tolerance.allows(term.missingMembers().count(), term.members());
     }
     return new Coverage(inAny, missing, tolerated, 0);
+  }
+
+  /**
+   * Marks some missing members of one zone as counted elsewhere. What is tolerated stays as it is.
+   */
+  Coverage notCounting(Zone zone, BitSet positions) {
+    return new Coverage(members, missing.notCounting(zone, positions), tolerated, excluded);
+  }
+
+  /** Returns how many members it has, but for the missing ones that are counted elsewhere. */
+  int counted() {
+    return members - missing.countedElsewhere();
   }
 
   boolean isComplete() {

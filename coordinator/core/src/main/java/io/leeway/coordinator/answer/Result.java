@@ -1,7 +1,9 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Truth;
+import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -119,17 +121,21 @@ public record Result(
         null);
   }
 
+  Result notCounting(Zone zone, BitSet positions) {
+    return coverage.isComplete() ? this : withCoverage(coverage.notCounting(zone, positions));
+  }
+
   public int members() {
-    return coverage.members();
+    return coverage.counted();
   }
 
   public int missing() {
-    return coverage.missing().count();
+    return coverage.missing().counted().count();
   }
 
   /** The ids of the first {@link MissingMembers#MAX_NAMES} missing members. */
   public List<String> missingSources() {
-    return coverage.missing().names();
+    return coverage.missing().counted().names();
   }
 
   public @Nullable AlertState alert() {
@@ -142,7 +148,7 @@ public record Result(
         : withCoverage(new Coverage(members(), coverage.missing(), coverage.tolerated(), excluded));
   }
 
-  Result withCoverage(Coverage other) {
+  public Result withCoverage(Coverage other) {
     return new Result(
         status,
         range,

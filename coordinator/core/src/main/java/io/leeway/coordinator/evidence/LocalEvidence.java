@@ -11,6 +11,7 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Outliers;
 import io.leeway.model.keyed.Listing;
+import io.leeway.model.membership.UndescribedRuns;
 import io.leeway.model.roster.MemberSet.Slice;
 import io.leeway.model.roster.Positions;
 import io.leeway.model.roster.Progress;
@@ -44,6 +45,11 @@ public final class LocalEvidence {
    * makes. Queries that are within their time have fewer, but none has been measured after a start.
    */
   private static final int MAX_EXTRA_KEYS = 2_000_000;
+
+  /** Each term is matched with every named run, so beyond this many a zone may name only a few. */
+  private static final int MOST_NAMED = 2 * UndescribedRuns.MAX_NAMED;
+
+  private static final int LEAST_NAMED_IN_ZONE = 5;
 
   private final long instantUs;
   private final Roster roster;
@@ -191,11 +197,25 @@ public final class LocalEvidence {
     boolean anyChanged = false;
     for (int zone : renewedZones.stream().toArray()) {
       List<Outliers> found = outliers.describe(heard(zone), roster.zones().get(zone));
-      Covered described = new Covered(zone, heard(zone).silent(), found, heard(zone).newcomers());
+      Covered described = new Covered(zone, heard(zone).silent(), found, listOf(zone));
       anyChanged |= !described.equals(covered.put(zone, described));
     }
     renewedZones.clear();
     return anyChanged;
+  }
+
+  /** Returns a zone's list, which names as many runs as the partial has room for. */
+  private UndescribedRuns listOf(int zone) {
+    UndescribedRuns list = heard(zone).undescribedIn(roster.zones().get(zone));
+    if (list.named().size() <= LEAST_NAMED_IN_ZONE) {
+      return list;
+    }
+    int elsewhere =
+        covered.values().stream()
+            .filter(other -> other.zone() != zone)
+            .mapToInt(other -> other.undescribed().named().size())
+            .sum();
+    return list.namingAtMost(Math.max(LEAST_NAMED_IN_ZONE, MOST_NAMED - elsewhere));
   }
 
   private TermSummary summariseOrGiveUp(Request request, FailureListener failures) {

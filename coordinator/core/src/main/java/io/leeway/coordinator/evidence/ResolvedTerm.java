@@ -34,7 +34,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
 public class ResolvedTerm {
@@ -43,6 +42,7 @@ public class ResolvedTerm {
   private final Reduction reduction;
   private final MemberSetCache membership;
 
+  private final String metricOfMembers;
   private final String name;
   private final Subjects subjects;
   private final Question question;
@@ -55,13 +55,15 @@ public class ResolvedTerm {
   /** Some parts of its members, which only {@link Dilution} asks for. */
   private final Map<Selector, MemberSetCache> parts = new HashMap<>();
 
-  // Of the roster last asked about. A beat asks many times, and each look-up would miss the cache.
-  private @Nullable Roster roster;
-  private MemberSet members = MemberSet.NONE;
+  /** Its declared metrics, among those of the roster last asked about. */
   private List<Metric> declared = List.of();
+
+  private List<Metric> declaredAmong = List.of();
 
   /** By zone, how many members do not give their gauges. A zone is searched when it is silent. */
   private final Map<Integer, Integer> readAsSeries = new HashMap<>();
+
+  private long readAsSeriesInVersion;
 
   public ResolvedTerm(Term term, MemberSetCache membership) {
     if (!membership.selector().equals(term.selector())) {
@@ -77,6 +79,7 @@ public class ResolvedTerm {
         term.isOfGauge() ? requireNonNull(Specialiser.of(term, List.of())) : term.expression();
     this.keys = new KeyValidator(ofSeries);
     this.name = term.metric();
+    this.metricOfMembers = MemberSet.metricOf(term).intern();
     this.metricNames = ofSeries.metrics();
   }
 
@@ -113,15 +116,7 @@ public class ResolvedTerm {
 
   /** Searches for its members, unless they are already known for this roster. */
   public final MemberSet resolveMembers(Roster in) {
-    if (in != roster) {
-      members = membership.resolve(in).countingFor(term);
-      if (roster == null || roster.metrics() != in.metrics()) {
-        declared = findDeclared(in);
-      }
-      roster = in;
-      readAsSeries.clear();
-    }
-    return members;
+    return membership.resolve(in).countingFor(metricOfMembers);
   }
 
   /** Finds the sources of a narrower selector, and remembers them for the next beat. */
@@ -144,8 +139,7 @@ public class ResolvedTerm {
   final boolean isOfUnknownGauge(Roster in) {
     return term.isOfGauge()
         && ((membership.resolve(in).members() > 0 && !in.anyoneHas(term.metric()))
-            || term.selector().matchers().stream()
-                .anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
+            || term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label())));
   }
 
   /**
@@ -163,7 +157,11 @@ public class ResolvedTerm {
 
   /** Returns those of the metrics in its expression that are declared. */
   final List<Metric> declaredIn(Roster in) {
-    return in == roster ? declared : findDeclared(in);
+    if (in.metrics() != declaredAmong) {
+      declared = findDeclared(in);
+      declaredAmong = in.metrics();
+    }
+    return declared;
   }
 
   /**
@@ -200,6 +198,10 @@ public class ResolvedTerm {
   final int countReadAsSeries(Roster in, BitSet zones) {
     int count = 0;
     if (mayHaveSeriesForGauge(in.commonNames())) {
+      if (in.version() != readAsSeriesInVersion) {
+        readAsSeries.clear();
+        readAsSeriesInVersion = in.version();
+      }
       for (MemberSet.Slice slice : resolveMembers(in).slicesIn(zones)) {
         Zone zone = slice.zone();
         count +=

@@ -13,6 +13,7 @@ import io.leeway.coordinator.evidence.PartialMerger;
 import io.leeway.coordinator.evidence.RelaySession;
 import io.leeway.coordinator.frame.DarkZones;
 import io.leeway.coordinator.frame.Feedback;
+import io.leeway.coordinator.frame.UnservedZones;
 import io.leeway.coordinator.terms.LiveQuery;
 import io.leeway.coordinator.terms.LiveTerm;
 import io.leeway.coordinator.terms.TermRegistry;
@@ -29,9 +30,11 @@ import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,8 @@ final class Round {
   private final PartialMerger merger = new PartialMerger();
   private final QueryEvaluator evaluator;
   private final ZoneTimeouts zoneTimeouts = new ZoneTimeouts();
+  private final Set<RelaySession> polled = new HashSet<>();
+  private final BitSet darkZones = new BitSet();
   private LocalAggregator own;
   private final AnswerTimes times;
   private List<Partial.Covered> publishedZones = List.of();
@@ -110,7 +115,7 @@ final class Round {
   void want(String id, long nowUs) {
     LiveQuery query = registry.query(id);
     if (query != null && queries.add(id) && begun) {
-      poll(query.terms(), context.relaySessions(), nowUs);
+      poll(List.of(query), context.relaySessions(), nowUs);
       onQueryChanged(query, nowUs);
     }
   }
@@ -129,7 +134,7 @@ final class Round {
       context.sendToRelay(relaySession, new Poll(all, new Probe(instantUs, List.of())));
       await(relaySession, nowUs, nowUs);
     } else {
-      poll(queries.terms(), Map.of(zone, relaySession), nowUs);
+      poll(queries.asking(), Map.of(zone, relaySession), nowUs);
     }
   }
 
@@ -153,8 +158,19 @@ final class Round {
     if (merger.counts(sender) && partial.rosterVersion() == roster().version()) {
       context.outliers().learn(partial, roster());
     }
+    partial.zones().stream()
+        .filter(covered -> merger.counts(sender) || !merger.covers(covered.zone()))
+        .forEach(this::learnList);
     evaluator.onPartial();
     partial.entries().forEach(entry -> evaluator.onSummary(entry.term()));
+  }
+
+  private void learnList(Partial.Covered covered) {
+    if (darkZones.get(covered.zone())) {
+      context.zoneLists().learnLate(covered.zone(), instantUs, covered.undescribed(), timetable());
+    } else {
+      context.zoneLists().learn(covered.zone(), instantUs, covered.undescribed(), timetable());
+    }
   }
 
   void onFeedback(Feedback feedback) {
@@ -167,7 +183,12 @@ final class Round {
     }
   }
 
+  void onUnserved(BitSet zones) {
+    evaluator.onUnserved(zones);
+  }
+
   void onDark(BitSet zones) {
+    zones.stream().filter(zone -> !merger.covers(zone)).forEach(darkZones::set);
     evaluator.onDark(zones);
   }
 
@@ -238,6 +259,21 @@ final class Round {
     }
   }
 
+  private void reportUnservedZones() {
+    BitSet unserved = new BitSet();
+    for (Zone zone : roster().zones()) {
+      unserved.set(
+          zone.number(),
+          !zone.isOfUnenrolled()
+              && owns(zone.number())
+              && !context.relaySessions().containsKey(zone.number()));
+    }
+    if (!unserved.isEmpty()) {
+      context.sendToPeers(new UnservedZones(instantUs, unserved));
+      onUnserved(unserved);
+    }
+  }
+
   private boolean owns(int zone) {
     return context.catalog().placement().owns(context.self(), zone);
   }
@@ -276,11 +312,12 @@ final class Round {
     if (context.trustsClock()) {
       evaluator.confirm(now, this::onConfirmed);
     }
+    reportUnservedZones();
     if (isBeat()) {
       evaluator.favourWatched();
       awaitOwnZones(now);
     } else {
-      poll(queries.terms(), context.relaySessions(), nowUs);
+      poll(queries.asking(), context.relaySessions(), nowUs);
     }
   }
 
@@ -308,11 +345,12 @@ final class Round {
   }
 
   private void poll(
-      Collection<LiveTerm> terms, Map<Integer, RelaySession> relaySessions, long nowUs) {
+      Collection<LiveQuery> asking, Map<Integer, RelaySession> relaySessions, long nowUs) {
     Map<RelaySession, Poll> polls = new LinkedHashMap<>();
     BitSet zones = new BitSet();
     relaySessions.keySet().forEach(zones::set);
-    for (LiveTerm term : terms) {
+    for (LiveTerm term :
+        asking.stream().flatMap(query -> query.terms().stream()).distinct().toList()) {
       for (Slice slice : term.resolveMembers(roster()).slicesIn(zones)) {
         RelaySession relaySession = relaySessions.get(slice.zone().number());
         if (relaySession != null && accepts(relaySession)) {
@@ -327,9 +365,27 @@ final class Round {
         }
       }
     }
+    for (RelaySession relaySession : relaySessions.values()) {
+      if (needsListOf(relaySession, asking)) {
+        polls.computeIfAbsent(relaySession, absent -> emptyPoll());
+        own.await(relaySession.zone().number(), context.roundTripUs(relaySession), nowUs);
+      }
+    }
+    polled.addAll(polls.keySet());
     polls.forEach((relaySession, poll) -> poll.sources().or(findReturning(relaySession.zone())));
     context.subjectNumbers().send();
     polls.forEach(context::sendToRelay);
+  }
+
+  /**
+   * Returns whether a zone has yet to be asked for its list, which may have a member of some
+   * queries.
+   */
+  private boolean needsListOf(RelaySession relaySession, Collection<LiveQuery> asking) {
+    int zone = relaySession.zone().number();
+    return !polled.contains(relaySession)
+        && accepts(relaySession)
+        && asking.stream().anyMatch(query -> !query.pinnedOut().in(context.catalog()).get(zone));
   }
 
   private Poll emptyPoll() {

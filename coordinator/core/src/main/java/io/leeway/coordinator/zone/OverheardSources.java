@@ -1,19 +1,16 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.RosterRequests;
-import io.leeway.model.roster.Member;
-import io.leeway.model.roster.StandIns;
+import io.leeway.link.OverheardRuns;
+import io.leeway.model.membership.RunId;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.time.ClockTimes;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * The members of one zone whose servers a standby hears. The active relay may find them silent, but
- * they have not gone, so neither they nor their stand-ins are retired for that.
+ * they have not gone, so they are not retired for that.
  */
 final class OverheardSources {
   private final Map<String, Long> heardAtUs = new HashMap<>();
@@ -25,15 +22,14 @@ final class OverheardSources {
     this.prunedAtUs = nowUs;
   }
 
-  void add(RosterRequests ofStandby, Zone zone, Timetable timetable, long nowUs) {
+  void add(OverheardRuns ofStandby, Zone zone, Timetable timetable, long nowUs) {
     if (nowUs - prunedAtUs > keptForUs(timetable)) {
       heardAtUs.values().removeIf(atUs -> nowUs - atUs > keptForUs(timetable));
       prunedAtUs = nowUs;
     }
-    Stream.of(ofStandby.joining(), ofStandby.refused(), ofStandby.twins())
-        .flatMap(List::stream)
-        .map(Member::id)
-        .flatMap(id -> Stream.concat(Stream.of(id), StandIns.idsOf(id, zone.name()).stream()))
+    ofStandby.runs().stream()
+        .filter(run -> run.number() != RunId.UNKNOWN)
+        .map(run -> run.member().id())
         .filter(id -> zone.positionOf(id) >= 0)
         .forEach(id -> heardAtUs.put(id, nowUs));
   }

@@ -58,6 +58,7 @@ final class TrueSeriesAlerts {
         .map(
             pages ->
                 question.valueOver(pages).entrySet().stream()
+                    .filter(group -> !question.isCountOfNone(group.getValue()))
                     .filter(group -> passes(group.getValue(), requireNonNull(query.alert())))
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toSet()))

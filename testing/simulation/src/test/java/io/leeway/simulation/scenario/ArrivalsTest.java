@@ -12,7 +12,6 @@ import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Status;
-import io.leeway.coordinator.evidence.Applications;
 import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.Conditions;
 import io.leeway.simulation.world.Host;
@@ -24,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A server joins zone a. The query "second" selects it, and has its only other member in zone b.
@@ -67,7 +65,6 @@ class ArrivalsTest {
   }
 
   @Test
-  @ExpectedToFail("Bugs 212 and 811: a query waits for no zone in which it selects no server")
   void itIsMissedWhileItsApplicationIsOnItsWayToItsOwner() {
     scene.runPastBeat(BEAT_US - 100_000);
     delayUplinksOfItsZone(300_000);
@@ -120,7 +117,6 @@ class ArrivalsTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 811: it counts under its old labels while it is missing under its new ones")
   void aRelabelledServerIsNeverAMemberUnderBothItsLabels() {
     SourceHost before = scene.startRun("a3", "a", 1);
     scene.put("first", "sum(load{run=\"r1\"}) within 1%");
@@ -189,13 +185,12 @@ class ArrivalsTest {
 
   @Test
   void itIsMissedAsTheHundredthOfItsZoneToApply() {
-    assertIsMissedBehind(Applications.MAX_IN_ZONE - 1);
+    assertIsMissedBehind(99);
   }
 
   @Test
-  @ExpectedToFail("Bug 212: coordinators are told of only 100 applications of a zone at a time")
   void itIsMissedBehindAHundredOthersThatAreApplying() {
-    assertIsMissedBehind(Applications.MAX_IN_ZONE);
+    assertIsMissedBehind(100);
   }
 
   /** The query has a member in the zone, and selects none of the others, whose commit is slow. */

@@ -141,7 +141,7 @@ public final class PrometheusEndpoints {
 
   /** The labels are made one series at a time, as they are written. */
   private Iterable<SortedMap<String, String>> series(PrometheusForm form) {
-    List<Match> matches = matching(form).toList();
+    List<Match> matches = matching(form).limit(form.limit()).toList();
     Selection.requireRoomFor(matches.stream());
     return () -> matches.stream().map(Match::labels).iterator();
   }
@@ -161,8 +161,7 @@ public final class PrometheusEndpoints {
     return matching(form)
         .flatMap(match -> match.labels().keySet().stream())
         .distinct()
-        .sorted()
-        .toList();
+        .sorted().limit(form.limit()).toList();
   }
 
   private Future<Reply> labelValues(ApiRequest request, Routes routes) {
@@ -175,8 +174,7 @@ public final class PrometheusEndpoints {
                 .map(match -> match.labels().get(name))
                 .filter(Objects::nonNull)
                 .distinct()
-                .sorted()
-                .toList());
+                .sorted().limit(form.limit()).toList());
   }
 
   private static Object metadata() {
