@@ -478,7 +478,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   /** Returns the first monotonic time at which the next beat may have come. */
   private long nextBeatAtUs(Timetable timetable, long nowUs) {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     return now == null
         ? nowUs + timetable.beatUs()
         : now.monotonicBefore(timetable.beatAfter(now.time().earliestUs()));
@@ -564,7 +564,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onOwnerFrame(Frame frame) {
-      TimeFix now = time.read();
+      TimeFix now = provable.read();
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof RunRecords records) {

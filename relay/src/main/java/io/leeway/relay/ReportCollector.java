@@ -406,7 +406,10 @@ final class ReportCollector {
     Digest digest = digests().next(presence, likely, nowUs);
     UndescribedRuns undescribed =
         session().runs().listAt(atUs, session().assignment().metrics(), nowUs);
-    uplink.accept(digest.withBegunAtUs(begunAtUs == Long.MIN_VALUE ? null : begunAtUs).withUndescribed(undescribed));
+    uplink.accept(
+        digest
+            .withBegunAtUs(begunAtUs == Long.MIN_VALUE ? null : begunAtUs)
+            .withUndescribed(undescribed));
     nextBatchAtUs = nowUs + ReportTimes.SUPPLEMENT_US;
     digestAtUs = NEVER;
     if (complete) {

@@ -1,6 +1,5 @@
 package io.leeway.coordinator.zone;
 
-import io.leeway.link.Stamp;
 import static io.leeway.protocol.time.LivenessTimes.IDLE_HEARTBEAT_US;
 import static io.leeway.protocol.time.LivenessTimes.OWNER_HEARTBEAT_US;
 
@@ -28,6 +27,7 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
+import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
@@ -406,9 +406,9 @@ public final class RelayManager {
       if (relaySession != null) {
         Claims claims =
             ownedZone.read(relaySession, confined(digest, connection, ownedZone), nowUs);
-        if (digest.undescribed().extent() != UndescribedRuns.Extent.UNGREETED && health.trustsClock()) {
- ownedZone.admit(claims, now)
-              .forEach(listener::onDigest);
+        if (digest.undescribed().extent() != UndescribedRuns.Extent.UNGREETED
+            && health.trustsClock()) {
+          ownedZone.admit(claims, now).forEach(listener::onDigest);
         }
       }
     } else if (frame instanceof Stamp stamp) {

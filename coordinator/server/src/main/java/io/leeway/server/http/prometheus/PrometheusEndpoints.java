@@ -161,7 +161,9 @@ public final class PrometheusEndpoints {
     return matching(form)
         .flatMap(match -> match.labels().keySet().stream())
         .distinct()
-        .sorted().limit(form.limit()).toList();
+        .sorted()
+        .limit(form.limit())
+        .toList();
   }
 
   private Future<Reply> labelValues(ApiRequest request, Routes routes) {
@@ -174,7 +176,9 @@ public final class PrometheusEndpoints {
                 .map(match -> match.labels().get(name))
                 .filter(Objects::nonNull)
                 .distinct()
-                .sorted().limit(form.limit()).toList());
+                .sorted()
+                .limit(form.limit())
+                .toList());
   }
 
   private static Object metadata() {
