@@ -9,6 +9,8 @@ So a digest says by which B its readings had begun, and counts once any arrival 
 
 The relay knows B from each report's dating and its arrival, by the same argument. For a report that was dated again it uses the times that it told.
 
+A first version held back the whole digest, and with it the list of undescribed runs, so a new server was left out for a beat (`itIsMissedWhileItsApplicationIsOnItsWayToItsOwner`). Now only the values wait.
+
 **Making proofs succeed.** Nothing here bears on truth.
 
 | step | why | without it |

@@ -12,12 +12,32 @@ public final class Claims {
   private final Zone zone;
   private final Digest digest;
   private final @Nullable Tally[] bySubject;
+  private final boolean hasValues;
 
   Claims(RelaySession session, Zone zone, Digest digest, @Nullable Tally[] bySubject) {
+    this(session, zone, digest, bySubject, true);
+  }
+
+  private Claims(
+      RelaySession session,
+      Zone zone,
+      Digest digest,
+      @Nullable Tally[] bySubject,
+      boolean hasValues) {
+    this.hasValues = hasValues;
     this.zone = zone;
     this.session = session;
     this.digest = digest;
     this.bySubject = bySubject;
+  }
+
+  /** Returns only what the digest says of who is there, which needs no proof of its time. */
+  public Claims withoutValues() {
+    return new Claims(session, zone, digest, new Tally[0], false);
+  }
+
+  boolean hasValues() {
+    return hasValues;
   }
 
   public RelaySession session() {

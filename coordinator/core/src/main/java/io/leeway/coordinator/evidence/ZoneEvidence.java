@@ -58,6 +58,7 @@ public final class ZoneEvidence {
   private final Map<Subject, Integer> numbers = new HashMap<>();
 
   private Digest latest;
+  private boolean latestHasValues;
   private int cells;
   private int keyLength;
   private boolean isOverLimit;
@@ -87,8 +88,10 @@ public final class ZoneEvidence {
     if (!latest.presence().equals(claims.digest().presence())) {
       return true;
     }
-    return claims.digest().covered().stream()
-        .anyMatch(number -> tallyOf(requireNonNull(claims.bySubject()[number]).subject()) == null);
+    return claims.hasValues()
+        && claims.digest().covered().stream()
+            .anyMatch(
+                number -> tallyOf(requireNonNull(claims.bySubject()[number]).subject()) == null);
   }
 
   /** Returns null unless a digest has covered exactly this question of exactly these sources. */
@@ -115,6 +118,7 @@ public final class ZoneEvidence {
 
   void add(Claims claims) {
     latest = claims.digest();
+    latestHasValues = claims.hasValues();
     absentOfGroup.clear();
     numbers.clear();
     int subjects = Math.max(tallies.length, claims.bySubject().length);
@@ -131,7 +135,7 @@ public final class ZoneEvidence {
   /** Returns the sources that have reported, and lack no value that depends on a metric. */
   BitSet fullyKnownIn(String metric) {
     BitSet known = new BitSet();
-    if (latest.presence().complete()) {
+    if (latestHasValues && latest.presence().complete()) {
       BitSet lacking = new BitSet();
       Arrays.stream(tallies)
           .filter(Objects::nonNull)
@@ -299,6 +303,9 @@ public final class ZoneEvidence {
 
   /** The members that have reported are missing too, for as long as their group has no tally. */
   private TermSummary awaited(Positions sources) {
+    if (!latestHasValues) {
+      return allMissing(sources, Reason.ZONE_SILENT, true);
+    }
     Presence presence = latest.presence();
     return allMissing(
         sources, presence.hasSettled(sources) ? Reason.WARMING_UP : Reason.SOURCE_SILENT, true);

@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
@@ -233,8 +234,8 @@ public final class OwnedZone {
   }
 
   /**
-   * Returns the digests that become evidence with this one. If its time is not proved, the relay is
-   * told the time and asked for another.
+   * Returns the digests that become evidence with this one. If its time is not proved, it counts
+   * without its values, and the relay is told the time and asked for another.
    */
   List<Claims> admit(Claims claims, TimeFix now) {
     proofs.add(claims);
@@ -243,7 +244,9 @@ public final class OwnedZone {
       tellTime(now);
       send(new Probe(claims.digest().instantUs(), List.of()));
     }
-    return proved;
+    return proved.contains(claims)
+        ? proved
+        : Stream.concat(proved.stream(), Stream.of(claims.withoutValues())).toList();
   }
 
   /** Returns the digests whose time is proved by the arrival of the active relay's stamp. */
