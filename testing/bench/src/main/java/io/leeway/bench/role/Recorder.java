@@ -119,7 +119,7 @@ final class Recorder {
             result.missing(),
             result.missingSources(),
             endsOf(result.reported()),
-            result.actOn() != null),
+            result.actOn() != null, "catalog_unconfirmed".equals(result.reason())),
         endsOf(result.bucket()),
         result.reason(),
         Objects.toString(result.alert(), null),

@@ -39,7 +39,7 @@ final class Details {
             result.missing(),
             result.missingSources(),
             endsOf(result.reported()),
-            result.actOn() != null),
+            result.actOn() != null, "catalog_unconfirmed".equals(wordFor(result.reason()))),
         endsOf(result.bucket()),
         wordFor(result.reason()),
         wordFor(result.alert()),

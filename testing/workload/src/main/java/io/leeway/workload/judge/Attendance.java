@@ -19,9 +19,18 @@ record Attendance(
     int missing,
     List<String> named,
     @Nullable Range reported,
-    boolean bounded,
-    boolean actOn) {
+    Claim claim, boolean actOn) {
   static final int UNSAID = -1;
+
+  /** What an answer promises of its list of members. */
+  enum Claim {
+    /** It has every server that counts or is about to. */
+    BOUNDED,
+    /** It counts or misses every member. */
+    CURRENT,
+    /** It goes by an old list, and so has open ends and is not to be acted on. */
+    UNCONFIRMED
+  }
 
   static Attendance of(AnswerRow row) {
     if (row.details() != null) {
@@ -34,21 +43,21 @@ record Attendance(
           reported.missing().size(),
           reported.missing(),
           Range.of(reported.lo(), reported.hi()),
-          /* bounded= */ false,
+          Claim.CURRENT,
           /* actOn= */ true);
     }
-    return of(row.headcount(), row.status());
+    return of(row.headcount(), row.status(), row.lo() == null && row.hi() == null);
   }
 
   static Attendance of(AnswerDetails part) {
-    return of(part.headcount(), part.status());
+    return of(part.headcount(), part.status(), part.lo() == null && part.hi() == null);
   }
 
-  private static Attendance of(@Nullable Headcount count, AnswerRow.Status status) {
-    boolean bounded = status == AnswerRow.Status.BOUNDED;
+  private static Attendance of(@Nullable Headcount count, AnswerRow.Status status, boolean isOpen) {
+    Claim claim = status == AnswerRow.Status.BOUNDED ? Claim.BOUNDED : Claim.CURRENT;
     if (count == null) {
       return new Attendance(
-          UNSAID, bounded ? 0 : UNSAID, List.of(), null, bounded, /* actOn= */ true);
+          UNSAID, bounded ? 0 : UNSAID, List.of(), null, claim, /* actOn= */ true);
     }
     Ends reported = count.reported();
     return new Attendance(
@@ -56,13 +65,12 @@ record Attendance(
         count.missing(),
         count.named(),
         reported == null ? null : Range.of(reported.lo(), reported.hi()),
-        bounded,
-        count.actOn());
+        count.unconfirmed() && isOpen && !count.actOn() ? Claim.UNCONFIRMED : claim, count.actOn());
   }
 
   /** Returns only what a roll call looks at. */
   Attendance withoutValues() {
-    return new Attendance(members, missing, named, null, bounded, /* actOn= */ false);
+    return new Attendance(members, missing, named, null, claim, /* actOn= */ false);
   }
 
   boolean namesAll() {

@@ -41,6 +41,11 @@ final class Choice {
     return both;
   }
 
+  /** Returns a choice that may have any of these servers besides. */
+  Choice orMore(int[] others) {
+    return others.length == 0 ? this : new Choice(sure, join(possible, others), fewest, most + others.length);
+  }
+
   boolean isEmpty() {
     return sure.length + most == 0;
   }

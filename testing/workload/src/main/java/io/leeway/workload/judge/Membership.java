@@ -75,10 +75,11 @@ final class Membership {
    * missed under its old labels until it is ready, and meanwhile only keeps the new ones from being
    * bounded.
    */
-  boolean requires(Tenure tenure, long instantUs, boolean isBounded) {
+  boolean requires(Tenure tenure, long instantUs, Attendance.Claim claim) {
+if (claim == Attendance.Claim.UNCONFIRMED) { return false; }
     return tenure.listed().holds(instantUs)
         || (tenure.heard().holds(instantUs)
-            && (isBounded || tenure.run() == 0)
+            && (claim == Attendance.Claim.BOUNDED || tenure.run() == 0)
             && !sitesInDoubt.contains(new SiteAt(tenure.server().site(), instantUs)));
   }
 

@@ -33,7 +33,10 @@ final class RollCall {
   /** The ids of the members that are not named, and that only their relays knew of. */
   private final List<String> unnamedNewcomers = new ArrayList<>();
 
-  private final BitSet unheard = new BitSet();
+  /** These relabelled servers may widen the answer although it does not yet call them members. */
+private final List<Integer> arriving = new ArrayList<>();
+
+private final BitSet unheard = new BitSet();
   private int namesAccountedFor;
   private @Nullable String complaint;
   private Offence offence = Offence.MEMBERS;
@@ -60,20 +63,7 @@ final class RollCall {
     namesAccountedFor = steadyNamed.cardinality();
     silenced.stream().filter(cohort::hasSteady).forEach(unheard::set);
     for (List<Tenure> runs : cohort.changing.values()) {
-      boolean required = false;
-      boolean listed = false;
-      boolean hasValue = false;
-      int possibleRuns = 0;
-      for (Tenure run : runs) {
-        required |= membership.requires(run, instantUs, said.bounded());
-        listed |= run.listed().holds(instantUs);
-        hasValue |= run.running().holds(instantUs) && run.bornUs() + windowUs <= instantUs;
-        possibleRuns += run.possible().holds(instantUs) ? 1 : 0;
-      }
-      if (required && !listed && !timesNamed.containsKey(runs.get(0).source())) {
-        unnamedNewcomers.add(runs.get(0).server().id());
-      }
-      call(runs.get(0), required, hasValue && !silenced.get(runs.get(0).source()), possibleRuns);
+      call(runs, membership, instantUs, !silenced.get(runs.get(0).source()) && hasValue(runs, instantUs, windowUs));
     }
     int[] steadyUnnamed =
         steadyNamed.isEmpty()
@@ -86,7 +76,7 @@ final class RollCall {
             said.members(),
             Choice.join(cohort.steady, toArray(sureMembers)),
             toArray(possibleMembers),
-            "members");
+            "members").orMore(toArray(arriving));
   }
 
   /** Returns whether the answer's members can be right, and otherwise makes the complaint. */
@@ -115,7 +105,39 @@ final class RollCall {
     return !said.namesAll() || unheard.stream().allMatch(timesNamed::containsKey);
   }
 
-  private void call(Tenure first, boolean required, boolean mayCount, int possibleRuns) {
+  private static boolean hasValue(List<Tenure> runs, long instantUs, long windowUs) {
+    for (Tenure run : runs) {
+      if (run.running().holds(instantUs) && run.bornUs() + windowUs <= instantUs) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void call(List<Tenure> runs, Membership membership, long instantUs, boolean mayCount) {
+    boolean required = false;
+    boolean listed = false;
+    boolean isArriving = false;
+    int possibleRuns = 0;
+    for (Tenure run : runs) {
+      boolean isPossible = run.possible().holds(instantUs);
+      required |= membership.requires(run, instantUs, said.claim());
+      listed |= run.listed().holds(instantUs);
+      isArriving |= isPossible && run.run() > 0 && instantUs < run.listed().fromUs();
+      possibleRuns += isPossible || said.claim() == Attendance.Claim.UNCONFIRMED ? 1 : 0;
+    }
+    Tenure first = runs.get(0);
+    if (!listed && !timesNamed.containsKey(first.source())) {
+      if (required) {
+        unnamedNewcomers.add(first.server().id());
+      } else if (isArriving && said.claim() != Attendance.Claim.BOUNDED) {
+        arriving.add(first.source());
+      }
+    }
+    place(first, required, mayCount, possibleRuns);
+  }
+
+  private void place(Tenure first, boolean required, boolean mayCount, int possibleRuns) {
     int source = first.source();
     int named = Math.min(timesNamed.getOrDefault(source, 0), possibleRuns);
     int sure = Math.max(named, required ? 1 : 0);

@@ -125,7 +125,7 @@ final class SeriesQuery {
     long unnamed =
         group
             .members
-            .sources(run -> history.membership.requires(run, answer.timestampUs(), said.bounded()))
+            .sources(run -> history.membership.requires(run, answer.timestampUs(), said.claim()))
             .filter(source -> !said.named().contains(history.workload.fleet().server(source).id()))
             .count();
     return said.missing() != Attendance.UNSAID && unnamed > said.missing() - said.named().size();

@@ -10,15 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param named the missing that it names, which may be only the first of them
  * @param reported its interval over the members that are not missing
  * @param actOn whether it says that it may be acted on
+ * @param unconfirmed whether it says that it goes by an old list of members
  */
 public record Headcount(
     int members,
     int missing,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> named,
     @Nullable Ends reported,
-    boolean actOn) {
+    boolean actOn, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
   public Headcount {
     named = named == null ? List.of() : named;
+  }
+
+  public Headcount(int members, int missing, List<String> named, @Nullable Ends reported, boolean actOn) {
+    this(members, missing, named, reported, actOn, /* unconfirmed= */ false);
   }
 
   /**

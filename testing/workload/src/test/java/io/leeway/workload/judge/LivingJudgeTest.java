@@ -1,5 +1,9 @@
 package io.leeway.workload.judge;
 
+import io.leeway.workload.Aggregate;
+import io.leeway.workload.record.Ends;
+import io.leeway.workload.Expression;
+import org.jspecify.annotations.Nullable;
 import static io.leeway.workload.judge.HandMadeLivingRun.ofPool;
 import static io.leeway.workload.judge.HandMadeLivingRun.part;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -207,6 +211,27 @@ class LivingJudgeTest {
   }
 
   @Test
+  void aMeanMayAllowForARelabelledServerThatItDoesNotYetCallAMember() throws IOException {
+    Expression mean = new Expression(Aggregate.AVG, 0, "m", Selector.of("pool", List.of("b")));
+    AnswerDetails withTheMover = widened(16.0, 30.0, new Headcount(1, 0, List.of(), new Ends(32.0, 32.0), true), null);
+
+    passes(new HandMadeLivingRun(mean).answer(40.5, withTheMover));
+    commits(Offence.CONTAINMENT, new HandMadeLivingRun(mean).answer(35.5, withTheMover));
+    commits(Offence.MEMBERS, new HandMadeLivingRun(mean).answer(44.5, withTheMover));
+  }
+
+  @Test
+  void onlyAnOpenAnswerThatSaysSoMayGoByAnOldListOfMembers() throws IOException {
+    Ends ofTheOriginals = new Ends(29.0, 29.0);
+    Headcount unconfirmed = new Headcount(4, 0, List.of(), ofTheOriginals, false, true);
+    Headcount current = new Headcount(4, 0, List.of(), ofTheOriginals, false);
+
+    passes(ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, unconfirmed, null)));
+    commits(Offence.MEMBERS, ofPool("a", Input.GAUGES).answer(6.5, widened(29.0, 31.0, unconfirmed, null)));
+    commits(Offence.MEMBERS, ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, current, null)));
+  }
+
+  @Test
   void aRecordMustAccountForEveryChange() {
     HandMadeLivingRun run = ofPool("a", Input.GAUGES);
     run.agents.removeIf(row -> row.run() == 1);
@@ -220,17 +245,11 @@ class LivingJudgeTest {
             new SeriesQuestion.CustomerAlert(Selector.EVERYONE, customer, 2, 1, 0))
         .answer(
             25.2,
-            new AnswerDetails(
-                Map.of(),
-                AnswerRow.Status.WIDENED,
-                null,
-                null,
-                headcount,
-                null,
-                null,
-                state,
-                List.of(),
-                List.of()));
+            widened(null, null, headcount, state));
+  }
+
+  private static AnswerDetails widened(@Nullable Double lo, @Nullable Double hi, Headcount headcount, @Nullable String alert) {
+    return new AnswerDetails(Map.of(), AnswerRow.Status.WIDENED, lo, hi, headcount, null, null, alert, List.of(), List.of());
   }
 
   private static AnswerDetails group(String pool, String counted, String... missing) {
