@@ -61,6 +61,7 @@ public final class OutcomeText {
     pair("ack to bounded answer", delays(figures.putToBounded()));
     pair("writes unacknowledged", String.valueOf(figures.operationsUnacked()));
     pair("worst lag of the replay", seconds(figures.applyLagMaxS()));
+    pair("  once compiled", seconds(figures.applyLagWarmS()));
     pair("clock slack", seconds(figures.clockSlackS()));
   }
 

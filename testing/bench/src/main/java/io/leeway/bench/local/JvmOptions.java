@@ -69,7 +69,7 @@ record JvmOptions(int cores) {
    */
   private static List<String> ofTheLoad(int heapMegabytes) {
     List<String> options = new ArrayList<>(OF_EVERY_SERVER);
-    options.addAll(List.of("-Xms" + size(heapMegabytes), "-XX:+UseZGC", "-XX:ConcGCThreads=2"));
+    options.addAll(List.of("-Xms" + size(heapMegabytes), "-XX:+UseZGC", "-XX:ConcGCThreads=4"));
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     return options;
   }

@@ -65,6 +65,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
 
   private static final long FLEET_BYTES_PER_CORE = 3L << 29;
 
+  private static final long TOUCHING_US_PER_MEGABYTE = 2_500;
   private static final long USUAL_WARMUP_US = 40_000_000;
 
   public static Sizing of(int sources, int metrics) {
@@ -152,7 +153,7 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
 
   /** How long the fleet's processes need until they can hand values to their agents. */
   public long fleetStartUs() {
-    return 4_000_000 + sources * 1_000_000L / Math.min(30_000, 1_000 * cores);
+    return 4_000_000 + touchingUs() + sources * 1_000_000L / Math.min(30_000, 1_000 * cores);
   }
 
   /** How much longer a start takes because every region has processes of its own. */
@@ -168,8 +169,18 @@ public record Sizing(int cores, int sources, int metrics, int series, int rowSer
     long putsUs = firstPuts * (series == 0 ? 700 : 10_000);
     long spareUs = Math.max(0, warmupUs - USUAL_WARMUP_US) / 2;
     return 8_000_000
+        + touchingUs()
         + sources * 1_000_000L / Math.min(6_000, 500 * cores)
         + Math.max(0, putsUs - spareUs);
+  }
+
+  /**
+   * Returns how long a process of the fleet takes to touch the part of its heap that series need.
+   */
+  private long touchingUs() {
+    return series == 0
+        ? 0
+        : TOUCHING_US_PER_MEGABYTE * fleetHeapMegabytes(sources / fleetProcesses());
   }
 
   private int readings() {

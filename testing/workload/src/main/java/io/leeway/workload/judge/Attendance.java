@@ -19,7 +19,8 @@ record Attendance(
     int missing,
     List<String> named,
     @Nullable Range reported,
-    Claim claim, boolean actOn) {
+    Claim claim,
+    boolean actOn) {
   static final int UNSAID = -1;
 
   /** What an answer promises of its list of members. */
@@ -57,7 +58,7 @@ record Attendance(
     Claim claim = status == AnswerRow.Status.BOUNDED ? Claim.BOUNDED : Claim.CURRENT;
     if (count == null) {
       return new Attendance(
-          UNSAID, bounded ? 0 : UNSAID, List.of(), null, claim, /* actOn= */ true);
+          UNSAID, claim == Claim.BOUNDED ? 0 : UNSAID, List.of(), null, claim, /* actOn= */ true);
     }
     Ends reported = count.reported();
     return new Attendance(
@@ -65,7 +66,8 @@ record Attendance(
         count.missing(),
         count.named(),
         reported == null ? null : Range.of(reported.lo(), reported.hi()),
-        count.unconfirmed() && isOpen && !count.actOn() ? Claim.UNCONFIRMED : claim, count.actOn());
+        count.unconfirmed() && isOpen && !count.actOn() ? Claim.UNCONFIRMED : claim,
+        count.actOn());
   }
 
   /** Returns only what a roll call looks at. */

@@ -43,7 +43,9 @@ final class Choice {
 
   /** Returns a choice that may have any of these servers besides. */
   Choice orMore(int[] others) {
-    return others.length == 0 ? this : new Choice(sure, join(possible, others), fewest, most + others.length);
+    return others.length == 0
+        ? this
+        : new Choice(sure, join(possible, others), fewest, most + others.length);
   }
 
   boolean isEmpty() {

@@ -26,6 +26,7 @@ public record Figures(
     long operationsUnacked,
     Traffic traffic,
     double applyLagMaxS,
+    double applyLagWarmS,
     double clockSlackS,
     List<OfFault> faults) {
 

@@ -21,7 +21,7 @@ public final class Judge {
     History history = new History(workload, record, offences);
     Applied applied = record.openApplied(workload.outline().steps(), workload.fleet().size());
     Truth truth = new Truth(workload, applied, history.run);
-    long worstLagUs = truth.worstLagUs();
+    long[] worstLagsUs = truth.worstLagsUs();
     List<NoticeRow> notices = record.notices().read();
 
     Containment containment = new Containment(history, truth, offences);
@@ -48,7 +48,7 @@ public final class Judge {
         measurer.figures(
             notices.size(),
             Tracking.measure(history, truth, record.estimates().read()),
-            worstLagUs),
+            worstLagsUs),
         series);
   }
 

@@ -2,6 +2,7 @@ package io.leeway.workload.judge;
 
 import io.leeway.workload.record.AnswerRow.Status;
 import io.leeway.workload.record.TrafficRow;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out a run's {@link Figures}. */
 final class Measurer {
+
+  /**
+   * The load must be on time for this long before the measured part, which is longer than any
+   * window.
+   */
+  private static final long RUN_UP_US = 40_000_000;
 
   private final History history;
   private final TrafficCurve traffic;
@@ -24,7 +31,7 @@ final class Measurer {
     this.measured = history.measured();
   }
 
-  Figures figures(int notices, Figures.@Nullable Tracked tracked, long worstLagUs) {
+  Figures figures(int notices, Figures.@Nullable Tracked tracked, long[] worstLagsUs) {
     List<RecordedFault> foreground =
         history.incidents.stream()
             .filter(incident -> !history.workload.faults().get(incident.line()).background())
@@ -57,7 +64,8 @@ final class Measurer {
             traffic.meanPerSecond(TrafficRow::coordinatorBytes, measured),
             traffic.meanPerSecond(TrafficRow::sourceBytes, measured),
             peak(measured)),
-        worstLagUs / 1e6,
+        worstLagS(worstLagsUs, 0),
+        worstLagS(worstLagsUs, history.workload.outline().warmupUs() - RUN_UP_US),
         history.run.clockSlackUs() / 1e6,
         foreground.parallelStream().map(this::figures).toList());
   }
@@ -85,6 +93,14 @@ final class Measurer {
         HeldAnswers.boundedShare(incident.dependent(), troubled),
         HeldAnswers.boundedShare(independent, troubled),
         peak(span));
+  }
+
+  private double worstLagS(long[] byStepUs, long sinceUs) {
+    return Arrays.stream(byStepUs)
+            .skip(Math.max(0, sinceUs / history.workload.outline().stepUs()))
+            .max()
+            .orElse(0)
+        / 1e6;
   }
 
   private Stream<ReceivedAnswer> answers() {

@@ -76,7 +76,9 @@ final class Membership {
    * bounded.
    */
   boolean requires(Tenure tenure, long instantUs, Attendance.Claim claim) {
-if (claim == Attendance.Claim.UNCONFIRMED) { return false; }
+    if (claim == Attendance.Claim.UNCONFIRMED) {
+      return false;
+    }
     return tenure.listed().holds(instantUs)
         || (tenure.heard().holds(instantUs)
             && (claim == Attendance.Claim.BOUNDED || tenure.run() == 0)

@@ -34,9 +34,9 @@ final class RollCall {
   private final List<String> unnamedNewcomers = new ArrayList<>();
 
   /** These relabelled servers may widen the answer although it does not yet call them members. */
-private final List<Integer> arriving = new ArrayList<>();
+  private final List<Integer> arriving = new ArrayList<>();
 
-private final BitSet unheard = new BitSet();
+  private final BitSet unheard = new BitSet();
   private int namesAccountedFor;
   private @Nullable String complaint;
   private Offence offence = Offence.MEMBERS;
@@ -63,7 +63,11 @@ private final BitSet unheard = new BitSet();
     namesAccountedFor = steadyNamed.cardinality();
     silenced.stream().filter(cohort::hasSteady).forEach(unheard::set);
     for (List<Tenure> runs : cohort.changing.values()) {
-      call(runs, membership, instantUs, !silenced.get(runs.get(0).source()) && hasValue(runs, instantUs, windowUs));
+      call(
+          runs,
+          membership,
+          instantUs,
+          !silenced.get(runs.get(0).source()) && hasValue(runs, instantUs, windowUs));
     }
     int[] steadyUnnamed =
         steadyNamed.isEmpty()
@@ -73,10 +77,11 @@ private final BitSet unheard = new BitSet();
     this.counted = chooseCounted(Choice.join(steadyUnnamed, toArray(countedUnlessMissing)));
     this.members =
         choose(
-            said.members(),
-            Choice.join(cohort.steady, toArray(sureMembers)),
-            toArray(possibleMembers),
-            "members").orMore(toArray(arriving));
+                said.members(),
+                Choice.join(cohort.steady, toArray(sureMembers)),
+                toArray(possibleMembers),
+                "members")
+            .orMore(toArray(arriving));
   }
 
   /** Returns whether the answer's members can be right, and otherwise makes the complaint. */

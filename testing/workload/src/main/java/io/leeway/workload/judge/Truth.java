@@ -35,9 +35,12 @@ final class Truth {
     return lastStepBy(limitUs, step -> applied.beforeUs(step, source));
   }
 
-  /** Checks that no value was handed over early or out of order, and returns the worst delay. */
-  long worstLagUs() throws IOException {
-    long worstUs = 0;
+  /**
+   * Checks that no value was handed over early or out of order, and returns each step's worst
+   * delay.
+   */
+  long[] worstLagsUs() throws IOException {
+    long[] worstUs = new long[workload.outline().steps()];
     for (int step = 0; step < workload.outline().steps(); step++) {
       for (int source = 0; source < workload.fleet().size(); source++) {
         long beforeUs = applied.beforeUs(step, source);
@@ -48,7 +51,7 @@ final class Truth {
           throw new IOException(
               "applied.u32: step %d of source %d is early or out of order".formatted(step, source));
         }
-        worstUs = Math.max(worstUs, lagUs);
+        worstUs[step] = Math.max(worstUs[step], lagUs);
       }
     }
     return worstUs;

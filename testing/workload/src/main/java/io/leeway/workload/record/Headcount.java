@@ -17,12 +17,14 @@ public record Headcount(
     int missing,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> named,
     @Nullable Ends reported,
-    boolean actOn, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
+    boolean actOn,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed) {
   public Headcount {
     named = named == null ? List.of() : named;
   }
 
-  public Headcount(int members, int missing, List<String> named, @Nullable Ends reported, boolean actOn) {
+  public Headcount(
+      int members, int missing, List<String> named, @Nullable Ends reported, boolean actOn) {
     this(members, missing, named, reported, actOn, /* unconfirmed= */ false);
   }
 

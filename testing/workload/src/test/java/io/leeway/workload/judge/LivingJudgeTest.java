@@ -1,20 +1,19 @@
 package io.leeway.workload.judge;
 
-import io.leeway.workload.Aggregate;
-import io.leeway.workload.record.Ends;
-import io.leeway.workload.Expression;
-import org.jspecify.annotations.Nullable;
 import static io.leeway.workload.judge.HandMadeLivingRun.ofPool;
 import static io.leeway.workload.judge.HandMadeLivingRun.part;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.leeway.workload.Aggregate;
+import io.leeway.workload.Expression;
 import io.leeway.workload.Selector;
 import io.leeway.workload.files.Json;
 import io.leeway.workload.judge.HandMadeLivingRun.Input;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.Ends;
 import io.leeway.workload.record.Headcount;
 import io.leeway.workload.series.Customers;
 import io.leeway.workload.series.SeriesQuestion;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,7 +213,8 @@ class LivingJudgeTest {
   @Test
   void aMeanMayAllowForARelabelledServerThatItDoesNotYetCallAMember() throws IOException {
     Expression mean = new Expression(Aggregate.AVG, 0, "m", Selector.of("pool", List.of("b")));
-    AnswerDetails withTheMover = widened(16.0, 30.0, new Headcount(1, 0, List.of(), new Ends(32.0, 32.0), true), null);
+    AnswerDetails withTheMover =
+        widened(16.0, 30.0, new Headcount(1, 0, List.of(), new Ends(32.0, 32.0), true), null);
 
     passes(new HandMadeLivingRun(mean).answer(40.5, withTheMover));
     commits(Offence.CONTAINMENT, new HandMadeLivingRun(mean).answer(35.5, withTheMover));
@@ -227,8 +228,11 @@ class LivingJudgeTest {
     Headcount current = new Headcount(4, 0, List.of(), ofTheOriginals, false);
 
     passes(ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, unconfirmed, null)));
-    commits(Offence.MEMBERS, ofPool("a", Input.GAUGES).answer(6.5, widened(29.0, 31.0, unconfirmed, null)));
-    commits(Offence.MEMBERS, ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, current, null)));
+    commits(
+        Offence.MEMBERS,
+        ofPool("a", Input.GAUGES).answer(6.5, widened(29.0, 31.0, unconfirmed, null)));
+    commits(
+        Offence.MEMBERS, ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, current, null)));
   }
 
   @Test
@@ -243,13 +247,22 @@ class LivingJudgeTest {
     Headcount headcount = new Headcount(5, 1, List.of("crasher"), null, false);
     return new HandMadeLivingRun(
             new SeriesQuestion.CustomerAlert(Selector.EVERYONE, customer, 2, 1, 0))
-        .answer(
-            25.2,
-            widened(null, null, headcount, state));
+        .answer(25.2, widened(null, null, headcount, state));
   }
 
-  private static AnswerDetails widened(@Nullable Double lo, @Nullable Double hi, Headcount headcount, @Nullable String alert) {
-    return new AnswerDetails(Map.of(), AnswerRow.Status.WIDENED, lo, hi, headcount, null, null, alert, List.of(), List.of());
+  private static AnswerDetails widened(
+      @Nullable Double lo, @Nullable Double hi, Headcount headcount, @Nullable String alert) {
+    return new AnswerDetails(
+        Map.of(),
+        AnswerRow.Status.WIDENED,
+        lo,
+        hi,
+        headcount,
+        null,
+        null,
+        alert,
+        List.of(),
+        List.of());
   }
 
   private static AnswerDetails group(String pool, String counted, String... missing) {
