@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param echo answers the receiver's last heartbeat, if that was recent: "I hear you too"
  * @param healthy it trusts its clock and is in touch with the catalog, or catching up with it
  * @param silent the coordinators with which it has lost touch
- * @param history the catalog's history that it has read, which is unknown before version 6
+ * @param history the catalog's history that it has read
  */
 public record PeerHeartbeat(
     long sentAtUs, @Nullable Echo echo, boolean healthy, List<String> silent, HistoryId history)
