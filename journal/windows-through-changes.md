@@ -21,4 +21,8 @@ They were argued, not measured. A warmup is no evidence, so a wrong one can cost
 Only the leaves of an agent's graph have history. `SeriesStore.relabel` gives their series the new labels in place, and makes every other node anew. A window still starts again where its series may now be others:
 if its selector tests a label that changes, or if a series has `exported_` before the name of a label that the server gains or loses.
 
+**What it costs.** A relabelled server may keep the window of one term of a ratio, and have to fill the other. Until it has, the answer has no `reported`, since that must be over one set of servers.
+It used to be missing from both, which a tolerance could overlook. In one replay of 2,400 living servers with faults, about 350 of 4,500 answers with two terms were lost in this way.
+This is open. A tally cannot give back one member, so a mend needs plans that tell the relay which subjects belong together.
+
 `MaintenanceWindowsTest`, `RelabellingTest` and `DaemonTest` show both.

@@ -116,10 +116,8 @@ final class QueryParser {
       return Schema.GAUGES;
     }
     cursor.expectSymbol("(");
-    while (!cursor.takeSymbol(")")) {
-      cursor.identifier("a label's name");
-    }
-    return Schema.SERIES;
+    cursor.expectSymbol(")");
+ return Schema.SERIES;
   }
 
   /** Drops from a schema what makes no difference to this text, so that equal queries are equal. */

@@ -19,11 +19,12 @@ public final class Cardinalities {
    * The members are exact. With {@code by}, the slices and groups are upper bounds.
    *
    * @param slices one for each group in each zone where it has members
+   * @param hasKeys whether no server has some label of {@code by}, so that every group has keys
    */
-  public record Size(long members, long slices, long groups) {
+  public record Size(long members, long slices, long groups, boolean hasKeys) {
     /** Returns the size rounded up by at most an eighth, which few changes of the roster move. */
     public Size rounded() {
-      return new Size(roundUp(members), roundUp(slices), groups);
+      return new Size(roundUp(members), roundUp(slices), groups, hasKeys);
     }
 
     private static long roundUp(long count) {
@@ -35,7 +36,7 @@ public final class Cardinalities {
       return new Size(
           Math.max(members, other.members),
           Math.max(slices, other.slices),
-          Math.max(groups, other.groups));
+          Math.max(groups, other.groups), hasKeys || other.hasKeys);
     }
   }
 
@@ -52,7 +53,7 @@ public final class Cardinalities {
   /** Takes the members that the selection's selector has in the roster. */
   public Size measure(Selection selection, MemberSet found) {
     if (selection.by().isEmpty()) {
-      return new Size(found.members(), found.zoneNumbers().size(), 1);
+      return new Size(found.members(), found.zoneNumbers().size(), 1, false);
     }
     long groups = 1;
     for (String label : selection.by()) {
@@ -63,7 +64,8 @@ public final class Cardinalities {
     for (int number : scanner.scan(found.zoneNumbers())) {
       slices += slicesIn(roster.zones().get(number), found.membersInZone(number), selection.by());
     }
-    return new Size(found.members(), slices, Math.min(groups, slices));
+    boolean hasKeys = selection.by().stream().anyMatch(roster::lacksLabel);
+ return new Size(found.members(), slices, Math.min(groups, slices), hasKeys);
   }
 
   public Roster roster() {

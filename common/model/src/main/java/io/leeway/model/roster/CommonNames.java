@@ -14,14 +14,18 @@ import java.util.stream.Stream;
 public final class CommonNames {
   private final Set<String> labels = new HashSet<>();
   private final Set<String> gauges = new HashSet<>();
-  private boolean hasServers;
+  private final Set<String> gaugesOfAny = new HashSet<>();
+ private boolean hasServers;
+ private boolean hasOpenServers;
   private boolean hasInputs;
 
   static CommonNames of(Member member) {
     CommonNames names = new CommonNames();
     names.hasServers = true;
     names.hasInputs = member.metrics().inputs();
-    names.gauges.addAll(member.metrics().names());
+    names.hasOpenServers = member.metrics().open();
+names.gauges.addAll(member.metrics().names());
+names.gaugesOfAny.addAll(names.gauges);
     names.labels.addAll(member.labels().keySet());
     names.labels.removeIf(label -> member.label(label).isEmpty());
     return names;
@@ -37,6 +41,13 @@ public final class CommonNames {
     return !hasServers || labels.contains(label);
   }
 
+  /** Returns whether any of the servers {@linkplain MemberMetrics#includes includes} a metric. */
+  boolean anyHas(String metric) {
+    return hasOpenServers
+        || gaugesOfAny.contains(metric)
+        || (hasServers && metric.equals(MemberMetrics.SERIES));
+  }
+
   /** Returns true only if each of the servers {@linkplain Member#givesGaugeTo gives its gauge}. */
   public boolean allGiveGaugeTo(Term term) {
     return term.isOfGauge()
@@ -47,6 +58,8 @@ public final class CommonNames {
 
   private void narrowTo(CommonNames other) {
     hasInputs |= other.hasInputs;
+hasOpenServers |= other.hasOpenServers;
+gaugesOfAny.addAll(other.gaugesOfAny);
     if (hasServers) {
       labels.retainAll(other.labels);
       gauges.retainAll(other.gauges);

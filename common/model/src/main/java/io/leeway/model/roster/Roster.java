@@ -43,7 +43,7 @@ public final class Roster {
   /** Built on demand, like a zone's indexes, so only for the coordinator's thread. */
   private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
 
-  private final Map<String, Boolean> anyoneHasByMetric = new HashMap<>();
+  
 
   /** Built on demand. Two threads that race build equal sets. */
   private volatile @Nullable Set<String> labelNames;
@@ -78,14 +78,9 @@ public final class Roster {
 
   /** Whether some source has the gauge or may have it, in maintenance or not. */
   public boolean anyoneHas(String gauge) {
-    return !zones.isEmpty() && anyoneHasByMetric.computeIfAbsent(gauge, this::searchFor);
+    return commonNames().anyHas(gauge);
   }
 
-  private boolean searchFor(String gauge) {
-    return zones.stream()
-        .flatMap(zone -> zone.members().stream())
-        .anyMatch(member -> member.metrics().includes(gauge));
-  }
 
   /** Whether there are sources and none has the label, so that only series can have it. */
   public boolean lacksLabel(String label) {

@@ -59,7 +59,7 @@ class DeepQueryTest {
   @Test
   void nestedReplacementsCannotGrowALabelWithoutEnd() {
     String wrapper = "label_replace(@, 'k', '$1$1$1$1$1$1$1$1', 'k', '(.*)')";
-    Query query = Query.parse(nested("sum(m) by (k)", wrapper, 19) + " within 1% series (k)");
+    Query query = Query.parse(nested("sum(m) by (k)", wrapper, 19) + " within 1% series ()");
     Labels group = Labels.of(List.of("k"), List.of("x"));
 
     assertThat(query.expression().formula().evaluate(inputsOf(query, group)))
@@ -69,7 +69,7 @@ class DeepQueryTest {
   /** If each group looked at all the groups that it matches, this would outlast the timeout. */
   @Test
   void manyGroupsAreMatchedWithManyInOnePass() {
-    Query query = Query.parse("sum(m) by (k) and on () sum(n) by (k) within 1% series (k)");
+    Query query = Query.parse("sum(m) by (k) and on () sum(n) by (k) within 1% series ()");
     Map<Labels, Sample> groups = new HashMap<>();
     for (int key = 0; key < 200_000; key++) {
       groups.put(Labels.of(List.of("k"), List.of("key-" + key)), TWO);

@@ -79,7 +79,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
       own += ofTerm(query, term, size);
       long everywhere = PER_SLICE * size.slices() + PER_MEMBER * size.members();
       long owned = PER_OWNED_SLICE * size.slices() + PER_OWNED_MEMBER * size.members();
-      owned += hasKeys(term) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
+      owned += hasKeys(term, size) ? PER_OWNED_KEYED_SLICE * size.slices() : 0;
       inputs.put(new Input(term.metric(), selection), everywhere + owned / capacity.owners());
     }
     return new Cost(own, Map.copyOf(inputs), stepsOf(query, sizes, capacity));
@@ -128,11 +128,11 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
     return steps + beyondOrdinary / MEMBERS_PER_STEP / capacity.owners();
   }
 
-  private static boolean hasKeys(Term term) {
-    return !term.isOfGauge()
+  private static boolean hasKeys(Term term, Size size) {
+    return size.hasKeys() || (!term.isOfGauge()
         && (!term.keys().isEmpty()
             || term.reduction() instanceof Quantile
-            || term.reduction() instanceof TopK);
+            || term.reduction() instanceof TopK));
   }
 
   private static long ofTerm(Query query, Term term, Size size) {
@@ -142,7 +142,7 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
       groups +=
           PER_RANKED_MEMBER * Math.min(size.members(), RANKED_MEMBERS_PER_GROUP * size.groups());
     }
-    groups += hasKeys(term) ? PER_KEYED_GROUP * size.groups() : 0;
+    groups += hasKeys(term, size) ? PER_KEYED_GROUP * size.groups() : 0;
     // With "every", about twice as many instants are worked on at once.
     int copies = query.everyUs() == Query.EVERY_BEAT ? 1 : 2;
     int instructions = term.selector().matchers().stream().mapToInt(Matcher::instructions).sum();

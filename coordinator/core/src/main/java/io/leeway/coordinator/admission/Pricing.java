@@ -39,7 +39,7 @@ final class Pricing {
     }
   }
 
-  private static final Size NOTHING = new Size(0, 0, 0);
+  private static final Size NOTHING = new Size(0, 0, 0, false);
 
   private final Map<Selection, Tracked> tracked = new HashMap<>();
   private final Map<MemberSetCache, Tracked> ungrouped = new IdentityHashMap<>();

@@ -258,14 +258,14 @@ public final class Certifier {
       List<AnswerAssembler.Part> withoutGuests = new ArrayList<>(all.size());
       Overlaps overlaps =
           Overlaps.arePossible(expression, all)
-              ? new Overlaps(expression, all, this::resultOf, meter)
+              ? new Overlaps(expression, all, withMovers::resultOf, meter)
               : null;
       boolean hasGuests = overlaps != null;
       for (Group group : all) {
         List<TermResult> merged =
             overlaps == null
                 ? null
-                : overlaps.resultsOf(group, lenders.computeIfAbsent(group, overlaps::lendersTo));
+                : overlaps.resultsOf(group, withMovers.lenders.computeIfAbsent(group, overlaps::lendersTo));
         if (expression.isGrouped() && hasNothing(expression, group, merged)) {
           continue;
         }
@@ -273,8 +273,9 @@ public final class Certifier {
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
         if (merged != null) {
-          withLoans.put(group, evaluateWithLoans(standing.query(), group, merged, meter));
-          parts.add(partOf(group, withLoans.get(group)));
+          Evaluation borrowing = withMovers.evaluateWithLoans(standing.query(), group, merged, meter);
+ withMovers.withLoans.put(group, borrowing);
+          parts.add(partOf(group, borrowing));
         } else if (guests.count() > 0) {
           parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));
           hasGuests = true;
@@ -302,9 +303,8 @@ public final class Certifier {
 
     /** What one of a query's groups comes to, whether or not the catalog is confirmed. */
     public Evaluation evaluationOf(Query query, Group group, WorkMeter meter) {
-      Batch batch = batchFor(query);
-      Evaluation merged = batch.withLoans.get(group);
-      return merged != null ? merged : batch.ownEvaluationOf(query, group, meter);
+      Evaluation merged = withLoans.get(group);
+      return merged != null ? merged : batchFor(query).ownEvaluationOf(query, group, meter);
     }
 
     /** Returns the groups that have {@linkplain Overlaps lent} series to one in its last answer. */

@@ -237,9 +237,21 @@ public final class UndescribedMembers {
    * Returns the positions of the runs whose records are in other groups of an expression than they.
    */
   public BitSet movingBetweenGroupsOf(Expression expression) {
-    return expression.isGrouped() && hasRecords()
-        ? changingGroups(countedBy(expression.terms()), expression)
-        : new BitSet();
+    if (!expression.isGrouped() || !hasRecords()) {
+      return new BitSet();
+    }
+    BitSet moving = new BitSet();
+    changingGroups(countedBy(expression.terms()), expression).stream()
+        .filter(position -> !mayLendSeries(listed.get(position).run().member(), expression))
+        .forEach(moving::set);
+    return moving;
+  }
+
+  /** Such a server must make its new group at once, since only through it do the others miss it. */
+  private boolean mayLendSeries(Member server, Expression expression) {
+    return server.metrics().inputs()
+        && expression.by().stream()
+            .anyMatch(label -> server.label(label).isEmpty() && !roster.lacksLabel(label));
   }
 
   /** Returns the runs that are new to one of the groups that an expression's {@code by} makes. */

@@ -138,6 +138,10 @@ final class ServerRankings {
         || Math.max(snapshot.rankings().size(), putAt.size()) >= MAX_RANKINGS) {
       return Optional.empty();
     }
+    // A ranking cannot be made for groups of series, and a refused one would take another's place.
+    if (alert.query().expression().by().stream().anyMatch(snapshot.roster()::lacksLabel)) {
+      return Optional.empty();
+    }
     Optional<Query> ranking = ServerRanking.of(alert.query());
     ranking.ifPresent(unused -> putAt.put(id, snapshot.now()));
     return ranking.map(

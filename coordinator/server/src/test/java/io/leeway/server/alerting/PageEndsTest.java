@@ -113,6 +113,18 @@ class PageEndsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"customer, 0", "pool, 1"})
+  void noRankingIsAskedForGroupsOfSeries(String label, int rankings) {
+    StandingQuery query = ofSeries("sum by (" + label + ") (lag) > 30");
+    roster =
+        Roster.EMPTY.withZone(
+            1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web")))));
+
+    assertThat(new ServerRankings().changes(see(query, result(FIRING), List.of(), List.of())))
+        .hasSize(rankings);
+  }
+
+  @ParameterizedTest
   @CsvSource({"c, 1", "b, 0"})
   void anEpisodeWithNoSeriesLeftEndsWhenItsServerIsRetiredUnlessAnotherHoldsIt(
       String missing, int ends) {

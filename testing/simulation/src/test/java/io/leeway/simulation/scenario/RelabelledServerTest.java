@@ -1,5 +1,7 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.Answer;
+import org.jspecify.annotations.Nullable;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static java.util.Objects.requireNonNull;
@@ -38,6 +40,39 @@ class RelabelledServerTest {
     fleet.runBeats(3);
 
     assertThat(fleet.answers("pools", 20)).isNotEmpty().allMatch(answer -> answer.members() == 1);
+  }
+
+  /** It gains the label that its series had, or loses the one that stood in for theirs. */
+  @ParameterizedTest
+  @CsvSource({"old, new, true", "old, , true", "old, , false", ", new, true"})
+  void noGroupThatItsSeriesAreMovingToIsBoundedWithoutThem(
+      @Nullable String from, @Nullable String to, boolean anotherLacksTheLabel) {
+    ExporterFleet fleet = new ExporterFleet(1);
+    SourceHost before = serverOfPool(fleet, "s", from, "old", 1);
+    serverOfPool(fleet, "t", "new", "new", 10);
+    serverOfPool(fleet, "u", anotherLacksTheLabel ? null : "other", "other", 100);
+    fleet.submit(new Command.Configure(new Settings(new Timetable(20_000_000), 0)));
+    fleet.runBeats(30);
+    fleet.put("pools", "sum by (pool) (x) within 1% every 1s");
+    fleet.runBeats(30);
+
+    before.kill();
+    serverOfPool(fleet, "s", to, "new", 1);
+    fleet.runBeats(3);
+
+    assertThat(fleet.answers("pools", 2))
+        .flatMap(Answer::groups)
+        .filteredOn(group -> group.labels().containsValue("new"))
+        .isNotEmpty()
+        .allSatisfy(group -> assertThat(group.result().status()).isEqualTo(Status.WIDENED));
+  }
+
+  private static SourceHost serverOfPool(
+      ExporterFleet fleet, String id, @Nullable String pool, String poolOfSeries, double value) {
+    SourceHost server =
+        fleet.addServer(id, "a", config -> { if (pool != null) { config.label("pool", pool); } });
+    fleet.show(server, "x", "pool", Map.of(poolOfSeries, value));
+    return server;
   }
 
   @ParameterizedTest
