@@ -117,7 +117,7 @@ final class QueryParser {
     }
     cursor.expectSymbol("(");
     cursor.expectSymbol(")");
- return Schema.SERIES;
+    return Schema.SERIES;
   }
 
   /** Drops from a schema what makes no difference to this text, so that equal queries are equal. */

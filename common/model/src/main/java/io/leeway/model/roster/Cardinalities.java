@@ -36,7 +36,8 @@ public final class Cardinalities {
       return new Size(
           Math.max(members, other.members),
           Math.max(slices, other.slices),
-          Math.max(groups, other.groups), hasKeys || other.hasKeys);
+          Math.max(groups, other.groups),
+          hasKeys || other.hasKeys);
     }
   }
 
@@ -65,7 +66,7 @@ public final class Cardinalities {
       slices += slicesIn(roster.zones().get(number), found.membersInZone(number), selection.by());
     }
     boolean hasKeys = selection.by().stream().anyMatch(roster::lacksLabel);
- return new Size(found.members(), slices, Math.min(groups, slices), hasKeys);
+    return new Size(found.members(), slices, Math.min(groups, slices), hasKeys);
   }
 
   public Roster roster() {

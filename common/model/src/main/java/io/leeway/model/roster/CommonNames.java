@@ -15,8 +15,8 @@ public final class CommonNames {
   private final Set<String> labels = new HashSet<>();
   private final Set<String> gauges = new HashSet<>();
   private final Set<String> gaugesOfAny = new HashSet<>();
- private boolean hasServers;
- private boolean hasOpenServers;
+  private boolean hasServers;
+  private boolean hasOpenServers;
   private boolean hasInputs;
 
   static CommonNames of(Member member) {
@@ -24,8 +24,8 @@ public final class CommonNames {
     names.hasServers = true;
     names.hasInputs = member.metrics().inputs();
     names.hasOpenServers = member.metrics().open();
-names.gauges.addAll(member.metrics().names());
-names.gaugesOfAny.addAll(names.gauges);
+    names.gauges.addAll(member.metrics().names());
+    names.gaugesOfAny.addAll(names.gauges);
     names.labels.addAll(member.labels().keySet());
     names.labels.removeIf(label -> member.label(label).isEmpty());
     return names;
@@ -58,8 +58,8 @@ names.gaugesOfAny.addAll(names.gauges);
 
   private void narrowTo(CommonNames other) {
     hasInputs |= other.hasInputs;
-hasOpenServers |= other.hasOpenServers;
-gaugesOfAny.addAll(other.gaugesOfAny);
+    hasOpenServers |= other.hasOpenServers;
+    gaugesOfAny.addAll(other.gaugesOfAny);
     if (hasServers) {
       labels.retainAll(other.labels);
       gauges.retainAll(other.gauges);

@@ -43,8 +43,6 @@ public final class Roster {
   /** Built on demand, like a zone's indexes, so only for the coordinator's thread. */
   private final Map<String, BitSet> zonesExcludingByMetric = new HashMap<>();
 
-  
-
   /** Built on demand. Two threads that race build equal sets. */
   private volatile @Nullable Set<String> labelNames;
 
@@ -80,7 +78,6 @@ public final class Roster {
   public boolean anyoneHas(String gauge) {
     return commonNames().anyHas(gauge);
   }
-
 
   /** Whether there are sources and none has the label, so that only series can have it. */
   public boolean lacksLabel(String label) {

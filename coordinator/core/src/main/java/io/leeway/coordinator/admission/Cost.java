@@ -129,10 +129,11 @@ record Cost(long ownBytes, Map<Input, Long> inputBytes, long steps) {
   }
 
   private static boolean hasKeys(Term term, Size size) {
-    return size.hasKeys() || (!term.isOfGauge()
-        && (!term.keys().isEmpty()
-            || term.reduction() instanceof Quantile
-            || term.reduction() instanceof TopK));
+    return size.hasKeys()
+        || (!term.isOfGauge()
+            && (!term.keys().isEmpty()
+                || term.reduction() instanceof Quantile
+                || term.reduction() instanceof TopK));
   }
 
   private static long ofTerm(Query query, Term term, Size size) {

@@ -265,7 +265,8 @@ public final class Certifier {
         List<TermResult> merged =
             overlaps == null
                 ? null
-                : overlaps.resultsOf(group, withMovers.lenders.computeIfAbsent(group, overlaps::lendersTo));
+                : overlaps.resultsOf(
+                    group, withMovers.lenders.computeIfAbsent(group, overlaps::lendersTo));
         if (expression.isGrouped() && hasNothing(expression, group, merged)) {
           continue;
         }
@@ -273,8 +274,9 @@ public final class Certifier {
         MissingMembers guests = guards.guestsOf(group);
         withoutGuests.add(own);
         if (merged != null) {
-          Evaluation borrowing = withMovers.evaluateWithLoans(standing.query(), group, merged, meter);
- withMovers.withLoans.put(group, borrowing);
+          Evaluation borrowing =
+              withMovers.evaluateWithLoans(standing.query(), group, merged, meter);
+          withMovers.withLoans.put(group, borrowing);
           parts.add(partOf(group, borrowing));
         } else if (guests.count() > 0) {
           parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));

@@ -1,7 +1,5 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.Answer;
-import org.jspecify.annotations.Nullable;
 import static io.leeway.simulation.scenario.ScenarioCluster.BEAT_US;
 import static io.leeway.simulation.scenario.ScenarioCluster.answersTo;
 import static java.util.Objects.requireNonNull;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.Settings;
 import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.time.RunTimes;
@@ -18,6 +17,7 @@ import io.leeway.simulation.scenario.ScenarioCluster.Told;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,7 +70,14 @@ class RelabelledServerTest {
   private static SourceHost serverOfPool(
       ExporterFleet fleet, String id, @Nullable String pool, String poolOfSeries, double value) {
     SourceHost server =
-        fleet.addServer(id, "a", config -> { if (pool != null) { config.label("pool", pool); } });
+        fleet.addServer(
+            id,
+            "a",
+            config -> {
+              if (pool != null) {
+                config.label("pool", pool);
+              }
+            });
     fleet.show(server, "x", "pool", Map.of(poolOfSeries, value));
     return server;
   }
