@@ -355,27 +355,16 @@ public final class Fleet {
   void write(WireWriter out) {
     maintenance.write(out);
     retirements.write(out);
-    out.texts(inventory.keySet());
+    out.list(inventory.values(), Member::write);
     outliers.write(out);
     runs.write(out);
-  }
-
-  /** They end a snapshot, so that one from before they were kept can still be read. */
-  void writeExpectedLabels(WireWriter out) {
-    inventory.values().forEach(member -> member.write(out));
   }
 
   void read(WireReader in) {
     maintenance.read(in);
     retirements.read(in);
-    in.texts().forEach(id -> inventory.put(id, new Member(id, new TreeMap<>())));
+    in.list(Member::read).forEach(member -> inventory.put(member.id(), member));
     outliers.read(in);
     runs.read(in);
-  }
-
-  void readExpectedLabels(WireReader in) {
-    if (in.hasRemaining()) {
-      inventory.replaceAll((id, unlabelled) -> Member.read(in));
-    }
   }
 }

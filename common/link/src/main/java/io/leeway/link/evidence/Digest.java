@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param covered the numbers of the subjects that it speaks for. Each has the values that an update
  *     gives, or else is inside its filters
  * @param latestSentUs the latest time of its sending, by the clocks that dated its reports. It is
- *     null if a heartbeat has shown since the instant that those did not lag, and in version 5
+ *     null if a heartbeat has shown since the instant that those did not lag
  * @param undescribed the runs that the relay had heard by the instant, and its roster does not
  *     describe
  */
