@@ -116,9 +116,7 @@ final class QueryParser {
       return Schema.GAUGES;
     }
     cursor.expectSymbol("(");
-    while (!cursor.takeSymbol(")")) {
-      cursor.identifier("a label's name");
-    }
+    cursor.expectSymbol(")");
     return Schema.SERIES;
   }
 
