@@ -6,6 +6,8 @@ public enum Hardship {
   WRONG_CLOCKS,
   /** Both clocks of a server stand still, as in a paused virtual machine. */
   FROZEN_CLOCKS,
+  /** Both clocks of a relay stand still just before a beat, while frames to it are held up. */
+  FROZEN_RELAYS,
   /** Metrics are deleted with their queries, and declared again. */
   DELETED_METRICS,
   /** Declared ranges become narrow, huge, or miss most values. */
