@@ -24,6 +24,8 @@ A first version held back the whole digest, and with it the list of undescribed 
 **Not built.** Each report could say how long its values had been steady, which is free margin. That passes the tests of slow links, whose values stand still, but in a zone of 220 moving servers the least is about nothing.
 Java cannot read the kernel's time of arrival without native code. So an owner that is busy without pause for two beats widens its zones' readings by its delay, and every report is dated again once.
 
+**What it gains.** `./leeway simulate --seeds 120 --hardship FROZEN_RELAYS` pauses relays for 20 to 700 ms before a beat, and delays the frames to them for longer. Every seed keeps every promise. With the check in `TimeProofs` switched off, 11 give a wrong answer.
+
 **What it costs.** This is `planet` with 6,000 sources for 200 s, seed 4401, where no relay or agent declares a clock: `./leeway replay --workload planet --clock-error 1ms`. It is one run each, at `38350117` and with this change alone. Neither had an offence.
 
 | | before | after |
