@@ -61,7 +61,7 @@ public final class RunReporter {
     long nowUs = now.monotonicUs();
     List<Run> claiming =
         ofId.runs().stream()
-            .filter(ofId::hasClaim)
+            .filter(run -> ofId.hasClaim(run, nowUs, heard.timetable()))
             .sorted(
                 Comparator.comparing((Run run) -> run.leaving).thenComparing(run -> -run.heardAtUs))
             .toList();

@@ -189,11 +189,13 @@ final class RunsOfId {
    * Returns whether the catalog has yet to record or end a run. A goodbye waits while the run may
    * turn out to have succeeded another, whose record it then ends too.
    */
-  boolean hasClaim(Run run) {
+  boolean hasClaim(Run run, long nowUs, Timetable timetable) {
     if (!run.hasKey() || run.hasEnded()) {
       return false;
     } else if (!run.leaving) {
-      return !isRecorded(run);
+// A record that no roster bears out may have been retired, by a write of which the relay was not told.
+boolean isOverdue = run.describedFromUs == Long.MAX_VALUE && nowUs - run.toldAtUs >= RunTimes.successionUs(timetable);
+return !isRecorded(run) || isOverdue;
     }
     return others(run)
         .noneMatch(

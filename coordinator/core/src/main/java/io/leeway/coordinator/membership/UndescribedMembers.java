@@ -135,12 +135,12 @@ public final class UndescribedMembers {
       UndescribedRun run, int zone, List<Zone> homes, Predicate<String> isResting) {
     String id = run.member().id();
     Server server = new Server(id, zone, run.state() == RunState.ID_TAKEN);
-    for (Zone home : server.hasTakenId() ? List.<Zone>of() : homes) {
-      int position = home.positionOf(id);
-      if (position >= 0) {
+    for (Zone home : homes) { int position = home.positionOf(id);
+// A list that stays in force may call an id taken that its run has since been given.
+if (position >= 0 && home.member(position).fingerprint() == run.member().fingerprint()) { return Optional.empty(); } else if (position >= 0 && !server.hasTakenId()) {
         Member record = home.member(position);
         return home.maintenance().containsKey(id)
-                || record.fingerprint() == run.member().fingerprint()
+                
             ? Optional.empty()
             : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
       }

@@ -46,7 +46,7 @@ final class OwnRanges implements Invariant {
               .matching()
               .flatMap(MemberValues::sums)
               .anyMatch(sum -> assumesNoMore(part, sum, claim.answer().timestampUs())),
-          "it assumes more of " + part + " than their limits",
+          "it assumes more of " + part + " than their limits: " + IntStream.range(0, part.sources().size()).mapToObj(part.assumed()::rangeOf).toList(),
           claim);
     }
   }

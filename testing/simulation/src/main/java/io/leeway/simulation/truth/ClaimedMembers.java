@@ -1,5 +1,6 @@
 package io.leeway.simulation.truth;
 
+import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
@@ -99,12 +100,12 @@ public final class ClaimedMembers {
     MissingMembers all =
         new MissingMembers(
             told.missing().count(),
-            parts.stream().map(part -> renamed(part, roster, fleet)).toList());
+            parts.stream().map(part -> renamed(part, parts, roster, fleet)).toList());
     return result.withCoverage(
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
-  private MissingMembers.Part renamed(MissingMembers.Part part, Roster roster, FleetModel fleet) {
+  private MissingMembers.Part renamed(MissingMembers.Part part, List<MissingMembers.Part> all, Roster roster, FleetModel fleet) {
     Zone zone = part.zone();
     if (zone.number() < roster.zones().size()) {
       return part;
@@ -115,12 +116,12 @@ public final class ClaimedMembers {
       String greeted = zoneOf(one, fleet);
       boolean isAtHome =
           zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
-      String name = isAtHome || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
+      String name = (isAtHome && !isBesideInventory(one, part, all)) || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
       members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
     }
     Zone own = Zone.ofUndescribed(roster, members);
-    return new MissingMembers.Part(
-        own, Positions.of(own.occupied()), part.reason(), part.assumed());
+    Assumption assumed = new Assumption(part.assumed().name(), place -> part.assumed().rangeOf(members.indexOf(own.member(place))));
+return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), assumed);
   }
 
   /**
@@ -142,7 +143,15 @@ public final class ClaimedMembers {
     return Stream.concat(ofRecords, ofRuns).findFirst().orElseThrow();
   }
 
-  private static String zoneOf(Member member, FleetModel fleet) {
+  /** A run that was refused its id is missing beside the server that the inventory expects. */
+private static boolean isBesideInventory(Member run, MissingMembers.Part part, List<MissingMembers.Part> all) {
+ return part.reason() == Reason.DUPLICATE_SOURCE && all.stream()
+   .filter(other -> other.zone().isOfUnenrolled() && other.zone().number() != part.zone().number())
+   .filter(other -> other.assumed().name().equals(part.assumed().name()))
+   .anyMatch(other -> other.sources().contains(other.zone().positionOf(run.id())));
+}
+
+private static String zoneOf(Member member, FleetModel fleet) {
     return zonesOf(member, fleet).findFirst().orElse("");
   }
 
