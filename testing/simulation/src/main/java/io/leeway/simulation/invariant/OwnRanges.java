@@ -1,5 +1,6 @@
 package io.leeway.simulation.invariant;
 
+import io.leeway.model.roster.Member;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
@@ -89,7 +90,8 @@ final class OwnRanges implements Invariant {
     Metric metric = sum.metric();
     Range assumed = part.assumed().rangeOf(member);
     String id = ClaimedMembers.idOf(part.id(member));
-    TimeInterval soFar = new TimeInterval(0, truth.nowUs());
+    if (mayHaveRunWithSeries(part.zone().member(part.sources().get(member)), metric, instantUs)) { return true; }
+TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY
         && !narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_BELOW, instantUs)
         && truth.catalogHistory().enrolments().stream()
@@ -120,7 +122,13 @@ final class OwnRanges implements Invariant {
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
   }
 
-  /** A member that was beyond an earlier declaration is not taken to be within a later one. */
+  /** A run with inputs that lacks the gauge or a label may have any number of series instead. */
+private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
+ return member.metrics().inputs() && truth.fleet().unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
+   .anyMatch(run -> !run.gauges().contains(metric.name()) || !run.labels().keySet().containsAll(member.labels().keySet()));
+}
+
+/** A member that was beyond an earlier declaration is not taken to be within a later one. */
   private static Metric declaredIn(Enrolment enrolment, Metric metric) {
     int index = enrolment.roster().metricIndex(metric.name());
     return index < 0 ? metric : enrolment.roster().metrics().get(index);

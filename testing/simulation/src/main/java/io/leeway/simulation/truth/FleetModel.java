@@ -108,10 +108,7 @@ public final class FleetModel implements Wiretap {
       byIncarnation.put(hello.incarnation(), biography);
       byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
     }
-    Biography leaver = leaverIn(message);
-    if (leaver != null) {
-      leaver.goodbyeSaidUs = Math.min(leaver.goodbyeSaidUs, timeline.nowUs());
-    }
+    
   }
 
   @Override
@@ -152,7 +149,7 @@ public final class FleetModel implements Wiretap {
         .flatMap(List::stream)
         .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, beatUs, evidentZones))
         .map(this::withSuccessors)
-        .filter(runs -> runs.stream().allMatch(run -> run.goodbyeSaidUs == NEVER))
+        .filter(runs -> runs.stream().noneMatch(one -> one.run.isLeaving()))
         .toList();
   }
 

@@ -8,7 +8,7 @@ public final class AgentRun {
   private final SourceConfig config;
   private final Source source;
   private final SimulatedProcess life;
-  private final long startedUs;
+  private final long startedUs; private boolean isLeaving;
 
   AgentRun(SourceConfig config, Source source, SimulatedProcess life, long startedUs) {
     this.config = config;
@@ -30,7 +30,12 @@ public final class AgentRun {
     return life.endedUs();
   }
 
-  /** Returns what the agent would tell a load balancer. */
+  /** Has the agent say goodbye. */
+public void leave() { isLeaving = true; source.leave(); }
+
+public boolean isLeaving() { return isLeaving; }
+
+/** Returns what the agent would tell a load balancer. */
   public boolean saysItIsReady() {
     return source.isReady();
   }
