@@ -21,7 +21,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
    * @param rosterHash of the roster that it holds, or empty
    * @param unreachable the address of a coordinator that the relay cannot reach, or empty. The
    *     owner is told of the successor, and any other coordinator of the owner
-   * @param heapBytes the size of its heap, or 0 in version 5, in which every link begins
+   * @param heapBytes the size of its heap, or 0 until it has told
    */
   public record Status(
       boolean active, String rosterHash, String unreachable, Hearing hearing, long heapBytes) {
@@ -37,7 +37,7 @@ public record RelayHeartbeat(long sentAtUs, Status status, @Nullable Long roundT
 
   /** What a relay knows of whether a standby could take over its zone. */
   public enum Hearing {
-    /** The relay is of version 5, or its agents are, and so they answer no standby. */
+    /** The relay has not told yet, or its agents are of version 5, and so answer no standby. */
     UNKNOWN,
     /** Agents answer this standby, or those of this active relay would answer one. */
     AGENTS,
