@@ -45,7 +45,9 @@ public final class CommonNames {
                 && labels.containsAll(requireNonNull(term.gaugeLabels()))));
   }
 
-  private void narrowTo(CommonNames other) {
+  boolean isSameAs(CommonNames other) { return hasServers == other.hasServers && hasInputs == other.hasInputs && labels.equals(other.labels) && gauges.equals(other.gauges); }
+
+private void narrowTo(CommonNames other) {
     hasInputs |= other.hasInputs;
     if (hasServers) {
       labels.retainAll(other.labels);

@@ -333,7 +333,10 @@ public final class Zone {
     return unlike;
   }
 
-  private BitSet inMaintenance() {
+  /** Returns whether the names that all members have, and that any has, are the same in both. */
+public boolean hasSameNamesAs(Zone other) { return commonNames().isSameAs(other.commonNames()) && labelNames().equals(other.labelNames()); }
+
+private BitSet inMaintenance() {
     BitSet positions = new BitSet();
     maintenance.keySet().forEach(id -> positions.set(positionOf(id)));
     return positions;

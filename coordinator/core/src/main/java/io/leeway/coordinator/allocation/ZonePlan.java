@@ -1,5 +1,6 @@
 package io.leeway.coordinator.allocation;
 
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -102,7 +103,10 @@ public final class ZonePlan {
     return session;
   }
 
-  /** Returns null if the term has no members here. */
+  /** Returns the standing terms that have subjects here, the oldest first. */
+List<LiveTerm> terms() { return byTerm.keySet().stream().filter(term -> !term.groups().isEmpty()).sorted(Comparator.comparingLong(LiveTerm::serial)).toList(); }
+
+/** Returns null if the term has no members here. */
   public @Nullable PlannedSubject subjectOf(LiveTerm term) {
     return byTerm.get(term);
   }

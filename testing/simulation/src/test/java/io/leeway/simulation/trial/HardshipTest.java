@@ -27,7 +27,7 @@ class HardshipTest {
             trial -> {});
 
     assertThat(findings.failures())
-        .as("replay one with ./leeway simulate --seed S --hardship %s --trace", hardship)
+        .as("replay one with ./leeway simulate --seed S --no-churn --hardship %s --trace", hardship)
         .isEmpty();
     assertThat(findings.checked().bounded()).isPositive();
   }

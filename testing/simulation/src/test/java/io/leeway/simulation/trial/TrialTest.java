@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ class TrialTest {
 
     CheckCounts checked = findings.checked();
     assertThat(findings.failures())
-        .as("replay one with ./leeway simulate --seed S --trace")
+        .as("replay one with ./leeway simulate --seed S --no-churn --trace")
         .isEmpty();
     assertThat(checked.bounded()).isGreaterThan(checked.unavailable());
     assertThat(List.of(checked.faults(), checked.widened(), checked.notices()))
@@ -53,7 +54,7 @@ class TrialTest {
         Campaign.run(1, LARGE_SEEDS, ClusterSize.LARGE, Inputs.GAUGES, threads, trial -> {});
 
     assertThat(findings.failures())
-        .as("replay one with ./leeway simulate --seed S --large --trace")
+        .as("replay one with ./leeway simulate --seed S --no-churn --large --trace")
         .isEmpty();
   }
 
@@ -65,12 +66,21 @@ class TrialTest {
             1, SERIES_SEEDS, ClusterSize.SMALL, Inputs.GAUGES_AND_SERIES, threads, trial -> {});
 
     assertThat(findings.failures())
-        .as("replay one with ./leeway simulate --seed S --series --trace")
+        .as("replay one with ./leeway simulate --seed S --no-churn --series --trace")
         .isEmpty();
   }
 
-  @Test
-  void theyHoldWhenVirtualMachinesArePaused() {
+  @ParameterizedTest
+@CsvSource({"SMALL, GAUGES, 120", "SMALL, GAUGES_AND_SERIES, 30", "LARGE, GAUGES, 20"})
+void theyHoldWhileServersComeAndGo(ClusterSize size, Inputs inputs, int seeds) throws InterruptedException {
+ int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+ TrialResults findings = Campaign.run(1, seeds, size, inputs, Set.of(Hardship.CHURN), threads, trial -> {});
+
+ assertThat(findings.failures()).as("replay one with ./leeway simulate --seed S --trace, and --series or --large").isEmpty();
+ assertThat(findings.checked().bounded()).isGreaterThan(seeds);
+}
+
+@Test void theyHoldWhenVirtualMachinesArePaused() {
     assertThat(
             LongStream.rangeClosed(1, FREEZING_SEEDS)
                 .mapToObj(seed -> Trial.runWithFreezes(seed, null))
