@@ -1,5 +1,6 @@
 package io.leeway.commands;
 
+import java.util.HashSet;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.simulation.trial.Campaign;
@@ -80,7 +81,9 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Make the trials harsher, with any of: ${COMPLETION-CANDIDATES}.")
   Set<Hardship> hardships = EnumSet.noneOf(Hardship.class);
 
-  @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
+  @Option(names = "--no-churn", description = "Leave out the constant joins, goodbyes, crashes, relabellings and twins.") boolean noChurn;
+
+@Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   boolean trace;
 
   @Override
@@ -95,10 +98,10 @@ final class SimulateCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     ClusterSize size = large ? ClusterSize.LARGE : ClusterSize.SMALL;
     Inputs inputs = series ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
-    TrialResults findings =
-        trace
-            ? Trial.run(firstSeed, size, inputs, hardships, out::println)
-            : Campaign.run(firstSeed, seeds, size, inputs, hardships, threads, this::showProgress);
+    Set<Hardship> all = new HashSet<>(hardships); if (!noChurn) { all.add(Hardship.CHURN); }
+TrialResults findings = trace
+            ? Trial.run(firstSeed, size, inputs, all, out::println)
+            : Campaign.run(firstSeed, seeds, size, inputs, all, threads, this::showProgress);
     CheckCounts checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, %,d notices and %,d estimates.%n",
@@ -144,7 +147,7 @@ final class SimulateCommand implements Callable<Integer> {
               first.seed(),
               (large ? " --large" : "")
                   + (series ? " --series" : "")
-                  + hardships.stream()
+                  + (noChurn ? " --no-churn" : "") + hardships.stream()
                       .map(one -> " --hardship " + one)
                       .collect(Collectors.joining()));
         });

@@ -279,7 +279,7 @@ public final class Certifier {
           withMovers.withLoans.put(group, borrowing);
           parts.add(partOf(group, borrowing));
         } else if (guests.count() > 0) {
-          parts.add(partOf(group, evaluate(standing.query(), group, guests, meter)));
+          parts.add(partOf(group, withMovers.evaluate(standing.query(), group, guests, meter)));
           hasGuests = true;
         } else if (withMovers != this && withMovers.countRunsIn(group) > countRunsIn(group)) {
           parts.add(partOf(group, withMovers.ownEvaluationOf(standing.query(), group, meter)));

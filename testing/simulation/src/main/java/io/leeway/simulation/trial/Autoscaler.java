@@ -35,8 +35,8 @@ final class Autoscaler {
     List<Consumer<Server>> actions = new ArrayList<>(List.of(this::resize, this::resize));
     actions.addAll(
         random.some(List.of(operator::scrap, this::restart, fleet::reinstall, this::twin), 0.6));
-    context.nowAndThen(
-        random, random.spreadUs(200_000, 2_000_000), () -> act(random.pick(actions)));
+    long beatUs = context.scale().timetable().beatUs();
+context.nowAndThen(random, random.spreadUs(beatUs / 9, beatUs), () -> act(random.pick(actions)));
   }
 
   private void act(Consumer<Server> action) {

@@ -1,5 +1,7 @@
 package io.leeway.simulation.trial;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.invariant.Violation;
@@ -79,14 +81,14 @@ final class Mutant implements AutoCloseable {
   }
 
   /** The invariant that a seed breaks, if any. */
-  Optional<String> brokenBy(long seed, Inputs inputs) throws ReflectiveOperationException {
+  Optional<String> brokenBy(long seed, Inputs inputs, Set<Hardship> hardships) throws ReflectiveOperationException { Set<Object> harsher = new HashSet<>(); for (Hardship hardship : hardships) { harsher.add(patched(hardship)); }
     Object size = patched(ClusterSize.SMALL);
     Object kind = patched(inputs);
     Method run =
         loader
             .loadClass(Trial.class.getName())
-            .getMethod("run", long.class, size.getClass(), kind.getClass(), Consumer.class);
-    List<?> failures = (List<?>) field(run.invoke(null, seed, size, kind, null), "failures");
+            .getMethod("run", long.class, size.getClass(), kind.getClass(), Set.class, Consumer.class);
+    List<?> failures = (List<?>) field(run.invoke(null, seed, size, kind, harsher, null), "failures");
     return failures.isEmpty()
         ? Optional.empty()
         : Optional.of((String) field(failures.get(0), "invariant"));
