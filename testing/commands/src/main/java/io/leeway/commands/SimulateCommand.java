@@ -1,6 +1,5 @@
 package io.leeway.commands;
 
-import java.util.HashSet;
 import io.leeway.cli.CommandFailure;
 import io.leeway.cli.Exit;
 import io.leeway.simulation.trial.Campaign;
@@ -13,6 +12,7 @@ import io.leeway.simulation.trial.TrialResults;
 import io.leeway.simulation.trial.TrialResults.Failure;
 import java.io.PrintWriter;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,9 +81,12 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Make the trials harsher, with any of: ${COMPLETION-CANDIDATES}.")
   Set<Hardship> hardships = EnumSet.noneOf(Hardship.class);
 
-  @Option(names = "--no-churn", description = "Leave out the constant joins, goodbyes, crashes, relabellings and twins.") boolean noChurn;
+  @Option(
+      names = "--no-churn",
+      description = "Leave out the constant joins, goodbyes, crashes, relabellings and twins.")
+  boolean noChurn;
 
-@Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
+  @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   boolean trace;
 
   @Override
@@ -98,8 +101,12 @@ final class SimulateCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     ClusterSize size = large ? ClusterSize.LARGE : ClusterSize.SMALL;
     Inputs inputs = series ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
-    Set<Hardship> all = new HashSet<>(hardships); if (!noChurn) { all.add(Hardship.CHURN); }
-TrialResults findings = trace
+    Set<Hardship> all = new HashSet<>(hardships);
+    if (!noChurn) {
+      all.add(Hardship.CHURN);
+    }
+    TrialResults findings =
+        trace
             ? Trial.run(firstSeed, size, inputs, all, out::println)
             : Campaign.run(firstSeed, seeds, size, inputs, all, threads, this::showProgress);
     CheckCounts checked = findings.checked();
@@ -147,7 +154,8 @@ TrialResults findings = trace
               first.seed(),
               (large ? " --large" : "")
                   + (series ? " --series" : "")
-                  + (noChurn ? " --no-churn" : "") + hardships.stream()
+                  + (noChurn ? " --no-churn" : "")
+                  + hardships.stream()
                       .map(one -> " --hardship " + one)
                       .collect(Collectors.joining()));
         });

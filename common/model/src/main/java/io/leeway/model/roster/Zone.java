@@ -334,9 +334,11 @@ public final class Zone {
   }
 
   /** Returns whether the names that all members have, and that any has, are the same in both. */
-public boolean hasSameNamesAs(Zone other) { return commonNames().isSameAs(other.commonNames()) && labelNames().equals(other.labelNames()); }
+  public boolean hasSameNamesAs(Zone other) {
+    return commonNames().isSameAs(other.commonNames()) && labelNames().equals(other.labelNames());
+  }
 
-private BitSet inMaintenance() {
+  private BitSet inMaintenance() {
     BitSet positions = new BitSet();
     maintenance.keySet().forEach(id -> positions.set(positionOf(id)));
     return positions;

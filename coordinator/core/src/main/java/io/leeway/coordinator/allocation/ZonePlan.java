@@ -1,6 +1,5 @@
 package io.leeway.coordinator.allocation;
 
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -104,9 +104,14 @@ public final class ZonePlan {
   }
 
   /** Returns the standing terms that have subjects here, the oldest first. */
-List<LiveTerm> terms() { return byTerm.keySet().stream().filter(term -> !term.groups().isEmpty()).sorted(Comparator.comparingLong(LiveTerm::serial)).toList(); }
+  List<LiveTerm> terms() {
+    return byTerm.keySet().stream()
+        .filter(term -> !term.groups().isEmpty())
+        .sorted(Comparator.comparingLong(LiveTerm::serial))
+        .toList();
+  }
 
-/** Returns null if the term has no members here. */
+  /** Returns null if the term has no members here. */
   public @Nullable PlannedSubject subjectOf(LiveTerm term) {
     return byTerm.get(term);
   }

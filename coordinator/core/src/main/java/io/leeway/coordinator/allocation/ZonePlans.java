@@ -223,10 +223,11 @@ public final class ZonePlans implements SubjectNumbers {
     Zone next = zone.session().zone();
     Map<LiveTerm, Positions> members = new LinkedHashMap<>();
     Set<LiveTerm> terms = new LinkedHashSet<>(registry.termsChangedBetween(zone.zone(), next));
-if (!next.hasSameNamesAs(zone.zone())) {
-// A subject is worded by the kinds of server that its whole zone has.
-terms.addAll(zone.terms()); }
-for (LiveTerm term : terms) {
+    if (!next.hasSameNamesAs(zone.zone())) {
+      // A subject is worded by the kinds of server that its whole zone has.
+      terms.addAll(zone.terms());
+    }
+    for (LiveTerm term : terms) {
       if (term.existsIn(roster)) {
         members.put(term, membersOf(term, next, roster));
       }

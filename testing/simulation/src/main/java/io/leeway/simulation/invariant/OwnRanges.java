@@ -1,9 +1,9 @@
 package io.leeway.simulation.invariant;
 
-import io.leeway.model.roster.Member;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
@@ -47,7 +47,12 @@ final class OwnRanges implements Invariant {
               .matching()
               .flatMap(MemberValues::sums)
               .anyMatch(sum -> assumesNoMore(part, sum, claim.answer().timestampUs())),
-          "it assumes more of " + part + " than their limits: " + IntStream.range(0, part.sources().size()).mapToObj(part.assumed()::rangeOf).toList(),
+          "it assumes more of "
+              + part
+              + " than their limits: "
+              + IntStream.range(0, part.sources().size())
+                  .mapToObj(part.assumed()::rangeOf)
+                  .toList(),
           claim);
     }
   }
@@ -90,8 +95,10 @@ final class OwnRanges implements Invariant {
     Metric metric = sum.metric();
     Range assumed = part.assumed().rangeOf(member);
     String id = ClaimedMembers.idOf(part.id(member));
-    if (mayHaveRunWithSeries(part.zone().member(part.sources().get(member)), metric, instantUs)) { return true; }
-TimeInterval soFar = new TimeInterval(0, truth.nowUs());
+    if (mayHaveRunWithSeries(part.zone().member(part.sources().get(member)), metric, instantUs)) {
+      return true;
+    }
+    TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY
         && !narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_BELOW, instantUs)
         && truth.catalogHistory().enrolments().stream()
@@ -123,12 +130,18 @@ TimeInterval soFar = new TimeInterval(0, truth.nowUs());
   }
 
   /** A run with inputs that lacks the gauge or a label may have any number of series instead. */
-private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
- return member.metrics().inputs() && truth.fleet().unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
-   .anyMatch(run -> !run.gauges().contains(metric.name()) || !run.labels().keySet().containsAll(member.labels().keySet()));
-}
+  private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
+    return member.metrics().inputs()
+        && truth
+            .fleet()
+            .unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
+            .anyMatch(
+                run ->
+                    !run.gauges().contains(metric.name())
+                        || !run.labels().keySet().containsAll(member.labels().keySet()));
+  }
 
-/** A member that was beyond an earlier declaration is not taken to be within a later one. */
+  /** A member that was beyond an earlier declaration is not taken to be within a later one. */
   private static Metric declaredIn(Enrolment enrolment, Metric metric) {
     int index = enrolment.roster().metricIndex(metric.name());
     return index < 0 ? metric : enrolment.roster().metrics().get(index);

@@ -52,7 +52,8 @@ final class WhoCounts {
     throw new Violation(this, query + ": " + complaints + "\n  answer: " + answer);
   }
 
-  private Stream<String> complaints(Answer answer, Query query, Roster roster) { Expression expression = query.expression();
+  private Stream<String> complaints(Answer answer, Query query, Roster roster) {
+    Expression expression = query.expression();
     long instantUs = answer.timestampUs();
     long beatUs =
         history.timetablesSince(instantUs).stream()
@@ -62,8 +63,12 @@ final class WhoCounts {
     Set<String> missing =
         ClaimedMembers.missingIn(answer).stream().map(Member::id).collect(Collectors.toSet());
     // A missing server whose series may have any labels is missing from every term and group.
-Set<String> missingEverywhere = ClaimedMembers.missingIn(answer).stream().filter(member -> expression.isOfGauges() && TrueValue.mayHaveSeries(member, query)).map(member -> ClaimedMembers.idOf(member.id())).collect(Collectors.toSet());
-boolean listsAll = answer.result().coverage().missing().areAllListed();
+    Set<String> missingEverywhere =
+        ClaimedMembers.missingIn(answer).stream()
+            .filter(member -> expression.isOfGauges() && TrueValue.mayHaveSeries(member, query))
+            .map(member -> ClaimedMembers.idOf(member.id()))
+            .collect(Collectors.toSet());
+    boolean listsAll = answer.result().coverage().missing().areAllListed();
     List<String> identity = Stream.concat(Stream.of("id"), expression.by().stream()).toList();
     Stream.Builder<String> complaints = Stream.builder();
     for (Term term : expression.terms()) {
@@ -77,7 +82,8 @@ boolean listsAll = answer.result().coverage().missing().areAllListed();
                       .noneMatch(
                           run ->
                               missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
-          .filter(runs -> !missingEverywhere.contains(runs.get(0).id())).filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
+          .filter(runs -> !missingEverywhere.contains(runs.get(0).id()))
+          .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->
                   runs.stream()

@@ -36,7 +36,8 @@ final class Autoscaler {
     actions.addAll(
         random.some(List.of(operator::scrap, this::restart, fleet::reinstall, this::twin), 0.6));
     long beatUs = context.scale().timetable().beatUs();
-context.nowAndThen(random, random.spreadUs(beatUs / 9, beatUs), () -> act(random.pick(actions)));
+    context.nowAndThen(
+        random, random.spreadUs(beatUs / 9, beatUs), () -> act(random.pick(actions)));
   }
 
   private void act(Consumer<Server> action) {

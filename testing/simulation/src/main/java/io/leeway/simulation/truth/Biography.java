@@ -30,7 +30,6 @@ public final class Biography {
   /** Each time at which the agent turned ready. */
   final TreeSet<Long> readyUs = new TreeSet<>();
 
-  
   long goodbyeHeardUs = NEVER;
 
   private final Map<String, Double> highest = new HashMap<>();

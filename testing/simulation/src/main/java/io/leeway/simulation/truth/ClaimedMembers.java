@@ -1,7 +1,7 @@
 package io.leeway.simulation.truth;
 
-import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Assumption;
 import io.leeway.coordinator.answer.Coverage;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
@@ -105,7 +105,8 @@ public final class ClaimedMembers {
         new Coverage(told.members(), all, told.tolerated(), told.excluded()));
   }
 
-  private MissingMembers.Part renamed(MissingMembers.Part part, List<MissingMembers.Part> all, Roster roster, FleetModel fleet) {
+  private MissingMembers.Part renamed(
+      MissingMembers.Part part, List<MissingMembers.Part> all, Roster roster, FleetModel fleet) {
     Zone zone = part.zone();
     if (zone.number() < roster.zones().size()) {
       return part;
@@ -116,12 +117,18 @@ public final class ClaimedMembers {
       String greeted = zoneOf(one, fleet);
       boolean isAtHome =
           zonesOf(one, fleet).anyMatch(homeOf(one.id(), zone, roster, fleet)::equals);
-      String name = (isAtHome && !isBesideInventory(one, part, all)) || greeted.isEmpty() ? one.id() : one.id() + "@" + greeted;
+      String name =
+          (isAtHome && !isBesideInventory(one, part, all)) || greeted.isEmpty()
+              ? one.id()
+              : one.id() + "@" + greeted;
       members.add(new Member(name, one.labels(), one.limits(), one.metrics(), one.salt()));
     }
     Zone own = Zone.ofUndescribed(roster, members);
-    Assumption assumed = new Assumption(part.assumed().name(), place -> part.assumed().rangeOf(members.indexOf(own.member(place))));
-return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), assumed);
+    Assumption assumed =
+        new Assumption(
+            part.assumed().name(),
+            place -> part.assumed().rangeOf(members.indexOf(own.member(place))));
+    return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(), assumed);
   }
 
   /**
@@ -144,14 +151,18 @@ return new MissingMembers.Part(own, Positions.of(own.occupied()), part.reason(),
   }
 
   /** A run that was refused its id is missing beside the server that the inventory expects. */
-private static boolean isBesideInventory(Member run, MissingMembers.Part part, List<MissingMembers.Part> all) {
- return part.reason() == Reason.DUPLICATE_SOURCE && all.stream()
-   .filter(other -> other.zone().isOfUnenrolled() && other.zone().number() != part.zone().number())
-   .filter(other -> other.assumed().name().equals(part.assumed().name()))
-   .anyMatch(other -> other.sources().contains(other.zone().positionOf(run.id())));
-}
+  private static boolean isBesideInventory(
+      Member run, MissingMembers.Part part, List<MissingMembers.Part> all) {
+    return part.reason() == Reason.DUPLICATE_SOURCE
+        && all.stream()
+            .filter(
+                other ->
+                    other.zone().isOfUnenrolled() && other.zone().number() != part.zone().number())
+            .filter(other -> other.assumed().name().equals(part.assumed().name()))
+            .anyMatch(other -> other.sources().contains(other.zone().positionOf(run.id())));
+  }
 
-private static String zoneOf(Member member, FleetModel fleet) {
+  private static String zoneOf(Member member, FleetModel fleet) {
     return zonesOf(member, fleet).findFirst().orElse("");
   }
 

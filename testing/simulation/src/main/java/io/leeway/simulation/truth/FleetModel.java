@@ -108,7 +108,6 @@ public final class FleetModel implements Wiretap {
       byIncarnation.put(hello.incarnation(), biography);
       byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
     }
-    
   }
 
   @Override

@@ -8,7 +8,8 @@ public final class AgentRun {
   private final SourceConfig config;
   private final Source source;
   private final SimulatedProcess life;
-  private final long startedUs; private boolean isLeaving;
+  private final long startedUs;
+  private boolean isLeaving;
 
   AgentRun(SourceConfig config, Source source, SimulatedProcess life, long startedUs) {
     this.config = config;
@@ -31,11 +32,16 @@ public final class AgentRun {
   }
 
   /** Has the agent say goodbye. */
-public void leave() { isLeaving = true; source.leave(); }
+  public void leave() {
+    isLeaving = true;
+    source.leave();
+  }
 
-public boolean isLeaving() { return isLeaving; }
+  public boolean isLeaving() {
+    return isLeaving;
+  }
 
-/** Returns what the agent would tell a load balancer. */
+  /** Returns what the agent would tell a load balancer. */
   public boolean saysItIsReady() {
     return source.isReady();
   }

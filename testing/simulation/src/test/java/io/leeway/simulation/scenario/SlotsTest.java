@@ -103,15 +103,19 @@ class SlotsTest {
     assertThat(copy.positionsUnlike(zone()).cardinality()).isZero();
   }
 
-  @Test void aServerOfAnotherKindCostsTheQueriesThatDoNotSelectItNothing() {
- scene.put("rate", "sum(max_over_time(load{run!=\"r2\"}[3s])) within 1%"); scene.run(6 * BEAT_US);
+  @Test
+  void aServerOfAnotherKindCostsTheQueriesThatDoNotSelectItNothing() {
+    scene.put("rate", "sum(max_over_time(load{run!=\"r2\"}[3s])) within 1%");
+    scene.run(6 * BEAT_US);
 
-scene.startRun("a3", "a", 2);
+    scene.startRun("a3", "a", 2);
 
-assertThat(answersTo("rate", scene.run(6 * BEAT_US))).isNotEmpty().allMatch(answer -> answer.status() == Status.BOUNDED);
-}
+    assertThat(answersTo("rate", scene.run(6 * BEAT_US)))
+        .isNotEmpty()
+        .allMatch(answer -> answer.status() == Status.BOUNDED);
+  }
 
-private void retire(String id) {
+  private void retire(String id) {
     scene.scrap(id);
     scene.run(2 * BEAT_US);
     scene.submit(new Command.Retire(List.of(id)));

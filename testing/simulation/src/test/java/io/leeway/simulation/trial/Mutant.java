@@ -1,7 +1,5 @@
 package io.leeway.simulation.trial;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.simulation.invariant.Violation;
@@ -14,8 +12,10 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -81,14 +81,21 @@ final class Mutant implements AutoCloseable {
   }
 
   /** The invariant that a seed breaks, if any. */
-  Optional<String> brokenBy(long seed, Inputs inputs, Set<Hardship> hardships) throws ReflectiveOperationException { Set<Object> harsher = new HashSet<>(); for (Hardship hardship : hardships) { harsher.add(patched(hardship)); }
+  Optional<String> brokenBy(long seed, Inputs inputs, Set<Hardship> hardships)
+      throws ReflectiveOperationException {
+    Set<Object> harsher = new HashSet<>();
+    for (Hardship hardship : hardships) {
+      harsher.add(patched(hardship));
+    }
     Object size = patched(ClusterSize.SMALL);
     Object kind = patched(inputs);
     Method run =
         loader
             .loadClass(Trial.class.getName())
-            .getMethod("run", long.class, size.getClass(), kind.getClass(), Set.class, Consumer.class);
-    List<?> failures = (List<?>) field(run.invoke(null, seed, size, kind, harsher, null), "failures");
+            .getMethod(
+                "run", long.class, size.getClass(), kind.getClass(), Set.class, Consumer.class);
+    List<?> failures =
+        (List<?>) field(run.invoke(null, seed, size, kind, harsher, null), "failures");
     return failures.isEmpty()
         ? Optional.empty()
         : Optional.of((String) field(failures.get(0), "invariant"));

@@ -93,10 +93,25 @@ class PlantedBugsTest {
             "&& (sources.allIn(present) || latest.presence().complete())")),
 
     /** The catalog hears of the run all the same, so only the model of the fleet can tell. */
-A_DIGEST_LISTS_NO_UNDESCRIBED_RUN("WhoCounts", new Patch("relay.membership.HeardRuns", "new UndescribedRuns(listed,", "new UndescribedRuns(List.of(),")),
-A_GOODBYE_IS_NEVER_RECORDED("WhoCounts", new Patch("coordinator.zone.RosterUpdater", "return isUnanswered", "return isUnanswered && !claim.leaving()")),
-A_RELABELLED_SERVER_IS_NOT_MISSED_IN_ITS_NEW_GROUP("WhoCounts", new Patch("coordinator.evidence.Certifier", "withMovers.countRunsIn(group) > countRunsIn(group)", "false")),
-/** The relay goes on checking a filter against the members that its group used to have. */
+    A_DIGEST_LISTS_NO_UNDESCRIBED_RUN(
+        "WhoCounts",
+        new Patch(
+            "relay.membership.HeardRuns",
+            "new UndescribedRuns(listed,",
+            "new UndescribedRuns(List.of(),")),
+    A_GOODBYE_IS_NEVER_RECORDED(
+        "WhoCounts",
+        new Patch(
+            "coordinator.zone.RosterUpdater",
+            "return isUnanswered",
+            "return isUnanswered && !claim.leaving()")),
+    A_RELABELLED_SERVER_IS_NOT_MISSED_IN_ITS_NEW_GROUP(
+        "WhoCounts",
+        new Patch(
+            "coordinator.evidence.Certifier",
+            "withMovers.countRunsIn(group) > countRunsIn(group)",
+            "false")),
+    /** The relay goes on checking a filter against the members that its group used to have. */
     A_FILTER_VOUCHES_FOR_A_GROUP_THAT_HAS_CHANGED(
         "Containment",
         new Patch(
@@ -582,9 +597,13 @@ reports[source] = new SourceReport(
             ? Inputs.GAUGES_AND_SERIES
             : Inputs.GAUGES;
     Set<Hardship> hardships = bug.caughtBy.equals("WhoCounts") ? Set.of(Hardship.CHURN) : Set.of();
-try (Mutant mutant = new Mutant(bug.patch, scratch)) { for (long tried = 1; tried <= maxSeeds; tried++) {
+    try (Mutant mutant = new Mutant(bug.patch, scratch)) {
+      for (long tried = 1; tried <= maxSeeds; tried++) {
         long seed = bug == Bug.AN_ESTIMATE_HIDES_A_MISSING_MEMBER ? -tried : tried;
-        if (mutant.brokenBy(seed, inputs, hardships).filter(name -> name.matches(bug.caughtBy)).isPresent()) {
+        if (mutant
+            .brokenBy(seed, inputs, hardships)
+            .filter(name -> name.matches(bug.caughtBy))
+            .isPresent()) {
           assertThat(Trial.run(seed, ClusterSize.SMALL, inputs, hardships, null).failures())
               .as("seed %d without the bug", seed)
               .isEmpty();

@@ -1,11 +1,11 @@
 package io.leeway.simulation.trial;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,16 +71,21 @@ class TrialTest {
   }
 
   @ParameterizedTest
-@CsvSource({"SMALL, GAUGES, 120", "SMALL, GAUGES_AND_SERIES, 30", "LARGE, GAUGES, 20"})
-void theyHoldWhileServersComeAndGo(ClusterSize size, Inputs inputs, int seeds) throws InterruptedException {
- int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
- TrialResults findings = Campaign.run(1, seeds, size, inputs, Set.of(Hardship.CHURN), threads, trial -> {});
+  @CsvSource({"SMALL, GAUGES, 120", "SMALL, GAUGES_AND_SERIES, 30", "LARGE, GAUGES, 20"})
+  void theyHoldWhileServersComeAndGo(ClusterSize size, Inputs inputs, int seeds)
+      throws InterruptedException {
+    int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
+    TrialResults findings =
+        Campaign.run(1, seeds, size, inputs, Set.of(Hardship.CHURN), threads, trial -> {});
 
- assertThat(findings.failures()).as("replay one with ./leeway simulate --seed S --trace, and --series or --large").isEmpty();
- assertThat(findings.checked().bounded()).isGreaterThan(seeds);
-}
+    assertThat(findings.failures())
+        .as("replay one with ./leeway simulate --seed S --trace, and --series or --large")
+        .isEmpty();
+    assertThat(findings.checked().bounded()).isGreaterThan(seeds);
+  }
 
-@Test void theyHoldWhenVirtualMachinesArePaused() {
+  @Test
+  void theyHoldWhenVirtualMachinesArePaused() {
     assertThat(
             LongStream.rangeClosed(1, FREEZING_SEEDS)
                 .mapToObj(seed -> Trial.runWithFreezes(seed, null))
