@@ -204,7 +204,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
 | [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *Partly open.* |
 | [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
-| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.* |
+| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. |
 | [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
 | [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
 | [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
@@ -295,7 +295,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
 | [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. Replaced by [compiled-once](compiled-once.md). |
-| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.* |
+| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
@@ -314,7 +314,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. Replaced by [compiled-once](compiled-once.md). |
-| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
+| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. |
 | [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
 | [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
 | [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. |
@@ -350,7 +350,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
 | [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
 | [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. |
-| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a tenth.* |
+| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. |
 | [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
 | [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
 | [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
@@ -407,7 +407,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
-| [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
+| [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. |
 | [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |
 | [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Partly open.* |
 | [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
@@ -435,14 +435,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
 | [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
 | [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |
-| [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. *Open.* |
+| [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. |
 | [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
 | [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
 | [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
-| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. *Open.* |
-| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
+| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. |
+| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. |
 | [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Open.* |
-| [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. *Partly open.* |
+| [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. |
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
-| [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |
+| [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |
