@@ -1,5 +1,6 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.coordinator.answer.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
@@ -50,6 +51,8 @@ class RestartedRelayMembersTest {
                     ? List.of(report.withDating(null))
                     : List.of(sent));
 
-    assertThat(fleet.answers("q", 8)).extracting(Answer::members).containsOnly(1);
+    // The zone is silent until its agents have had time to greet the new relay.
+ assertThat(fleet.answers("q", 1)).extracting(Answer::reason).containsOnly(Reason.ZONE_SILENT);
+ assertThat(fleet.answers("q", 8)).extracting(Answer::members).containsOnly(1);
   }
 }
