@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.leeway.workload.Aggregate;
+import io.leeway.workload.Expression;
 import io.leeway.workload.Selector;
 import io.leeway.workload.files.Json;
 import io.leeway.workload.judge.HandMadeLivingRun.Input;
 import io.leeway.workload.record.AnswerDetails;
 import io.leeway.workload.record.AnswerRow;
+import io.leeway.workload.record.Ends;
 import io.leeway.workload.record.Headcount;
 import io.leeway.workload.series.Customers;
 import io.leeway.workload.series.SeriesQuestion;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,6 +211,31 @@ class LivingJudgeTest {
   }
 
   @Test
+  void aMeanMayAllowForARelabelledServerThatItDoesNotYetCallAMember() throws IOException {
+    Expression mean = new Expression(Aggregate.AVG, 0, "m", Selector.of("pool", List.of("b")));
+    AnswerDetails withTheMover =
+        widened(16.0, 30.0, new Headcount(1, 0, List.of(), new Ends(32.0, 32.0), true), null);
+
+    passes(new HandMadeLivingRun(mean).answer(40.5, withTheMover));
+    commits(Offence.CONTAINMENT, new HandMadeLivingRun(mean).answer(35.5, withTheMover));
+    commits(Offence.MEMBERS, new HandMadeLivingRun(mean).answer(44.5, withTheMover));
+  }
+
+  @Test
+  void onlyAnOpenAnswerThatSaysSoMayGoByAnOldListOfMembers() throws IOException {
+    Ends ofTheOriginals = new Ends(29.0, 29.0);
+    Headcount unconfirmed = new Headcount(4, 0, List.of(), ofTheOriginals, false, true);
+    Headcount current = new Headcount(4, 0, List.of(), ofTheOriginals, false);
+
+    passes(ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, unconfirmed, null)));
+    commits(
+        Offence.MEMBERS,
+        ofPool("a", Input.GAUGES).answer(6.5, widened(29.0, 31.0, unconfirmed, null)));
+    commits(
+        Offence.MEMBERS, ofPool("a", Input.GAUGES).answer(6.5, widened(null, null, current, null)));
+  }
+
+  @Test
   void aRecordMustAccountForEveryChange() {
     HandMadeLivingRun run = ofPool("a", Input.GAUGES);
     run.agents.removeIf(row -> row.run() == 1);
@@ -218,19 +247,22 @@ class LivingJudgeTest {
     Headcount headcount = new Headcount(5, 1, List.of("crasher"), null, false);
     return new HandMadeLivingRun(
             new SeriesQuestion.CustomerAlert(Selector.EVERYONE, customer, 2, 1, 0))
-        .answer(
-            25.2,
-            new AnswerDetails(
-                Map.of(),
-                AnswerRow.Status.WIDENED,
-                null,
-                null,
-                headcount,
-                null,
-                null,
-                state,
-                List.of(),
-                List.of()));
+        .answer(25.2, widened(null, null, headcount, state));
+  }
+
+  private static AnswerDetails widened(
+      @Nullable Double lo, @Nullable Double hi, Headcount headcount, @Nullable String alert) {
+    return new AnswerDetails(
+        Map.of(),
+        AnswerRow.Status.WIDENED,
+        lo,
+        hi,
+        headcount,
+        null,
+        null,
+        alert,
+        List.of(),
+        List.of());
   }
 
   private static AnswerDetails group(String pool, String counted, String... missing) {
