@@ -1,9 +1,9 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.coordinator.answer.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.model.metric.Metric;
 import io.leeway.protocol.datagram.Report;
 import io.leeway.simulation.world.Host;
@@ -52,7 +52,7 @@ class RestartedRelayMembersTest {
                     : List.of(sent));
 
     // The zone is silent until its agents have had time to greet the new relay.
- assertThat(fleet.answers("q", 1)).extracting(Answer::reason).containsOnly(Reason.ZONE_SILENT);
- assertThat(fleet.answers("q", 8)).extracting(Answer::members).containsOnly(1);
+    assertThat(fleet.answers("q", 1)).extracting(Answer::reason).containsOnly(Reason.ZONE_SILENT);
+    assertThat(fleet.answers("q", 8)).extracting(Answer::members).containsOnly(1);
   }
 }
