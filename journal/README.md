@@ -71,6 +71,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [lost-packets](lost-packets.md) | Long links send frames in datagrams with parity, and fall back on TCP. |
 | [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. *Cells replaced the filter rules with plans.* |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
+| [time-is-proved](time-is-proved.md) | A digest counts only once a frame's arrival proves that its readings began before the instant. |
 
 ## Failover
 
@@ -177,7 +178,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |
 | [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
 | [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
-| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *Partly open.* |
+| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *The rest is an assumption.* |
 | [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Superseded by writes-name-what-they-replace.* |
 | [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Ended by one-version.* |
 | [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
@@ -203,7 +204,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
 | [208](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
 | [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
-| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *Partly open.* |
+| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *The rest is mended by time-is-proved.* |
 | [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
 | [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. |
 | [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
@@ -261,7 +262,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
 | [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
 | [517](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
-| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. *Open.* |
+| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. *It is part of the threat model.* |
 | [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
 | [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
 | [521](bug-521-crowding-out.md) | A token or a key could crowd out others. *Partly open.* |
@@ -334,7 +335,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
-| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.* |
+| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *That its process runs is an assumption.* |
 | [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
