@@ -71,6 +71,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [lost-packets](lost-packets.md) | Long links send frames in datagrams with parity, and fall back on TCP. |
 | [planet-traffic](planet-traffic.md) | Small frames on good paths have no parity, and empty amendments and old filter rules are not sent. *Cells replaced the filter rules with plans.* |
 | [spread](spread.md) | The operator can spread a fleet's reports over up to 350 ms. |
+| [time-is-proved](time-is-proved.md) | A digest counts only once a frame's arrival proves that its readings began before the instant. |
 
 ## Failover
 
@@ -177,7 +178,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [102](bug-102-retirement-stops-coordinators.md) | One retirement stopped every coordinator, at every start. |
 | [103](bug-103-leader-serves-a-gap.md) | A catalog leader passed on a gap in its own log, and acknowledged queries were lost. |
 | [104](bug-104-hole-in-one-disk.md) | One zeroed block on one catalog member stopped every coordinator, and lost queries. |
-| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *Partly open.* |
+| [105](bug-105-clock-ahead-freezes-roster.md) | A clock that was briefly ahead froze the roster, and later stopped every answer. *The rest is an assumption.* |
 | [106](bug-106-late-write.md) | An old write that a paused coordinator held undid an acknowledged one. *Superseded by writes-name-what-they-replace.* |
 | [107](bug-107-late-load.md) | A late try of an inventory load undid a later load. *Ended by one-version.* |
 | [108](bug-108-folder-of-another-catalog.md) | One member on another catalog's folder erased both good copies. |
@@ -203,9 +204,9 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [207](bug-207-forgotten-outliers.md) | A silent server that had been heard outside its range was assumed to be inside. |
 | [208](bug-208-bucket-of-zeros.md) | A quantile was bounded at 0 when a window ended just before the bucket of zeros. |
 | [209](bug-209-late-withdrawal.md) | A Java watch kept an expired answer. |
-| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *Partly open.* |
+| [210](bug-210-slewed-and-paused-clocks.md) | A slewed clock or a paused virtual machine gave wrong bounded answers. *The rest is mended by time-is-proved.* |
 | [211](bug-211-reads-go-back.md) | Reads over HTTP went back in time. |
-| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. *Partly open.* |
+| [212](bug-212-pending-and-refused-servers.md) | A server whose enrolment was pending or refused was left out of bounded answers. |
 | [213](bug-213-yaml-inventory.md) | A YAML inventory was read with other labels than it has. |
 | [214](bug-214-retirement-counts-unobserved-time.md) | Automatic retirement counted time in which nobody was looking. |
 | [215](bug-215-infinite-gauge.md) | An infinite gauge gave finite bounded answers. |
@@ -261,7 +262,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [515](bug-515-deploys-take-a-zone.md) | Deploy tokens could take a whole zone out of every query. |
 | [516](bug-516-one-read-suspends-queries.md) | One read suspended queries for other coordinators, which blamed healthy servers. |
 | [517](bug-517-nan-in-a-ranking.md) | One beat of NaN made every later plan of a ranking throw. |
-| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. *Open.* |
+| [518](bug-518-relays-learn-totals.md) | A relay is sent the answers of queries that include its zone. *It is part of the threat model.* |
 | [519](bug-519-watch-never-ends.md) | A watch hung on a refused token, or died for want of a thread. |
 | [520](bug-520-stalled-inventory.md) | `inventory load --every` hung on one stalled reply. |
 | [521](bug-521-crowding-out.md) | A token or a key could crowd out others. *Partly open.* |
@@ -296,7 +297,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
 | [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. Replaced by [compiled-once](compiled-once.md). |
-| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. *Partly open.* |
+| [811](bug-811-later-applicants.md) | An answer counted a server that applied after its instant. |
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
@@ -315,7 +316,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [880](bug-880-new-server-at-a-replaced-relay.md) | A new server that reported to a replaced relay was left out of bounded answers. |
 | [881](bug-881-repeated-application-of-a-retired-server.md) | A relay that was cut off could bring a retired server back. |
 | [900](bug-900-series-not-yet-on-the-roster.md) | Series of a gauge's name counted only once the roster had heard of them. Replaced by [compiled-once](compiled-once.md). |
-| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. *Partly open.* |
+| [915](bug-915-joins-open-every-sum.md) | Each server that joined opened its sums at both ends, so steady joins left alerts unknown. |
 | [916](bug-916-old-application-silences-a-zone.md) | The old application of a retired server silenced a healthy zone. |
 | [925](bug-925-refusal-of-a-write-that-was-made.md) | During an upgrade, a write that was made could be refused as if it had not been. |
 | [926](bug-926-read-goes-back-as-an-upgrade-ends.md) | A plain read could go back in time just as an upgrade ended. |
@@ -334,7 +335,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [971](bug-971-coordinator-stops-reading-the-log.md) | A coordinator could stop following the catalog after it had compacted the log. |
 | [972](bug-972-relabelled-server-counts-twice.md) | A relabelled server counted in two groups for a beat. |
 | [975](bug-975-late-reply-makes-a-member.md) | After a relay's restart, a server with a slow link was a member of queries of gauges that it lacks. |
-| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *Open for a process that does not run.* |
+| [976](bug-976-late-withdrawals.md) | A Python watch withdrew answers late. *That its process runs is an assumption.* |
 | [977](bug-977-burst-of-costly-queries.md) | A burst of costly queries widens others' answers where many agents share a few cores. *Open.* |
 | [990](bug-990-deaf-relay-in-a-new-zone.md) | A relay that heard no agent kept a new zone empty. |
 | [991](bug-991-failed-snapshot-ends-the-process.md) | Closing a member during a snapshot ended the process. |
@@ -351,7 +352,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1009](bug-1009-leader-takes-its-groups-name.md) | A ranking's leader and its group had one name in Prometheus. |
 | [1010](bug-1010-judge-forgets-the-last-reading.md) | A check rejected a right open end for a server that had long been silent. |
 | [1011](bug-1011-returning-relay-undoes-a-relabelling.md) | A relay that returned from a cut undid a relabelling. |
-| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. *Open for a tenth.* |
+| [1012](bug-1012-twins-with-different-labels.md) | Of two twins with different labels, one vanished from bounded answers. |
 | [1013](bug-1013-restart-during-a-failover.md) | An agent that restarted during a failover stayed with the replaced relay. |
 | [1020](bug-1020-unrecordable-application-silences-a-zone.md) | An application that the catalog could not take silenced its zone after a change of owner. |
 | [1021](bug-1021-upgrade-reads-gauges-as-series.md) | A rolling upgrade made the queries of a gauge that only some servers have wrong or unanswered. |
@@ -408,7 +409,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
-| [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
+| [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. |
 | [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Ended by one-version.* |
 | [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Partly open.* |
 | [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
@@ -436,14 +437,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
 | [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
 | [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |
-| [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. *Open.* |
+| [1315](bug-1315-twin-after-new-pins.md) | After a change of pins, a twin takes a running server out of its queries. |
 | [1316](bug-1316-held-answer-with-an-old-roster.md) | A waiting answer left with members that its coordinator knew to be out of date. |
 | [1317](bug-1317-fresh-read-checks-every-range.md) | A fresh read of any query made a narrowed range be assumed. |
 | [1318](bug-1318-peak-from-before-a-freeze.md) | A spike from before its host stood still was given as a later beat's peak. |
-| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. *Open.* |
-| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. *Open.* |
+| [1319](bug-1319-twins-are-not-compared.md) | A value outside its range is overlooked while its server has a twin. |
+| [1340](bug-1340-retired-server-escapes-new-pins.md) | The fix of 1281 lets a server that is being retired enrol again beyond new pins. |
 | [1341](bug-1341-old-backup-loosens-pins.md) | The fix of 1314 lets any zone enrol a restored server until the inventory is loaded. *Ended by one-version.* |
-| [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. *Partly open.* |
+| [1360](bug-1360-restore-brings-back-a-retired-server.md) | The fix of 1070 let a restore bring back a retired server. |
 | [1361](bug-1361-relabelled-spike-fires-the-old-alert.md) | A relabelled server's spike fired the alert of its old labels. |
-| [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. *Open.* |
+| [1362](bug-1362-late-retirement-and-a-lost-relay.md) | A late retirement leaves a server out if its relay fails just then. |
 | [1370](bug-1370-full-code-cache.md) | A test of a flood failed now and then, because its JVM had stopped compiling. |

@@ -32,6 +32,7 @@ public interface Frame extends MessageCodec.Message {
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
         .with(48, RunRecords.class, RunRecords::read)
         .with(120, OverheardRuns.class, OverheardRuns::read)
+        .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

@@ -305,6 +305,7 @@ class ApiTest {
           GET    | /metrics/queries?query=total |                                     | 200 | _status{query="total"}
           GET    | /api/v1/label/query/values   |                                     | 200 | total
           POST   | /api/v1/labels               |                                     | 200 | __name__
+          GET    | /api/v1/labels?limit=1       |                                     | 200 | ["__name__"]
           GET    | /api/v1/metadata             |                                     | 200 | gauge
           POST   | /api/v1/query                | query=1%2B1&time=4                  | 200 | [4.000,"2"]
           POST   | /api/v1/query                | query=sum(leeway_query_hi)          | 400 | only selectors

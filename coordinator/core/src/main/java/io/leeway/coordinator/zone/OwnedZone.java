@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One zone that this coordinator owns: its relays, and the session with the active one. */
@@ -72,7 +73,6 @@ public final class OwnedZone {
   private final KeyPool keys;
   private final long ownedSinceUs;
   private final RelayChoice choice;
-  private final DoubtedDigests doubted = new DoubtedDigests();
 
   private final OverheardSources overheard;
   private final Set<RelayConnection> assigned = new HashSet<>();
@@ -84,6 +84,7 @@ public final class OwnedZone {
 
   private @Nullable RelayConnection active;
   private @Nullable RelaySession relaySession;
+  private TimeProofs proofs = new TimeProofs();
   private Timetable timetable = Timetable.DEFAULT;
 
   private long assignedAtUs;
@@ -233,21 +234,28 @@ public final class OwnedZone {
   }
 
   /**
-   * Returns the digests that become evidence with this one. If it comes late from a relay that may
-   * lag, that is none, and the relay is told the time and asked for another.
+   * Returns the digests that become evidence with this one. If its time is not proved, it counts
+   * without its values, and the relay is told the time and asked for another.
    */
   List<Claims> admit(Claims claims, TimeFix now) {
-    long earliestUs = now.time().earliestUs();
-    doubted.forgetBefore(earliestUs - timetable.answerLifetimeUs());
-    Long sentUs = claims.digest().latestSentUs();
-    if (sentUs == null || sentUs >= earliestUs - new LivenessTimes(roundTripUs()).punctualUs()) {
-      return doubted.releaseWith(claims);
-    }
-    if (doubted.keep(claims)) {
+    proofs.add(claims);
+    List<Claims> proved = onStamp(claims.digest().sentAtUs(), now);
+    if (proofs.wantsAnother(claims.digest().instantUs())) {
       tellTime(now);
       send(new Probe(claims.digest().instantUs(), List.of()));
     }
-    return List.of();
+    return proved.contains(claims)
+        ? proved
+        : Stream.concat(proved.stream(), Stream.of(claims.withoutValues())).toList();
+  }
+
+  /** Returns the digests whose time is proved by the arrival of the active relay's stamp. */
+  List<Claims> onStamp(long sentAtUs, TimeFix now) {
+    return proofs.onArrival(sentAtUs, now.time(), timetable.answerLifetimeUs());
+  }
+
+  boolean isActive(RelayConnection relay) {
+    return relay == active && relaySession != null;
   }
 
   /** A spike that is dropped still rides on its source's next report. */
@@ -327,7 +335,7 @@ public final class OwnedZone {
     boolean isNews = begins || reassign(requireNonNull(relaySession), zone);
     if (isNews) {
       assignedAtUs = nowUs;
-      doubted.clear();
+      proofs = new TimeProofs();
     }
     for (RelayConnection relay : relays()) {
       if (assigned.add(relay)) {
