@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -100,6 +101,14 @@ public final class ZonePlan {
 
   public RelaySession session() {
     return session;
+  }
+
+  /** Returns the standing terms that have subjects here, the oldest first. */
+  List<LiveTerm> terms() {
+    return byTerm.keySet().stream()
+        .filter(term -> !term.groups().isEmpty())
+        .sorted(Comparator.comparingLong(LiveTerm::serial))
+        .toList();
   }
 
   /** Returns null if the term has no members here. */

@@ -9,6 +9,7 @@ public final class AgentRun {
   private final Source source;
   private final SimulatedProcess life;
   private final long startedUs;
+  private boolean isLeaving;
 
   AgentRun(SourceConfig config, Source source, SimulatedProcess life, long startedUs) {
     this.config = config;
@@ -28,6 +29,16 @@ public final class AgentRun {
   /** Returns when the agent was killed, or the largest long while it lives. */
   public long endedUs() {
     return life.endedUs();
+  }
+
+  /** Has the agent say goodbye. */
+  public void leave() {
+    isLeaving = true;
+    source.leave();
+  }
+
+  public boolean isLeaving() {
+    return isLeaving;
   }
 
   /** Returns what the agent would tell a load balancer. */
