@@ -100,6 +100,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 
 | entry | decision |
 | --- | --- |
+| [roster-changes](roster-changes.md) | A server keeps its slot, a session outlasts changes of the roster, and a change goes only to the selectors that it touches. |
 | [age-of-answers](age-of-answers.md) | Zones report at different times, and a coordinator builds only the answers that it can finish. |
 | [cost-of-a-beat](cost-of-a-beat.md) | A coordinator answers in batches on one thread, and selectors share their work. |
 | [processor-time](processor-time.md) | The time goes in cache misses and waking. Flat arrays, less inlining and adding up as digests arrive won back a little of it. *Cells replaced the code that it tuned.* |
@@ -143,6 +144,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 
 | entry | decision |
 | --- | --- |
+| [model-of-the-fleet](model-of-the-fleet.md) | The simulation says who must and who may be in an answer from what agents did, and not from the catalog. |
 | [simulation](simulation.md) | The production classes run in a seeded simulation. This lists the bugs that it found. |
 | [audit-history](audit-history.md) | The audit's first runs, what they found, and the reviews of changes to fault tests. |
 | [audit-in-the-field](audit-in-the-field.md) | The audit of missing members, membership and long lossy links, with its findings and reviews. |

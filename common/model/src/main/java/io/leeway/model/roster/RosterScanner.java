@@ -47,7 +47,7 @@ public final class RosterScanner {
 
   public RosterScanner(Progress progress) {
     this.progress = progress;
-    this.standing = new StandingSelectors(this, progress);
+    this.standing = new StandingSelectors(this);
   }
 
   /**
@@ -237,7 +237,9 @@ public final class RosterScanner {
     return new MemberSet(known.census().after(changes, roster), roster);
   }
 
-  StandingSelectors standing() {
+  void onStep() { progress.onStep(); }
+
+StandingSelectors standing() {
     return standing;
   }
 

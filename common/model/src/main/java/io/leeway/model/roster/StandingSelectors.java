@@ -16,14 +16,14 @@ final class StandingSelectors {
   private record Step(long number, Roster roster, List<MemberSetCache> touched) {}
 
   private final RosterScanner scanner;
-  private final Progress progress;
+  
   private final SelectorIndex index = new SelectorIndex();
   private final List<Step> newestFirst =
       new ArrayList<>(List.of(new Step(0, Roster.EMPTY, List.of())));
 
-  StandingSelectors(RosterScanner scanner, Progress progress) {
+  StandingSelectors(RosterScanner scanner) {
     this.scanner = scanner;
-    this.progress = progress;
+    
   }
 
   SelectorIndex index() {
@@ -77,7 +77,7 @@ final class StandingSelectors {
           (cache, changes) -> {
             cache.onChanges(step.number(), roster, changes);
             step.touched().add(cache);
-            progress.onStep();
+            scanner.onStep();
           });
     }
     newestFirst.add(0, step);
