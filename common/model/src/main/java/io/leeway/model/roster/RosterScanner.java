@@ -237,9 +237,11 @@ public final class RosterScanner {
     return new MemberSet(known.census().after(changes, roster), roster);
   }
 
-  void onStep() { progress.onStep(); }
+  void onStep() {
+    progress.onStep();
+  }
 
-StandingSelectors standing() {
+  StandingSelectors standing() {
     return standing;
   }
 

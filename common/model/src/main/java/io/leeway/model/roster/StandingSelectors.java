@@ -16,14 +16,13 @@ final class StandingSelectors {
   private record Step(long number, Roster roster, List<MemberSetCache> touched) {}
 
   private final RosterScanner scanner;
-  
+
   private final SelectorIndex index = new SelectorIndex();
   private final List<Step> newestFirst =
       new ArrayList<>(List.of(new Step(0, Roster.EMPTY, List.of())));
 
   StandingSelectors(RosterScanner scanner) {
     this.scanner = scanner;
-    
   }
 
   SelectorIndex index() {
