@@ -48,6 +48,12 @@ public final class ClockTimes {
    */
   public static final long UNSEEN_LAG_US = ReportTimes.SITE_ROUND_TRIP_US;
 
+  /**
+   * A relay's readings begin this much sooner than its frames' usual delay demands, so that a frame
+   * which is slower by as much still proves their time.
+   */
+  public static final long PROOF_MARGIN_US = 5_000;
+
   /** A relay that does not know the time asks its coordinator this often. */
   public static final long RELAY_RETRY_US = 200_000;
 

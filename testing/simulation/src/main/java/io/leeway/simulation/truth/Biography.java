@@ -30,7 +30,6 @@ public final class Biography {
   /** Each time at which the agent turned ready. */
   final TreeSet<Long> readyUs = new TreeSet<>();
 
-  long goodbyeSaidUs = NEVER;
   long goodbyeHeardUs = NEVER;
 
   private final Map<String, Double> highest = new HashMap<>();
@@ -97,7 +96,7 @@ public final class Biography {
             run.startedUs(),
             greetedUs.values(),
             readyUs,
-            goodbyeSaidUs == NEVER ? "" : ", said goodbye at " + goodbyeSaidUs,
+            run.isLeaving() ? ", leaving" : "",
             run.endedUs() == NEVER ? "" : ", ended at " + run.endedUs());
   }
 }

@@ -141,7 +141,7 @@ public final class PrometheusEndpoints {
 
   /** The labels are made one series at a time, as they are written. */
   private Iterable<SortedMap<String, String>> series(PrometheusForm form) {
-    List<Match> matches = matching(form).toList();
+    List<Match> matches = matching(form).limit(form.limit()).toList();
     Selection.requireRoomFor(matches.stream());
     return () -> matches.stream().map(Match::labels).iterator();
   }
@@ -162,6 +162,7 @@ public final class PrometheusEndpoints {
         .flatMap(match -> match.labels().keySet().stream())
         .distinct()
         .sorted()
+        .limit(form.limit())
         .toList();
   }
 
@@ -176,6 +177,7 @@ public final class PrometheusEndpoints {
                 .filter(Objects::nonNull)
                 .distinct()
                 .sorted()
+                .limit(form.limit())
                 .toList());
   }
 
