@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says what a relay is asked about one term's members in its zone. What each member evaluates
- * follows from its own record. The others decide only how briefly that can be written.
+ * follows from its own record. The subject must follow from the members alone, since it is planned again only when they change.
  */
 final class Subjects {
   /** A fleet has few sets of label names, but its servers could make up any number. */
@@ -72,7 +72,7 @@ final class Subjects {
         || known.zoneVersion != zone.version()
         || !known.subject.sources().equals(sources)) {
       known =
-          new OfVersion(zone.version(), new Subject(question, sources, variantsOf(zone, sources)));
+          new OfVersion(zone.version(), withVariants(sources, variantsOf(zone, sources)));
       mixed.put(zone.number(), known);
     }
     return known.subject;
@@ -92,10 +92,21 @@ final class Subjects {
         return null;
       }
     }
-    if (lacked.isEmpty()) {
-      return question;
-    }
-    EncodedExpression expression = askedWithout(lacked).expression();
+    return lacked.isEmpty() ? question : questionFor(askedWithout(lacked));
+  }
+
+  /** A variant of series that has all the members becomes the question, as a common one does. */
+  private Subject withVariants(Positions sources, List<Variant> variants) {
+    Question ofAll =
+        term.gaugeLabels() == null && variants.size() == 1 && variants.get(0).sources().equals(sources)
+            ? questionFor(variants.get(0).asked())
+            : null;
+    return ofAll == null ? new Subject(question, sources, variants) : new Subject(ofAll, sources);
+  }
+
+  private @Nullable Question questionFor(Variant.Asked asked) {
+    EncodedExpression expression = asked.expression();
+
     return expression == null
         ? null
         : new Question(expression, question.combination(), question.histogramQuantile());

@@ -53,6 +53,9 @@ class OwnRecordTest {
   /** Each term follows the roster through all its changes, as a coordinator's does. */
   private final Map<Term, ResolvedTerm> resolved = new HashMap<>();
 
+  /** By its term, its members' positions and their records. */
+  private final Map<List<Object>, Subject> subjects = new HashMap<>();
+
   /** What one term asks of a member. */
   private record Part(Term term, Variant.Asked asked) {}
 
@@ -120,6 +123,10 @@ class OwnRecordTest {
       return null;
     }
     Subject subject = live.subjectOf(slice.zone(), slice.positions());
+    assertThat(subjects.computeIfAbsent(
+            List.of(term, slice.positions(), slice.positions().stream().mapToObj(slice.zone()::member).toList()), first -> subject))
+        .as("the subject of the same members, beside other servers")
+        .isEqualTo(subject);
     return subject.variants().stream()
         .filter(variant -> variant.sources().contains(position))
         .map(Variant::asked)
