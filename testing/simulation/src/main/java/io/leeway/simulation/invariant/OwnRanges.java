@@ -3,6 +3,7 @@ package io.leeway.simulation.invariant;
 import io.leeway.catalog.state.OutlierMarks.Mark;
 import io.leeway.coordinator.answer.MissingMembers.Part;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.roster.Member;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.TimeInterval;
 import io.leeway.simulation.truth.CatalogHistory;
@@ -46,7 +47,12 @@ final class OwnRanges implements Invariant {
               .matching()
               .flatMap(MemberValues::sums)
               .anyMatch(sum -> assumesNoMore(part, sum, claim.answer().timestampUs())),
-          "it assumes more of " + part + " than their limits",
+          "it assumes more of "
+              + part
+              + " than their limits: "
+              + IntStream.range(0, part.sources().size())
+                  .mapToObj(part.assumed()::rangeOf)
+                  .toList(),
           claim);
     }
   }
@@ -89,6 +95,9 @@ final class OwnRanges implements Invariant {
     Metric metric = sum.metric();
     Range assumed = part.assumed().rangeOf(member);
     String id = ClaimedMembers.idOf(part.id(member));
+    if (mayHaveRunWithSeries(part.zone().member(part.sources().get(member)), metric, instantUs)) {
+      return true;
+    }
     TimeInterval soFar = new TimeInterval(0, truth.nowUs());
     if (assumed.lo() == Double.NEGATIVE_INFINITY
         && !narrowed.isUnchecked(id, metric.name(), Mark.UNCHECKED_BELOW, instantUs)
@@ -118,6 +127,18 @@ final class OwnRanges implements Invariant {
         || truth.fleet().runsOf(id).stream().anyMatch(run -> run.wasHeardAboveItsLimit(metric))
         || truth.catalogHistory().enrolments().stream()
             .anyMatch(enrolment -> wasAboveLimit(id, metric, enrolment, instantUs));
+  }
+
+  /** A run with inputs that lacks the gauge or a label may have any number of series instead. */
+  private boolean mayHaveRunWithSeries(Member member, Metric metric, long instantUs) {
+    return member.metrics().inputs()
+        && truth
+            .fleet()
+            .unsucceededAt(ClaimedMembers.idOf(member.id()), instantUs)
+            .anyMatch(
+                run ->
+                    !run.gauges().contains(metric.name())
+                        || !run.labels().keySet().containsAll(member.labels().keySet()));
   }
 
   /** A member that was beyond an earlier declaration is not taken to be within a later one. */
