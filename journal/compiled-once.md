@@ -56,7 +56,6 @@ And a condition such as `max by (instance) (m) > 5` lists only its offenders if 
 - A tally already says how many servers have each key, which seemed enough for a mean. But a filter with any slack claims only "between one and all".
 - A series that is NaN travels as a range below all numbers. Added to gauges, it would have made a sum very low. It now makes its server unknown.
 - A server that is moving between groups makes no new group until it has moved. But if it is losing a label, only its new group makes the others miss it, so they stayed bounded.
-- A subject was first written more briefly when its whole zone was alike. A server that was no member could then change it, without its being planned again.
 - The relay's layout made its own copy of each subject, without the variants, and then refused two subjects as equal.
 
 ## The tests

@@ -49,8 +49,8 @@ One join and one leave fell from 279 ms to 1.3 ms. A beat's plans fell from 289 
 
 - We expected the copying of the touched selectors' arrays to dominate, and nearly built a paged structure for it. It was under a tenth of the profile.
 - We kept each term's cache of its members, which was there to save cache misses. Refreshing it was the last walk over every term, at 20 ms, and reading through it was no faster.
-- We took a subject to depend only on its own members. Its wording also depends on which labels its whole zone has. So a server of a new kind left queries that did not select it
-  warming up for good. The simulation's churn found that, and such a join now words all its zone's subjects again.
+- We took a subject to depend only on its own members. Its wording also depended on which labels its whole zone has. So a server of a new kind left queries that did not select it
+  warming up for good. The simulation's churn found that, and a subject is now worded by its members alone.
 
 ## What still grows with the fleet
 

@@ -56,12 +56,6 @@ public final class CommonNames {
                 && labels.containsAll(requireNonNull(term.gaugeLabels()))));
   }
 
-  boolean isSameAs(CommonNames other) {
-    return hasServers == other.hasServers
-        && hasInputs == other.hasInputs
-        && labels.equals(other.labels)
-        && gauges.equals(other.gauges);
-  }
 
   private void narrowTo(CommonNames other) {
     hasInputs |= other.hasInputs;

@@ -333,10 +333,6 @@ public final class Zone {
     return unlike;
   }
 
-  /** Returns whether the names that all members have, and that any has, are the same in both. */
-  public boolean hasSameNamesAs(Zone other) {
-    return commonNames().isSameAs(other.commonNames()) && labelNames().equals(other.labelNames());
-  }
 
   private BitSet inMaintenance() {
     BitSet positions = new BitSet();

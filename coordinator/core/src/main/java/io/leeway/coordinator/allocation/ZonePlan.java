@@ -103,13 +103,6 @@ public final class ZonePlan {
     return session;
   }
 
-  /** Returns the standing terms that have subjects here, the oldest first. */
-  List<LiveTerm> terms() {
-    return byTerm.keySet().stream()
-        .filter(term -> !term.groups().isEmpty())
-        .sorted(Comparator.comparingLong(LiveTerm::serial))
-        .toList();
-  }
 
   /** Returns null if the term has no members here. */
   public @Nullable PlannedSubject subjectOf(LiveTerm term) {

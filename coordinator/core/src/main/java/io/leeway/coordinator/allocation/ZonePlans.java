@@ -222,12 +222,7 @@ public final class ZonePlans implements SubjectNumbers {
   private void reassign(ZonePlan zone, Roster roster) {
     Zone next = zone.session().zone();
     Map<LiveTerm, Positions> members = new LinkedHashMap<>();
-    Set<LiveTerm> terms = new LinkedHashSet<>(registry.termsChangedBetween(zone.zone(), next));
-    if (!next.hasSameNamesAs(zone.zone())) {
-      // A subject is worded by the kinds of server that its whole zone has.
-      terms.addAll(zone.terms());
-    }
-    for (LiveTerm term : terms) {
+    for (LiveTerm term : registry.termsChangedBetween(zone.zone(), next)) {
       if (term.existsIn(roster)) {
         members.put(term, membersOf(term, next, roster));
       }
