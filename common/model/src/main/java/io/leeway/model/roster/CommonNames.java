@@ -56,7 +56,6 @@ public final class CommonNames {
                 && labels.containsAll(requireNonNull(term.gaugeLabels()))));
   }
 
-
   private void narrowTo(CommonNames other) {
     hasInputs |= other.hasInputs;
     hasOpenServers |= other.hasOpenServers;

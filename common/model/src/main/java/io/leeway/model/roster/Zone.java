@@ -333,7 +333,6 @@ public final class Zone {
     return unlike;
   }
 
-
   private BitSet inMaintenance() {
     BitSet positions = new BitSet();
     maintenance.keySet().forEach(id -> positions.set(positionOf(id)));

@@ -21,7 +21,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -102,7 +101,6 @@ public final class ZonePlan {
   public RelaySession session() {
     return session;
   }
-
 
   /** Returns null if the term has no members here. */
   public @Nullable PlannedSubject subjectOf(LiveTerm term) {

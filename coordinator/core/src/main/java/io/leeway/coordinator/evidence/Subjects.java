@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Says what a relay is asked about one term's members in its zone. What each member evaluates
- * follows from its own record. The subject must follow from the members alone, since it is planned again only when they change.
+ * follows from its own record. The subject must follow from the members alone, since it is planned
+ * again only when they change.
  */
 final class Subjects {
   /** A fleet has few sets of label names, but its servers could make up any number. */
@@ -71,8 +72,7 @@ final class Subjects {
     if (known == null
         || known.zoneVersion != zone.version()
         || !known.subject.sources().equals(sources)) {
-      known =
-          new OfVersion(zone.version(), withVariants(sources, variantsOf(zone, sources)));
+      known = new OfVersion(zone.version(), withVariants(sources, variantsOf(zone, sources)));
       mixed.put(zone.number(), known);
     }
     return known.subject;
@@ -98,7 +98,9 @@ final class Subjects {
   /** A variant of series that has all the members becomes the question, as a common one does. */
   private Subject withVariants(Positions sources, List<Variant> variants) {
     Question ofAll =
-        term.gaugeLabels() == null && variants.size() == 1 && variants.get(0).sources().equals(sources)
+        term.gaugeLabels() == null
+                && variants.size() == 1
+                && variants.get(0).sources().equals(sources)
             ? questionFor(variants.get(0).asked())
             : null;
     return ofAll == null ? new Subject(question, sources, variants) : new Subject(ofAll, sources);

@@ -123,8 +123,13 @@ class OwnRecordTest {
       return null;
     }
     Subject subject = live.subjectOf(slice.zone(), slice.positions());
-    assertThat(subjects.computeIfAbsent(
-            List.of(term, slice.positions(), slice.positions().stream().mapToObj(slice.zone()::member).toList()), first -> subject))
+    assertThat(
+            subjects.computeIfAbsent(
+                List.of(
+                    term,
+                    slice.positions(),
+                    slice.positions().stream().mapToObj(slice.zone()::member).toList()),
+                first -> subject))
         .as("the subject of the same members, beside other servers")
         .isEqualTo(subject);
     return subject.variants().stream()
