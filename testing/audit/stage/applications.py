@@ -112,6 +112,7 @@ class Inputs(ApplicationDrill):
         for id, inputs in oddities.INPUTS.items():
             self.cluster.start_guest_daemon(id, inputs)
         for id in (_THROWING, _HANGING):
+            self.cluster.note_inputs([id], {"site": id[:2], "rack": id[3:]})
             self.cluster.start_guest(id, "Meters")
         self.cluster.say(_THROWING, "pool")
         self.await_sources(len(oddities.INPUTS) + 2)

@@ -13,6 +13,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from . import workload
+from .journal import Journal
 from .network import CLIENTS, WEST_CLIENTS, Network
 
 MEMBERS = ["m1", "m2", "m3"]
@@ -326,8 +327,14 @@ class DaemonCluster(SeriesCluster):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self._agents = {}
+        self._journal = Journal(self.folder, "cluster")
+
+    def note_inputs(self, ids, labels):
+        """While they are missing, these are members of all that their labels do not rule out."""
+        self._journal.note("has inputs", ids=ids, labels=labels)
 
     def start_daemon(self, id, labels, inputs):
+        self.note_inputs([id], labels)
         relays = [self._at([relay], RELAY_PORT) for relay in RELAYS[labels["site"]]]
         settings = {"id": id, "relays": relays, "key_file": str(self._make_key(id))}
         settings |= {f"labels.{name}": value for name, value in labels.items()}
@@ -343,11 +350,12 @@ class DaemonCluster(SeriesCluster):
     @contextmanager
     def hogs(self, zone, noises):
         ids = [f"{zone}-loot{n}" for n in range(len(noises))]
+        self.note_inputs(ids, {"site": zone, "rack": "loot"})
         relays = [self.network.address[relay] for relay in RELAYS[zone]]
         for id, noise in zip(ids, noises):
             self._agents[id] = ["Hog", id, zone, self._make_key(id), *noise, RELAY_PORT, *relays]
             self.start(id)
-        yield
+        yield ids
         for id in ids:
             self.kill(id)
 

@@ -35,13 +35,21 @@ class Drill(Lane):
         time.sleep(BEAT_S)
 
     def harmless(self, attack):
-        """Every query must stay bounded from the attack's start until a beat after its end."""
+        """Every query must stay bounded from the attack's start until a beat after its end.
+        An attack that starts or stops servers returns them, and may harm their own queries."""
         times = dict.fromkeys(("began_us", "from_us"), now_us())
-        attack()
+        harmed = dict.fromkeys(attack() or (), "source_silent")
         time.sleep(BEAT_S)
         name = attack.__name__.replace("_", " ").strip()
-        self.journal.note("fault", name=name, hosts=[], harms_only={}, **times)
+        self.journal.note("fault", name=name, hosts=[], harms_only=harmed, **times)
         print(f"{self.name}: {name}\n", end="", flush=True)
+
+    def retire_guests(self, ids):
+        """Returns once they count no more."""
+        replies = [self.api.insist(self.dice, "DELETE", f"/v1/sources/{id}") for id in ids]
+        last_us = max(now_us(), *(reply["effective_us"] for reply in replies))
+        self.journal.note("guests retired", ids=ids, by_us=last_us)
+        time.sleep(max(0, last_us - now_us()) / 1e6)
 
     def await_reports(self, lease_ms=LEASE_MS):
         """Returns the next beat, just after its reports have been sent."""

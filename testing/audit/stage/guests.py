@@ -1,6 +1,7 @@
 """Clusters with guests: real agents and programs beside the usual servers, whose values are known.
 
-A guest's rack is its name. It has none of the usual gauges, so it may cost their queries nothing.
+A guest's rack is its name. It has none of the usual gauges, so it may cost their queries nothing
+unless it has inputs and is missing.
 """
 
 import itertools

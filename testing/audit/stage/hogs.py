@@ -91,11 +91,13 @@ class Hogs(Drill):
     def _report_labels(self):
         ids = self._put(self.api, [{"query": text} for text in _ORDINARY_QUERIES])
         before = self._sources()
-        with self.cluster.hogs(self.dice.choice(workload.ZONES), _NOISES):
+        with self.cluster.hogs(self.dice.choice(workload.ZONES), _NOISES) as hogs:
             wait_until(lambda: self._sources() == before + len(_NOISES), "the hogs to enrol")
             time.sleep(12)
-            self._carry_on()
+            self.harmless(self._carry_on)
             self._delete(ids)
+        self.retire_guests(hogs)
+        return hogs
 
     def _sources(self):
         return self.api.insist(self.dice, "GET", "/v1/status")["sources"]

@@ -207,7 +207,9 @@ class Rankings(Upheaval):
 
     def run(self):
         before = self.api.insist(self.dice, "GET", "/v1/status")["sources"]
-        self.cluster.run_keys("source", "z2", *(f"{self._CROWD}{n}" for n in range(self._SERVERS)))
+        crowd = [f"{self._CROWD}{n}" for n in range(self._SERVERS)]
+        self.cluster.run_keys("source", "z2", *crowd)
+        self.cluster.note_inputs(crowd, {"site": "z2", "rack": "crowd"})
         self.cluster.start_guest(self._CROWD, "Crowd", self._SERVERS)
         self.await_sources(before - len(workload.servers()) + self._SERVERS)
         ids = [f"crowded{n}" for n in range(self._RANKINGS)]
@@ -221,6 +223,7 @@ class Rankings(Upheaval):
         for id in ids:
             self.write(id, None)
         self.cluster.kill(self._CROWD)
+        self.retire_guests(crowd)
         self.recover()
 
 

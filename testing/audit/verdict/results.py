@@ -62,7 +62,14 @@ class Result:
         for id in self.later_applicants:
             if id in self.named or not self.names_all:
                 possible = possible + [[*members, id] for members in possible]
-        return [members for members in possible if len(members) == self.said["members"]]
+        # A guest is a member only while it is missing, and has no value.
+        fewest = len(self.named & self.guests)
+        most = min(len(self.guests), fewest + self.said["missing"] - len(self.named))
+        return [ids for ids in possible if fewest <= self.said["members"] - len(ids) <= most]
+
+    @cached_property
+    def guests(self):
+        return self.truth.guests(self.where, 0 if self.is_unconfirmed else self.at_us)
 
     @cached_property
     def named(self):

@@ -176,7 +176,8 @@ def bystanders_stay_bounded(record):
     for fault in (fault for fault in record.faults if "harms_only" in fault):
         first_us = fault["from_us"] - fault["from_us"] % BEAT_US + BEAT_US
         for id, members in record.steady_members().items():
-            if members.isdisjoint(fault["harms_only"]):
+            guests = record.truth.guests(record.writes[id][0]["query"]["where"], first_us)
+            if (members | guests).isdisjoint(fault["harms_only"]):
                 for beat_us in range(first_us, fault["at_us"], BEAT_US):
                     for coordinator in record.end["coordinators"]:
                         answered = _is_answered(instants[f"watcher-{coordinator}", id], beat_us)

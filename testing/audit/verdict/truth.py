@@ -72,6 +72,10 @@ class Truth:
         self.leases = Leases(notes["settings"])
         self.unseen_lag_us = UNSEEN_LAG_US[begin["links"]]
         self._slow_relays = notes["slow relays"]
+        self._guests = {
+            id: {**note["labels"], "id": id} for note in notes["has inputs"] for id in note["ids"]
+        }
+        self._guests_left_us = {id: n["by_us"] for n in notes["guests retired"] for id in n["ids"]}
         self.twins = {}
         self.series = defaultdict(Series)
         self.silences = defaultdict(list)
@@ -156,14 +160,22 @@ class Truth:
         instants_us = sorted({*changes_us, until_us}, reverse=True)
         return [roster for at_us in instants_us for roster in self.possible_members(where, at_us)]
 
+    def guests(self, where, at_us):
+        """The servers that lack the gauges but have inputs, and that no label rules out."""
+        matching = self._matching_guests(tuple(map(tuple, where)))
+        return {id for id in matching if at_us < self._guests_left_us.get(id, math.inf)}
+
+    @cache
+    def _matching_guests(self, where):
+        return [
+            id
+            for id, labels in self._guests.items()
+            if all(_passes(labels, *m) for m in where if m[0] in labels)
+        ]
+
     @cache
     def _matching(self, where):
-        def passes(labels, label, test, value):
-            held = labels.get(label, "")
-            alike = re.fullmatch(value, held) if "~" in test else value == held
-            return bool(alike) != test.startswith("!")
-
-        return [id for id, labels in self.labels.items() if all(passes(labels, *m) for m in where)]
+        return [id for id, labels in self.labels.items() if all(_passes(labels, *m) for m in where)]
 
     @cache
     def demand(self, id, metric, at_us):
@@ -213,6 +225,12 @@ class Truth:
     def reached(self, id, metric, sign, level, from_us, until_us):
         held = self.held(id, metric, from_us, until_us)
         return any(sign * value >= sign * level for value in held)
+
+
+def _passes(labels, label, test, value):
+    held = labels.get(label, "")
+    alike = re.fullmatch(value, held) if "~" in test else value == held
+    return bool(alike) != test.startswith("!")
 
 
 def _settled_us(retirement):

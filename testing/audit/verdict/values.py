@@ -42,8 +42,7 @@ def others_give_a_reason(record):
 
 def members_count_once(record):
     for r in results(record):
-        named = set(r.said.get("missing_sources", ()))
-        yield any(named <= set(members) for members in r.rosters), r.evidence
+        yield any(r.named - r.guests <= set(members) for members in r.rosters), r.evidence
 
 
 def groups_are_complete(record):

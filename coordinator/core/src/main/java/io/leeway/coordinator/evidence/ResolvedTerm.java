@@ -139,7 +139,7 @@ public class ResolvedTerm {
   final boolean isOfUnknownGauge(Roster in) {
     return term.isOfGauge()
         && ((membership.resolve(in).members() > 0 && !in.anyoneHas(term.metric()))
-            || term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label())));
+            || term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
   }
 
   /**
