@@ -324,12 +324,7 @@ public final class TrackedZone {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
     IntStream members =
-        Objects.requireNonNull(subject).sources().stream()
-            .filter(
-                source ->
-                    subject.variants().stream()
-                        .noneMatch(other -> other.sources().contains(source)));
-    List<TrackedValue> gauges = values(metric, members);
+        Objects.requireNonNull(subject).usualSources().stream();List<TrackedValue> gauges = values(metric, members);
     return gauges.isEmpty() ? null : new GroupFilter(subject.combination(), gauges, target);
   }
 

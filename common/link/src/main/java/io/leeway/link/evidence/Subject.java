@@ -35,7 +35,14 @@ public record Subject(Question question, Positions sources, List<Variant> varian
     return 31 * question.hashCode() + sources.hashCode() + variants.hashCode();
   }
 
-  public Combination combination() {
+  /** Returns the sources that are asked the question itself, and no variant of it. */
+public Positions usualSources() {
+ Positions usual = sources;
+ for (Variant variant : variants) { usual = usual.without(variant.sources()); }
+ return usual;
+}
+
+public Combination combination() {
     return question.combination();
   }
 

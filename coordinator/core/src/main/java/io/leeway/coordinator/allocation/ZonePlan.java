@@ -227,9 +227,7 @@ public final class ZonePlan {
   }
 
   private void regroup(PlannedSubject planned, Subject next) {
-    Positions before = planned.subject().sources();
-    Positions after = next.sources();
-    charge(requireNonNull(owners.get(planned)), after.size() - before.size());
+    charge(requireNonNull(owners.get(planned)), next.sources().size() - planned.subject().sources().size()); Positions before = planned.subject().usualSources(); Positions after = next.usualSources();
     if (planned.metric() >= 0) {
       before.without(after).stream().forEach(source -> bySource.get(source).remove(planned));
       after.without(before).stream().forEach(source -> bySource.get(source).add(planned));
@@ -383,12 +381,12 @@ public final class ZonePlan {
 
   private void index(PlannedSubject planned) {
     byMetric.computeIfAbsent(planned.metric(), first -> new LinkedHashSet<>()).add(planned);
-    planned.subject().sources().stream().forEach(source -> bySource.get(source).add(planned));
+    planned.subject().usualSources().stream().forEach(source -> bySource.get(source).add(planned));
   }
 
   private void unindex(PlannedSubject planned) {
     requireNonNull(byMetric.get(planned.metric())).remove(planned);
-    planned.subject().sources().stream().forEach(source -> bySource.get(source).remove(planned));
+    planned.subject().usualSources().stream().forEach(source -> bySource.get(source).remove(planned));
   }
 
   private int metricOf(LiveTerm term) {

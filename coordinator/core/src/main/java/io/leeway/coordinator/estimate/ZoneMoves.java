@@ -144,7 +144,7 @@ final class ZoneMoves {
   /** Returns the max, or the min with its sign turned, of the values that are known. */
   private double extremeOf(PlannedSubject subject) {
     int direction = subject.subject().combination().direction();
-    Positions sources = subject.subject().sources();
+    Positions sources = subject.subject().usualSources();
     double extreme = Double.NEGATIVE_INFINITY;
     for (int member = 0; member < sources.size(); member++) {
       double value = direction * values[subject.metric()][sources.get(member)];

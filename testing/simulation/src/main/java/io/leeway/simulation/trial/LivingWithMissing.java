@@ -1,5 +1,6 @@
 package io.leeway.simulation.trial;
 
+import io.leeway.simulation.truth.ClaimedMembers;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -78,7 +79,7 @@ final class LivingWithMissing {
     }
     if (TrueValue.isModelled(query)
         && !value.withinBound()
-        && !isAnyOutlier(value)
+        && !isAnyOutlier(value) && ClaimedMembers.missingIn(answer).stream().noneMatch(dead -> TrueValue.mayHaveSeries(dead, query))
         && !isTooWideByClocks(
             query,
             labels,
