@@ -323,8 +323,8 @@ public final class TrackedZone {
   private @Nullable GroupFilter groupOf(@Nullable Subject subject, Target target) {
     int metric = subject == null ? -1 : expressions.indexOf(subject.question().expression());
     WireReader.require(metric >= 0, "a target for a subject that is not of a gauge");
-    IntStream members =
-        Objects.requireNonNull(subject).usualSources().stream();List<TrackedValue> gauges = values(metric, members);
+    IntStream members = Objects.requireNonNull(subject).usualSources().stream();
+    List<TrackedValue> gauges = values(metric, members);
     return gauges.isEmpty() ? null : new GroupFilter(subject.combination(), gauges, target);
   }
 

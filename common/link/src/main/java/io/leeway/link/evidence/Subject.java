@@ -36,13 +36,15 @@ public record Subject(Question question, Positions sources, List<Variant> varian
   }
 
   /** Returns the sources that are asked the question itself, and no variant of it. */
-public Positions usualSources() {
- Positions usual = sources;
- for (Variant variant : variants) { usual = usual.without(variant.sources()); }
- return usual;
-}
+  public Positions usualSources() {
+    Positions usual = sources;
+    for (Variant variant : variants) {
+      usual = usual.without(variant.sources());
+    }
+    return usual;
+  }
 
-public Combination combination() {
+  public Combination combination() {
     return question.combination();
   }
 

@@ -227,7 +227,11 @@ public final class ZonePlan {
   }
 
   private void regroup(PlannedSubject planned, Subject next) {
-    charge(requireNonNull(owners.get(planned)), next.sources().size() - planned.subject().sources().size()); Positions before = planned.subject().usualSources(); Positions after = next.usualSources();
+    charge(
+        requireNonNull(owners.get(planned)),
+        next.sources().size() - planned.subject().sources().size());
+    Positions before = planned.subject().usualSources();
+    Positions after = next.usualSources();
     if (planned.metric() >= 0) {
       before.without(after).stream().forEach(source -> bySource.get(source).remove(planned));
       after.without(before).stream().forEach(source -> bySource.get(source).add(planned));
@@ -386,7 +390,8 @@ public final class ZonePlan {
 
   private void unindex(PlannedSubject planned) {
     requireNonNull(byMetric.get(planned.metric())).remove(planned);
-    planned.subject().usualSources().stream().forEach(source -> bySource.get(source).remove(planned));
+    planned.subject().usualSources().stream()
+        .forEach(source -> bySource.get(source).remove(planned));
   }
 
   private int metricOf(LiveTerm term) {

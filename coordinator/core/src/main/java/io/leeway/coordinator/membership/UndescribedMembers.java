@@ -140,15 +140,17 @@ public final class UndescribedMembers {
     boolean isTaken = run.state() == RunState.ID_TAKEN;
     Zone home = homes.stream().filter(one -> one.positionOf(id) >= 0).findFirst().orElse(null);
     Server server = new Server(id, zone, isTaken && home != null);
-    if (home != null && home.member(home.positionOf(id)).fingerprint() == run.member().fingerprint()) {
-// A list that stays in force may even call an id taken that its run has since been given.
-return Optional.empty(); } else if (home == null || isTaken) {
+    if (home != null
+        && home.member(home.positionOf(id)).fingerprint() == run.member().fingerprint()) {
+      // A list that stays in force may even call an id taken that its run has since been given.
+      return Optional.empty();
+    } else if (home == null || isTaken) {
       return !isTaken && isResting.test(id)
           ? Optional.empty()
           : Optional.of(new Listed(server, run, null, false));
     }
     Member record = home.member(home.positionOf(id));
-    return home.maintenance().containsKey(id) 
+    return home.maintenance().containsKey(id)
         ? Optional.empty()
         : Optional.of(new Listed(server, run, record, !home.isOfUnenrolled()));
   }

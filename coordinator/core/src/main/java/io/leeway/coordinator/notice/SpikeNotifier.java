@@ -86,7 +86,9 @@ public final class SpikeNotifier {
       return false;
     }
     Slice members = term.resolveMembers(roster).slice(zone.number());
-    return members != null && members.positions().contains(position) && zone.member(position).givesGaugeTo(term.term());
+    return members != null
+        && members.positions().contains(position)
+        && zone.member(position).givesGaugeTo(term.term());
   }
 
   /** An alert is told only of a spike that makes it fire, and a formula of none. */

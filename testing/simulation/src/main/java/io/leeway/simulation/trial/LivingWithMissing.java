@@ -1,6 +1,5 @@
 package io.leeway.simulation.trial;
 
-import io.leeway.simulation.truth.ClaimedMembers;
 import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.StandingQuery;
@@ -10,6 +9,7 @@ import io.leeway.model.query.Query;
 import io.leeway.protocol.number.Range;
 import io.leeway.protocol.time.AnswerTimes;
 import io.leeway.simulation.invariant.Violation;
+import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.world.CoordinatorHost;
 import io.leeway.simulation.world.SourceHost;
@@ -79,7 +79,9 @@ final class LivingWithMissing {
     }
     if (TrueValue.isModelled(query)
         && !value.withinBound()
-        && !isAnyOutlier(value) && ClaimedMembers.missingIn(answer).stream().noneMatch(dead -> TrueValue.mayHaveSeries(dead, query))
+        && !isAnyOutlier(value)
+        && ClaimedMembers.missingIn(answer).stream()
+            .noneMatch(dead -> TrueValue.mayHaveSeries(dead, query))
         && !isTooWideByClocks(
             query,
             labels,

@@ -167,12 +167,14 @@ public final class FleetModel implements Wiretap {
   }
 
   /** Returns whether a server's only run has said a goodbye that must end it, with no operator. */
-public boolean leavesByItself(String id) {
- List<Biography> runs = runsOf(id);
- return runs.size() == 1 && runs.get(0).goodbyeHeardUs != NEVER && disturbances.wereHostsHealthy(runs.get(0).goodbyeHeardUs, timeline.nowUs());
-}
+  public boolean leavesByItself(String id) {
+    List<Biography> runs = runsOf(id);
+    return runs.size() == 1
+        && runs.get(0).goodbyeHeardUs != NEVER
+        && disturbances.wereHostsHealthy(runs.get(0).goodbyeHeardUs, timeline.nowUs());
+  }
 
-/** Returns the runs of a server that could have reported for an instant. */
+  /** Returns the runs of a server that could have reported for an instant. */
   public Stream<Biography> aliveAt(String id, long instantUs) {
     return runsOf(id).stream().filter(one -> one.run.endedUs() >= instantUs);
   }
