@@ -46,7 +46,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [series-on-agents](series-on-agents.md) | An agent evaluates expressions at each scrape, keeps at most 66 rows of a window, and says unknown rather than give a part of a metric. *Its running totals were replaced by exact-agent.* |
 | [exact-agent](exact-agent.md) | The agent calculates in intervals, a wild sample leaves no trace in its windows, and one fuzzer holds it to an exact reference. |
 | [agent-memory](agent-memory.md) | Exact arithmetic cost the fleet its time through the collector, so series share their server's labels and exact values keep one end. |
-| [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. |
+| [split-collections](split-collections.md) | An OTLP collection is used once its requests have stopped, and a series that it leaves out is awaited. *Superseded by otlp-without-guesses.* |
 | [agent-budgets](agent-budgets.md) | An agent suspends the expression that takes too much memory or work, and not the selector that it shares. |
 | [values-outside-the-range](values-outside-the-range.md) | A reported value counts as it is, even outside its declared range. *Since cells, only an infinite one opens an interval.* |
 | [binary-ticks](binary-ticks.md) | A tick is a power of two, so whole numbers are exact. *Superseded by cells, whose values are doubles.* |
@@ -111,6 +111,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | entry | decision |
 | --- | --- |
 | [agent-daemon](agent-daemon.md) | Every value has a maximum age, so a dead input becomes unknown. |
+| [reading-what-prometheus-reads](reading-what-prometheus-reads.md) | A slow page costs freshness and not `up`, and what an exporter lacks while it reports a failure is unknown. |
+| [otlp-without-guesses](otlp-without-guesses.md) | An OTLP sender is one process that sends whole cumulative collections. Anything else is refused. |
+| [host-and-log-without-guesses](host-and-log-without-guesses.md) | A log counts only after a verified tail, a bridge's uplink stands for it, and leaked sockets are listed seldom. |
 | [pauses-and-pushed-inputs](pauses-and-pushed-inputs.md) | StatsD is sampled when its socket is empty, and neither a pause nor a dropped datagram counts as silence. |
 | [rates](rates.md) | Each series' rise is taken first, and the rises are then added. |
 | [client-expiry](client-expiry.md) | A client judges expiry by an upper bound on the coordinator's clock. |
@@ -219,12 +222,12 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [302](bug-302-micrometer-gauges.md) | A Micrometer gauge that threw or hung was left out. |
 | [303](bug-303-statsd-lines.md) | StatsD lines were dropped or misread. |
 | [304](bug-304-second-uplink.md) | `[host]` counted one of two uplinks. |
-| [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. *Partly open.* |
+| [305](bug-305-senders-with-one-resource.md) | Two OTLP senders with one resource gave one sender's gauge. *Superseded by otlp-without-guesses.* |
 | [306](bug-306-wild-total.md) | One wild value spoiled a total's rate for good. |
 | [307](bug-307-nginx-own-requests.md) | `[nginx]` took clients' requests for its own. |
 | [308](bug-308-own-up-series.md) | An input's own `up` series were dropped. |
 | [309](bug-309-stale-values.md) | Dead or stale values stayed bounded. |
-| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. *Partly open.* |
+| [310](bug-310-otlp-rates.md) | Three OTLP rates were wrong. *Superseded by otlp-without-guesses.* |
 | [311](bug-311-pages-and-offsets.md) | A slow exporter, a cut page, a page that was no page, many timers and an offset each gave a wrong value. |
 | [312](bug-312-reload-empties-windows.md) | A reload emptied every window. |
 | [313](bug-313-large-reports.md) | Many grouped queries took a server out of every query. |
@@ -289,7 +292,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [733](bug-733-diluted-tolerance.md) | Servers without a gauge diluted a tolerated share. |
 | [734](bug-734-alert-changes-its-groups.md) | An alert's groups changed their labels when a server joined. |
 | [740](bug-740-relabelled-between-beats.md) | A relabelled server counted under its old labels between beats. |
-| [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. |
+| [750](bug-750-split-after-silence.md) | After a silence, the first part of a split OTLP collection passed for the whole. *Superseded by otlp-without-guesses.* |
 | [800](bug-800-ranges-in-a-mixed-fleet.md) | One server without a gauge opened a sum for every silent server. |
 | [801](bug-801-members-of-an-early-query.md) | A query that was put before its servers had every server as a member. |
 | [810](bug-810-member-without-the-gauge.md) | A server that never had a gauge counted as a member of its queries. Replaced by [compiled-once](compiled-once.md). |
@@ -297,7 +300,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [820](bug-820-members-down-after-a-rotation.md) | After any step of a rotation, every catalog member was reported as down. |
 | [825](bug-825-full-filter-refuses-new-writes.md) | A full filter refused most new plain writes, for good. |
 | [835](bug-835-overflow-outlasts-its-incident.md) | An alert's overflow could outlast its incident for good. |
-| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. |
+| [836](bug-836-pool-of-connections.md) | An OTLP sender with a pool of connections was seldom known. *Superseded by otlp-without-guesses.* |
 | [850](bug-850-strangers-at-many-addresses.md) | Strangers at many addresses kept a host's handshakes from finishing. |
 | [851](bug-851-standby-falsely-deaf.md) | A healthy standby was called deaf, which stalled a rolling upgrade. |
 | [852](bug-852-idle-dictionaries.md) | A zone that fitted its relay was over the limit for good after its agents restarted. |
@@ -320,7 +323,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [930](bug-930-dating-outlasts-the-wait.md) | A relay gave up on a report that had come in time, while it was checking the report's time. |
 | [935](bug-935-short-window-of-a-wrong-clock.md) | A short maintenance window that a wrong clock had started lasted as long as the clock's error. |
 | [940](bug-940-dropped-senders.md) | A sender that fell silent while its metric was given up was taken to be gone. |
-| [945](bug-945-idle-connection-closed.md) | An OTLP sender that pushed once a minute was never known, since the agent closed its connection. |
+| [945](bug-945-idle-connection-closed.md) | An OTLP sender that pushed once a minute was never known, since the agent closed its connection. *Superseded by otlp-without-guesses.* |
 | [946](bug-946-takeover-of-an-emptied-zone.md) | The relays of a zone without members took turns for no reason. |
 | [950](bug-950-end-without-a-list.md) | An episode without its list ended while a server at fault was silent. |
 | [955](bug-955-page-without-room-ended-in-ignorance.md) | A page without room stayed resolved while a server at fault was silent. |
@@ -357,11 +360,11 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1032](bug-1032-cut-off-coordinator-lists-sources.md) | A coordinator that was cut off called every server silent, or none missing. |
 | [1033](bug-1033-uncertain-given-as-unchanged.md) | A write that may have been made was reported as not made. |
 | [1040](bug-1040-expressions-hold-up-reports.md) | One token's new expressions held up a server's report. |
-| [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. *Partly open.* |
+| [1041](bug-1041-truncated-log.md) | A truncation of the access log hid failed requests. *Superseded by host-and-log-without-guesses.* |
 | [1042](bug-1042-statsd-merges.md) | StatsD took different metrics for one. |
 | [1043](bug-1043-negative-amount.md) | A negative amount made a Micrometer counter's whole total a rise. |
-| [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. *Partly open.* |
-| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Open.* |
+| [1044](bug-1044-missing-collection.md) | A missing collection of OTLP deltas was counted as zero. *Superseded by otlp-without-guesses.* |
+| [1045](bug-1045-closed-connections.md) | `connections` counts those that their peers have closed. *Partly open. Continued in host-and-log-without-guesses.* |
 | [1046](bug-1046-first-rate-of-a-moment.md) | A first rate could be that of a moment. |
 | [1050](bug-1050-previous-value-of-a-gauge.md) | An expression of a gauge and a series used the gauge's previous value. |
 | [1051](bug-1051-tag-named-bucket.md) | A timer's tag named `bucket` gave wrong bounded quantiles. |
@@ -391,7 +394,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1121](bug-1121-joins-with-a-far-catalog.md) | With a far catalog, steady joins made tolerant queries unavailable. |
 | [1130](bug-1130-copies-fill-an-agent.md) | The fix of 1050 let one token's queries fill an agent's heap. |
 | [1131](bug-1131-patterns-stall-an-agent.md) | The fixes of 1004 and 1050 ran costly patterns at every evaluation. |
-| [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. |
+| [1132](bug-1132-delta-dated-from-its-event.md) | The fix of 1044 made a rare delta unknown for good. *Superseded by otlp-without-guesses.* |
 | [1140](bug-1140-doubt-includes-the-covered-time.md) | A check took the 15 ms that every reading covers for an agent's doubt. |
 | [1141](bug-1141-slow-restart-on-shared-cores.md) | Coordinators that all restart on a few shared cores are back late. *Open.* |
 | [1142](bug-1142-backups-compared-with-episodes.md) | A check of the audit compared backups that now hold episodes. |
@@ -407,14 +410,14 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
 | [1243](bug-1243-twin-taken-for-a-restart.md) | A twin's arrival left the first server out for a beat, and ended its page. *Partly open.* |
 | [1244](bug-1244-old-relay-keeps-a-stand-in.md) | A relay of version 5 leaves a stand-in after its server has stopped. *Open.* |
-| [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Partly open.* |
-| [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. |
+| [1260](bug-1260-step-of-a-senders-clock.md) | A step of the host's clock gave wrong OTLP rates. *Superseded by otlp-without-guesses.* |
+| [1261](bug-1261-rollback-counts-a-dead-process.md) | A rollback counted a dead OTLP process beside its replacement. *Superseded by otlp-without-guesses.* |
 | [1262](bug-1262-wider-zero-bucket.md) | A histogram that widened its zero bucket had its history counted again. |
 | [1263](bug-1263-unknown-start-of-a-histogram.md) | An exponential histogram with an unknown start had its history counted as a rise. |
 | [1264](bug-1264-negative-value-in-a-histogram.md) | A negative value made a histogram's whole sum a rise. |
 | [1265](bug-1265-burst-on-a-new-meter.md) | A rate of Micrometer's meters missed a burst on a new one. |
-| [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *Partly open.* |
-| [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. |
+| [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *Superseded by host-and-log-without-guesses.* |
+| [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. *Superseded by otlp-without-guesses.* |
 | [1268](bug-1268-signed-histogram.md) | The fix of 1264 let one signed histogram make every query of its sum unknown. |
 | [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. *Open.* |
 | [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |
@@ -429,7 +432,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1308](bug-1308-backup-swollen-with-marks.md) | A backup just after a declaration could be too large to restore. |
 | [1309](bug-1309-range-narrowed-in-maintenance.md) | A range that was narrowed during a server's maintenance was assumed of its series. |
 | [1310](bug-1310-moved-server-kept-out.md) | The fix of 1302 kept a listed server out of a zone with other pins. |
-| [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. *Open.* |
+| [1311](bug-1311-quick-rollback.md) | A quick rollback still counted a dead OTLP process. *Superseded by otlp-without-guesses.* |
 | [1312](bug-1312-first-meter-reads-high.md) | The first meter of a Micrometer rate read many times too high. |
 | [1313](bug-1313-canary-alert-in-a-rolling-deploy.md) | The fix of 811 kept a canary's alert from firing during a rolling deploy. |
 | [1314](bug-1314-old-backup-of-a-retired-server.md) | A load stripped a retired server that the last release's backup had restored. |

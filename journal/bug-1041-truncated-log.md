@@ -1,5 +1,7 @@
 # Bug 1041: a truncation of the access log hid failed requests
 
+Superseded by [host-and-log-without-guesses](host-and-log-without-guesses.md).
+
 **How it showed.** Found by a tester of the agent's inputs, with real processes. 300 responses of 500 came just before logrotate's `copytruncate`. The true `error_rate` was 37.5, and it was bounded at 0 with its alert clear.
 
 **Cause.** `LogTail` went back to the start of a file that had shrunk, and told nobody that the lines since its last read were gone. It did not notice a file that had already grown past its position again.

@@ -1,5 +1,7 @@
 # Bug 1044: a missing collection of OTLP deltas was counted as zero
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 **How it showed.** Found by a tester of the agent's inputs, with real processes. A sender counted 100 a second and pushed every 2 s. One whole request was 8 s late, or lost, and the rate over 10 s was bounded at 80.
 
 **Cause.** Only a series that a collection left out was awaited. When the whole collection was missing, the next one had every series.

@@ -1,5 +1,7 @@
 # Bug 1260: a step of the host's clock gave wrong OTLP rates
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by a tester of the clients and inputs, with real processes and the SDK for Java. A part is open.
 
 **How it showed.** An application counted 100 a second, and the clock of its host, which was the agent's too, was stepped. Its rate over 20 s was bounded at 71.4 after a step of 6 s, and at 113.6 after one of -3 s.

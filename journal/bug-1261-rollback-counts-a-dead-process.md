@@ -1,5 +1,7 @@
 # Bug 1261: a rollback counted a dead OTLP process beside its replacement
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by a tester of the clients and inputs, with real processes and the SDK for Java.
 
 **How it showed.** One process had a gauge of 100. Its instance blue was replaced by green, and green by blue again. The sum was bounded at 200 for three beats, and its alert fired.

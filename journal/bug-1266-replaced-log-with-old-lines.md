@@ -1,5 +1,7 @@
 # Bug 1266: the old lines of a log that replaced another were counted again
 
+Superseded by [host-and-log-without-guesses](host-and-log-without-guesses.md).
+
 Found by a tester of the clients and inputs, with real processes and real nginx. A part is open.
 
 **How it showed.** The access log was trimmed by copying its last 2,000 lines to a new file, which then took its name. With no error for 10 s, `error_rate` was bounded at 12, and its alert fired.

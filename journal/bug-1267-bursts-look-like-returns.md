@@ -1,5 +1,7 @@
 # Bug 1267: the fix of 1261 let two healthy OTLP processes keep each other unknown
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by a tester who attacked that fix, with real processes. No release had it.
 
 **How it showed.** Two workers of one job were flushed several times in each period. Their gauge's sum was unknown for good.

@@ -1,5 +1,7 @@
 # Bug 1311: a quick rollback still counted a dead OTLP process
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by a tester who attacked the fix of 1261, with the SDK for Java.
 
 **How it showed.** A process that exports as it starts and stops was replaced for one period, and came back. Its gauge of 100 was bounded at 200, and the alert fired for up to 13 beats.

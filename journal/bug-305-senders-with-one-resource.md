@@ -1,5 +1,7 @@
 # Bug 305: two OTLP senders with one resource gave one sender's gauge
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by the review of the agent that examined bbc28c73.
 
 **How it showed.** Two workers held 500 and 10. Their sum was bounded at each in turn, and an alert on it flapped.

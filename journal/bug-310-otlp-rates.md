@@ -1,5 +1,7 @@
 # Bug 310: three OTLP rates were wrong
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by the review of the agent that examined bbc28c73.
 
 **How it showed.** A cumulative exponential histogram with no known start gave 13,944 for 500. Deltas every 8 s, beside a gauge every second, gave 80 or 120 for

@@ -1,5 +1,7 @@
 # Bug 750: after a silence, the first part of a split collection passed for the whole
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 Found by the exact reference, as a developer extended it.
 
 **How it showed.** The exact reference found it once its OTLP senders could stop for 15 s. Two gauges of 100 came in two requests after the silence, and their sum was

@@ -1,5 +1,7 @@
 # OTLP collections that come in parts
 
+Superseded by [otlp-without-guesses](otlp-without-guesses.md).
+
 ## The problem
 
 One collection arrived as two requests, 200 ms apart. The agent published whatever it had at its next sample, so a sum of 200 was bounded at 100 in 8 answers

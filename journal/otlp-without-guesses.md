@@ -1,0 +1,43 @@
+# OTLP accepts only what it can be sure of
+
+**The problem.** The input took deltas, collections in parts, and any number of processes behind one connection. It then had to guess what a silence meant, from each
+metric's cadence, its start times and its totals. Each guess had been patched several times, and five known issues remained (305, 310, 1044, 1260 and 1311).
+Its defaults did not fit the SDKs' either. They push once a minute and `max_silence` was 10 s, so after an agent's restart a sum of 1,010 was bounded at 10 (1425).
+
+**The choice.** A sender is one process, on one connection, that sends whole cumulative collections. A collection is then what a page is: one sample of all its series.
+There is one feed for each sender, where there was one for each of its metrics. Anything else is refused, in a partial success that says what to set.
+
+| option | why not |
+| --- | --- |
+| Go on patching. | A lost delta and an idle one are the same bytes, so no rule tells them apart. |
+| Keep deltas for senders whose start times join up. | SDKs leave an idle series out, so start times do not join up in plain use. One variable makes every SDK cumulative. |
+| Admit only the `User-Agent`s of known SDKs. | It would refuse every small sender that somebody wrote. So the list is of intermediaries, and one that does not name itself is an assumption. |
+| Learn each sender's period, and let its values stand for two of them. | That is another guess, and an SDK's flush at its start breaks it. A closed connection says at once that a process has ended. |
+| Await a series that is left out for `max_silence`, as before. | At 70 s, that is two collections for each series that ends. A split shows by the next request, so one is enough. |
+
+**What each change gains.**
+
+| change | gain |
+| --- | --- |
+| `max_silence` of 70 s | The SDKs work as they come, and 1425 is mended. It costs 70 s of unknown series after each start, which `metrics` narrows. |
+| A server that reports closed connections (HttpCore's, for the JDK's) | A dead process's gauge is unknown at the next sample, and not after 70 s. It mends 1311. |
+| One feed for each sender | A counter that is made at its first error has a window at once. Before, it was unknown for that window. |
+| A collection is dated from its stamp to its arrival | A step of any clock widens a rate and never falsifies it (1260). The detector of the host's steps is gone. |
+| Refusing deltas and parts | It mends 310 and 1044, and deletes `Cadence`, `Arrivals`, `MetricStream` and the pause detector. |
+| Refusing intermediaries without `unique_resources` | It mends 305 for a Collector or a proxy that names itself. |
+
+The package went from 2,414 lines to only 2,218. About 950 lines of guesses went, and the server, the replies and the refusals are new.
+
+**Real SDKs.** `testing/otlp/real_sdks.py` ran once, on a busy machine, with the SDK for Java 1.66.0 and that for Node 0.223.3, both at 60 s. No bounded answer was wrong.
+
+| after | gauges bounded | `[2m]` rates and medians bounded | the widest in the next 130 s |
+| --- | --- | --- | --- |
+| the start | 73 s | 185 s | 0.24% |
+| the agent was killed and started again | 73 s | 158 s | 0.11% |
+
+**Wrong guesses.**
+
+- Closed connections were expected to replace the rule that a job's new process puts the others in doubt. Four tests of rollbacks then gave 200 for 100, as they would behind a Collector. The rule stayed, in a form that can only make more unknown.
+  Behind a Collector, a process without start times that returns in time for its next push is still counted beside its stand-in for `max_silence`. The promise of unique resources therefore has to cover restarts.
+- A change of connection was first doubted for `max_silence`. Seed 51 of `ExactReferenceTest` had a twin stand in for a process that was only silent. An old connection that is still open is now awaited as any silent sender is.
+- That test's sender split half of its collections, and half of its histories were of deltas. With those refused it knew 31% of its readings, and must know 40%. It now splits one collection in 25, has no deltas, and knows 55%.
