@@ -1,5 +1,11 @@
 package io.leeway.daemon.input;
 
+import java.util.Collection;
+import java.util.List;
+import java.security.cert.X509Certificate;
+import java.security.cert.CertificateParsingException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -29,6 +35,9 @@ final class Page {
   private static final String OPEN_METRICS = "application/openmetrics-text";
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
   private static final int MAX_REDIRECTS = 10;
+
+  /** The type of a host's name among the alternative names of a certificate. */
+  private static final int DNS_NAME = 2;
 
   private final Endpoint endpoint;
   private final String accept;
@@ -105,12 +114,32 @@ final class Page {
     if (login != null && mayBeToldTheSecret(url)) {
       connection.setRequestProperty("Authorization", login.authorization());
     }
-    Endpoint.Authorities authorities = endpoint.authorities();
-    if (authorities != null && connection instanceof HttpsURLConnection secure) {
-      tls = tls == null ? authorities.sockets() : tls;
-      secure.setSSLSocketFactory(tls);
+    if (connection instanceof HttpsURLConnection secure) {
+      setTrust(secure);
     }
     return connection;
+  }
+
+  private void setTrust(HttpsURLConnection connection) throws IOException {
+    Endpoint.Authorities authorities = endpoint.authorities();
+    if (authorities != null) {
+      tls = tls == null ? authorities.sockets() : tls;
+      connection.setSSLSocketFactory(tls);
+    }
+    if (connection.getURL().getHost().contains("_")) {
+      connection.setHostnameVerifier(Page::certifiesExactly);
+    }
+  }
+
+  /** The JDK checks a certificate's chain, but matches no name that has an underscore. */
+  private static boolean certifiesExactly(String host, SSLSession session) {
+    try {
+      Collection<List<?>> names =
+          ((X509Certificate) session.getPeerCertificates()[0]).getSubjectAlternativeNames();
+      return names != null && names.contains(List.of(DNS_NAME, host));
+    } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+      return false;
+    }
   }
 
   /** A secret follows a redirect only to the same server, or to its host over HTTPS. */

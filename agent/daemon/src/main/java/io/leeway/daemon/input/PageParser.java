@@ -55,6 +55,8 @@ final class PageParser {
     String line = text.strip();
     isBlank &= line.isEmpty();
     if (line.isEmpty() || line.charAt(0) == '#') {
+      // A page whose lines end in carriage returns alone would pass for one comment.
+      hasText |= line.indexOf('\r') >= 0;
       return;
     }
     int nameEnd = line.charAt(0) == '{' ? readQuotedName(line) : readName(line);
