@@ -38,6 +38,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 
 | entry | decision |
 | --- | --- |
+| [who-counts](who-counts.md) | A record names one run of an agent, and each digest lists the runs that the roster does not describe. |
 | [trusted-code](trusted-code.md) | Policy code only proposes, and one small class at each tier makes the claim. *Cells keeps the rule, with other classes.* |
 | [lapsed-leases](lapsed-leases.md) | A report that comes after its lease does not count, and a change of the lease pauses answers. |
 | [missing-members](missing-members.md) | A missing server costs only its own range, and a query may tolerate some. |
@@ -156,6 +157,7 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [clock-steps-on-a-test-host](clock-steps-on-a-test-host.md) | Why a run of CI failed on a machine that had been restored from a snapshot. |
 | [bench-harness](bench-harness.md) | The bench's processes follow the clock, and need no central driver. |
 | [bench-network](bench-network.md) | Long, lossy links are made from network namespaces and a small router. |
+| [living-bench](living-bench.md) | The bench replaces and relabels servers, judges membership from its own notes, and keeps its own costs out of the figures. |
 | [traffic-counters](traffic-counters.md) | The traffic counters were checked against the kernel's. |
 | [two-cores](two-cores.md) | Clients limit their concurrent handshakes, so the fault tests pass on two cores. |
 | [earlier-figures](earlier-figures.md) | Earlier versions' runs of the reference workloads, on quiet and on starved machines. |

@@ -10,9 +10,11 @@ import io.leeway.model.roster.Member;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.Zone;
 import io.leeway.simulation.truth.Biography;
+import io.leeway.simulation.truth.CatalogHistory;
 import io.leeway.simulation.truth.ClaimedMembers;
 import io.leeway.simulation.truth.FleetModel;
 import io.leeway.simulation.truth.TrueValue;
+import io.leeway.simulation.truth.Truth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,9 +25,11 @@ import java.util.stream.Stream;
 /** An answer has every member that the {@link FleetModel} requires, and none that it rules out. */
 final class WhoCounts {
   private final FleetModel fleet;
+  private final CatalogHistory history;
 
-  WhoCounts(FleetModel fleet) {
-    this.fleet = fleet;
+  WhoCounts(Truth truth) {
+    this.fleet = truth.fleet();
+    this.history = truth.catalogHistory();
   }
 
   /**
@@ -50,6 +54,11 @@ final class WhoCounts {
 
   private Stream<String> complaints(Answer answer, Expression expression, Roster roster) {
     long instantUs = answer.timestampUs();
+    long beatUs =
+        history.timetablesSince(instantUs).stream()
+            .mapToLong(timetable -> timetable.beatAtOrBefore(instantUs))
+            .min()
+            .orElseThrow();
     Set<String> missing =
         ClaimedMembers.missingIn(answer).stream().map(Member::id).collect(Collectors.toSet());
     boolean listsAll = answer.result().coverage().missing().areAllListed();
@@ -59,7 +68,14 @@ final class WhoCounts {
       List<Member> members = TrueValue.withMetric(term, roster).toList();
       List<Member> counted =
           members.stream().filter(member -> listsAll && !missing.contains(member.id())).toList();
-      fleet.requiredAt(instantUs, zonesOf(counted, roster)).stream()
+      fleet.requiredAt(instantUs, beatUs, zonesOf(counted, roster)).stream()
+          .filter(
+              runs ->
+                  runs.stream()
+                      .noneMatch(
+                          run ->
+                              missing.contains(run.id()) && lacksGroupOf(run, answer, expression)))
+          .filter(runs -> !isInMaintenance(runs.get(0), roster, instantUs))
           .filter(
               runs ->
                   runs.stream()
@@ -70,7 +86,8 @@ final class WhoCounts {
                                       .noneMatch(member -> agree(run, member, identity))))
           .forEach(runs -> complaints.add("it leaves out " + runs.get(0)));
       members.stream()
-          .filter(member -> !fleet.allows(member.label("id"), member.labels(), instantUs))
+          .filter(
+              member -> !fleet.allows(ClaimedMembers.idOf(member.id()), member.labels(), instantUs))
           .forEach(member -> complaints.add("it should not have " + describe(member)));
       counted.stream()
           .filter(
@@ -83,8 +100,29 @@ final class WhoCounts {
     return complaints.build();
   }
 
+  /** {@link MaintenanceEnds} checks that a roster keeps nobody out for too long. */
+  private boolean isInMaintenance(Biography run, Roster roster, long instantUs) {
+    List<Zone> homes =
+        roster.zones().stream().filter(zone -> zone.positionOf(run.id()) >= 0).toList();
+    return fleet.mayBeInMaintenance(run.id(), instantUs)
+        && homes.stream().allMatch(zone -> zone.maintenance().containsKey(run.id()));
+  }
+
+  /** A server whose labels are changing makes no new group while it is missing from its old one. */
+  private static boolean lacksGroupOf(Biography run, Answer answer, Expression expression) {
+    return expression.isGrouped()
+        && answer.groups().stream()
+            .noneMatch(
+                group ->
+                    expression.by().stream()
+                        .allMatch(
+                            label ->
+                                run.label(label).equals(group.labels().getOrDefault(label, ""))));
+  }
+
   private static boolean agree(Biography run, Member member, List<String> labels) {
-    return labels.stream().allMatch(label -> run.label(label).equals(member.label(label)));
+    return labels.stream()
+        .allMatch(label -> run.label(label).equals(ClaimedMembers.idOf(member.label(label))));
   }
 
   private static Set<String> zonesOf(List<Member> members, Roster roster) {
@@ -95,6 +133,9 @@ final class WhoCounts {
   }
 
   private String describe(Member member) {
-    return member.id() + member.labels() + ", whose runs are " + fleet.runsOf(member.label("id"));
+    return member.id()
+        + member.labels()
+        + ", whose runs are "
+        + fleet.runsOf(ClaimedMembers.idOf(member.id()));
   }
 }
