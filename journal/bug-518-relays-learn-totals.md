@@ -2,7 +2,7 @@
 
 Found by the review of security that examined bbc28c73.
 
-This bug is open.
+It is now stated in [the threat model](../SECURITY.md), since filters that coordinators size from the result are the design that was asked for.
 
 **How it shows.** Zone b's relay is sent the exact total of `sum(m)`, nearly all of which is zone a's. `RelayLearnsTest` shows it.
 

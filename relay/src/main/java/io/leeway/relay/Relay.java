@@ -6,7 +6,6 @@ import io.leeway.link.AgentAddresses;
 import io.leeway.link.Assignment;
 import io.leeway.link.Frame;
 import io.leeway.link.GaugeRequest;
-import io.leeway.link.Heartbeat;
 import io.leeway.link.Link;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
@@ -65,6 +64,7 @@ public final class Relay implements StateMachine, Link.Listener {
   private final Clock clock;
   private final DatagramPort port;
   private final ClockSync time;
+  private final ProvableTime provable;
   private final Uplink uplink;
   private final SourceTable sourceTable = new SourceTable();
   private final ReportCollectors collectors;
@@ -98,7 +98,8 @@ public final class Relay implements StateMachine, Link.Listener {
     this.port = port;
     this.time = new ClockSync(clock, config.clockError());
     this.uplink = new Uplink(config, keyExpiries, dialer, random, new UplinkListener());
-    this.collectors = new ReportCollectors(clock, port);
+    this.provable = new ProvableTime(time, uplink);
+    this.collectors = new ReportCollectors(clock, provable::begunAtUs, port);
     this.standbyCheck = new StandbyCheck(port);
     this.stalls = new StallWatch(clock.monotonicUs());
     this.memory = new ReportMemory(config.heapBytes(), sourceTable, collectors::readingsOf);
@@ -130,7 +131,7 @@ public final class Relay implements StateMachine, Link.Listener {
     } else if (assignment != null && datagram instanceof Hello) {
       standbyCheck.onHello(clock.monotonicUs(), assignment.timetable());
     }
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     // A relay that has lost its owner may have been replaced by one that will not find the agent.
     boolean isStranded = !assignedOnThisLink && sender != null && sourceTable.isNews(sender);
     if (assignment != null && (!assignment.active() || isStranded) && datagram.beginsReport()) {
@@ -172,7 +173,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   @Override
   public long poll() {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     long nowUs = clock.monotonicUs();
     if (stalls.mustReadFirst(nowUs)) {
       return nowUs;
@@ -187,6 +188,7 @@ public final class Relay implements StateMachine, Link.Listener {
             : standbyCheck.hearing(nowUs));
     nextUs = Math.min(nextUs, uplink.poll(now, nowUs));
     if (now != null && assignment != null && assignment.active()) {
+      nextUs = Math.min(nextUs, provable.poll(now, assignment.timetable()));
       nextUs = Math.min(nextUs, collectors.poll(now, uplink::send));
     }
     failingInputs.poll(nowUs, uplink::send);
@@ -204,7 +206,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   /** Null unless a coordinator serves this relay, since the roster may otherwise have changed. */
   public @Nullable SourceStatus statusOf(String id) {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     if (now == null || !assignedOnThisLink) {
       return null;
     }
@@ -466,7 +468,7 @@ public final class Relay implements StateMachine, Link.Listener {
       assignedOnThisLink = true;
       sourceTable.onNewOwner(nowUs);
     }
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     if (takingOver && now != null) {
       // They report at the next beat anyway. This makes them send here, and starts their leases.
       long beatUs = next.timetable().beatAfter(now.time().earliestUs());
@@ -476,7 +478,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
   /** Returns the first monotonic time at which the next beat may have come. */
   private long nextBeatAtUs(Timetable timetable, long nowUs) {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     return now == null
         ? nowUs + timetable.beatUs()
         : now.monotonicBefore(timetable.beatAfter(now.time().earliestUs()));
@@ -489,7 +491,7 @@ public final class Relay implements StateMachine, Link.Listener {
   }
 
   private void onSessionFrame(Session current, Frame frame) {
-    TimeFix now = time.read();
+    TimeFix now = provable.read();
     if (frame instanceof Plan plan) {
       current.checker().follow(plan);
       memory.onMembers(current.checker().columns().memberBytes());
@@ -516,6 +518,7 @@ public final class Relay implements StateMachine, Link.Listener {
     InetSocketAddress address = source.address();
     Order order = source.order(slots(assigned), assigned, now);
     if (address != null && order != null) {
+      provable.onTold(now, assigned.timetable());
       port.send(address, order);
     }
   }
@@ -550,11 +553,6 @@ public final class Relay implements StateMachine, Link.Listener {
     }
 
     @Override
-    public void onHeartbeat(Heartbeat heartbeat, long punctualUs) {
-      collectors.onHeartbeat(heartbeat, punctualUs, time.read());
-    }
-
-    @Override
     public void onAssignment(Assignment next) {
       Relay.this.onAssignment(next, null, clock.monotonicUs());
     }
@@ -566,7 +564,7 @@ public final class Relay implements StateMachine, Link.Listener {
 
     @Override
     public void onOwnerFrame(Frame frame) {
-      TimeFix now = time.read();
+      TimeFix now = provable.read();
       if (frame instanceof AgentAddresses addresses) {
         sourceTable.learn(addresses, clock.monotonicUs());
       } else if (frame instanceof RunRecords records) {

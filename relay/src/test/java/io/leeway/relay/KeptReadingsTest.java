@@ -42,11 +42,11 @@ class KeptReadingsTest {
   private static final TimeFix NOW = new TimeFix(1_000, new TimeInterval(1_000, 1_000));
 
   private final ReportCollectors collectors =
-      new ReportCollectors(new Stopped(), (address, datagram) -> {});
+      new ReportCollectors(new Stopped(), (report, now) -> 0, (address, datagram) -> {});
   private final SourceTable sourceTable = new SourceTable();
   private final ReadingsEncoder encoder = new ReadingsEncoder();
   private final List<Readings> kept = new ArrayList<>();
-  private AgentExpressions agent = new AgentExpressions();
+  private AgentExpressions agent = new AgentExpressions(false);
 
   KeptReadingsTest() {
     Assignment assignment =
@@ -75,7 +75,7 @@ class KeptReadingsTest {
   @ValueSource(booleans = {false, true})
   void anAgentCannotHaveAnEditionOfItsDictionariesKeptForEveryInstant(boolean restarts) {
     for (int instantUs = 1; instantUs <= INSTANTS; instantUs++) {
-      agent = restarts ? new AgentExpressions() : agent;
+      agent = restarts ? new AgentExpressions(false) : agent;
       encoder.startAgain();
       pollAndReport(instantUs);
     }

@@ -431,7 +431,6 @@ public final class Catalog {
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
     knownRelays.write(out);
-    fleet.writeExpectedLabels(out);
     writeOrder.write(out);
     readInstants.write(out);
     episodes.write(out);
@@ -460,7 +459,6 @@ public final class Catalog {
     catalog.leaseChange = in.optional(LeaseChange::read);
     catalog.fleet.read(in);
     catalog.knownRelays.read(in);
-    catalog.fleet.readExpectedLabels(in);
     catalog.writeOrder.read(in);
     catalog.readInstants.read(in);
     catalog.episodes.read(in);

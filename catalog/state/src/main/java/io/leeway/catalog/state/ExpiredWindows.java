@@ -18,7 +18,7 @@ final class ExpiredWindows {
 
   private final SortedMap<String, MaintenanceWindow> byName = new TreeMap<>();
 
-  /** Of these windows and of those in force. One from before version 6 has none. */
+  /** Of these windows and of those in force. */
   private final SortedMap<String, Long> startsUs = new TreeMap<>();
 
   void onStarted(String name, long startUs) {

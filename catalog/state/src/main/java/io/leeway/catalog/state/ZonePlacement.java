@@ -25,7 +25,7 @@ public final class ZonePlacement {
   private String owner = NOBODY;
   private String successor = NOBODY;
 
-  /** How many times the owner has changed, since version 6. */
+  /** How many times the owner has changed. */
   private long tenure;
 
   private Backoff adoptions = Backoff.UNUSED;

@@ -1,0 +1,114 @@
+package io.leeway.simulation.scenario;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.metric.Metric;
+import io.leeway.protocol.datagram.ExpressionOrder;
+import io.leeway.protocol.datagram.Hello;
+import io.leeway.protocol.number.Range;
+import io.leeway.simulation.world.SourceHost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One of two servers has an agent whose hello gives no version. */
+class OldAgentTest {
+  private final ExporterFleet fleet = new ExporterFleet(2);
+  private final SourceHost old = fleet.addServer("old", "ams", config -> config.gauges("load"));
+
+  @BeforeEach
+  void start() {
+    SourceHost current = fleet.addServer("new", "ams", config -> config.gauges("load"));
+    fleet
+        .world
+        .network()
+        .corrupt(old, sent -> List.of(sent instanceof Hello hello ? ofOldAgent(hello) : sent));
+    for (SourceHost server : List.of(old, current)) {
+      server.set(0, 10);
+      fleet.show(server, "queue", "pool", Map.of("a", 3.0));
+    }
+    fleet.declare(new Metric("load", "", 0, 100, 1));
+    fleet.runBeats(6);
+    fleet.put("gauges", "sum(load) within 1");
+    fleet.put("series", "sum(queue) within 1");
+    fleet.runBeats(6);
+  }
+
+  @Test
+  void itsGaugesCountAndItIsMissingFromQueriesOfSeries() {
+    assertThat(fleet.answers("gauges", 4))
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.status()).isEqualTo(Status.BOUNDED);
+              assertHolds(answer, 20);
+            });
+    assertThat(fleet.answers("series", 4))
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.reason()).isEqualTo(Reason.AGENT_OUTDATED);
+              assertThat(answer.missingSources()).containsExactly("old");
+            });
+  }
+
+  @Test
+  void itIsSentNoExpression() {
+    List<Object> sent = new ArrayList<>();
+    fleet
+        .world
+        .relaysOf("ams")
+        .forEach(
+            relay ->
+                fleet
+                    .world
+                    .network()
+                    .corrupt(
+                        relay,
+                        message -> {
+                          if (message instanceof ExpressionOrder order) {
+                            sent.add(order.source());
+                          }
+                          return List.of(message);
+                        }));
+
+    fleet.put("another", "max(queue * 2) within 1");
+    fleet.runBeats(4);
+
+    assertThat(sent).containsOnly("new");
+  }
+
+  @Test
+  void itsSeriesCountOnceItIsUpgraded() {
+    old.kill();
+    fleet.world.network().corrupt(old, sent -> List.of(sent));
+    old.start();
+    fleet.runBeats(6);
+
+    assertThat(fleet.latest("series").status()).isEqualTo(Status.BOUNDED);
+    assertHolds(fleet.latest("series"), 6);
+  }
+
+  private static void assertHolds(Answer answer, double truth) {
+    Range range = requireNonNull(answer.range());
+    assertThat(truth).isBetween(range.lo(), range.hi());
+  }
+
+  private static Hello ofOldAgent(Hello hello) {
+    return new Hello(
+        hello.source(),
+        hello.incarnation(),
+        hello.sentAtUs(),
+        hello.leaving(),
+        hello.labels(),
+        hello.gauges(),
+        hello.limits(),
+        0,
+        true,
+        0);
+  }
+}
