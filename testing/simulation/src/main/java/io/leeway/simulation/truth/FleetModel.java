@@ -108,10 +108,6 @@ public final class FleetModel implements Wiretap {
       byIncarnation.put(hello.incarnation(), biography);
       byId.computeIfAbsent(biography.id(), id -> new ArrayList<>()).add(biography);
     }
-    Biography leaver = leaverIn(message);
-    if (leaver != null) {
-      leaver.goodbyeSaidUs = Math.min(leaver.goodbyeSaidUs, timeline.nowUs());
-    }
   }
 
   @Override
@@ -152,7 +148,7 @@ public final class FleetModel implements Wiretap {
         .flatMap(List::stream)
         .filter(run -> wasReady(run, instantUs) || wasHeard(run, instantUs, beatUs, evidentZones))
         .map(this::withSuccessors)
-        .filter(runs -> runs.stream().allMatch(run -> run.goodbyeSaidUs == NEVER))
+        .filter(runs -> runs.stream().noneMatch(one -> one.run.isLeaving()))
         .toList();
   }
 
@@ -168,6 +164,14 @@ public final class FleetModel implements Wiretap {
                     >= instantUs
                         - window.getValue().durationUs()
                         - BEATS_TO_RECORD * longestBeatUs);
+  }
+
+  /** Returns whether a server's only run has said a goodbye that must end it, with no operator. */
+  public boolean leavesByItself(String id) {
+    List<Biography> runs = runsOf(id);
+    return runs.size() == 1
+        && runs.get(0).goodbyeHeardUs != NEVER
+        && disturbances.wereHostsHealthy(runs.get(0).goodbyeHeardUs, timeline.nowUs());
   }
 
   /** Returns the runs of a server that could have reported for an instant. */
