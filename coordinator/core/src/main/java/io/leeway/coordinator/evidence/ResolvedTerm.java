@@ -139,7 +139,8 @@ public class ResolvedTerm {
   final boolean isOfUnknownGauge(Roster in) {
     return term.isOfGauge()
         && ((membership.resolve(in).members() > 0 && !in.anyoneHas(term.metric()))
-            || term.selector().matchers().stream().anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
+            || term.selector().matchers().stream()
+                .anyMatch(test -> in.lacksLabel(test.label()) && !test.accepts("")));
   }
 
   /**

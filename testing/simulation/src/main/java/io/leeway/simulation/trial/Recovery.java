@@ -253,7 +253,10 @@ final class Recovery {
     List<Member> all = roster.zones().stream().flatMap(zone -> zone.members().stream()).toList();
     return TrueValue.members(term, roster).findAny().isEmpty()
         && term.selector().matchers().stream()
-            .anyMatch(test -> !test.accepts("") && all.stream().allMatch(one -> one.label(test.label()).isEmpty()));
+            .anyMatch(
+                test ->
+                    !test.accepts("")
+                        && all.stream().allMatch(one -> one.label(test.label()).isEmpty()));
   }
 
   /** Intervals are rounded outwards, so none can tell which side such a value is on. */
