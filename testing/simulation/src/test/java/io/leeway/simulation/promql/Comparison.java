@@ -1,5 +1,7 @@
 package io.leeway.simulation.promql;
 
+import io.leeway.model.query.Syntax;
+import java.util.Set;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
@@ -116,8 +118,9 @@ final class Comparison {
       Map<Map<String, String>, Double> ranked) {
     for (Ranked leader : group.ranking()) {
       Map<String, String> name = new TreeMap<>(leader.labels());
-      name.putAll(query.aggregate() != null ? Map.of("instance", leader.source()) : labels);
-      Double value = ranked.get(asListed(name));
+      boolean isGauge = ranksAGauge() && Set.of("instance").containsAll(name.keySet());
+      name.putAll(labels);
+      Double value = isGauge ? valueOfServer(leader.source(), ranked) : ranked.get(asListed(name));
       require(
           value == null ? leader.range().isOpen() : holds(leader.range(), value),
           name + " is ranked with another value");
@@ -137,6 +140,20 @@ final class Comparison {
       }
       valuesCompared++;
     }
+  }
+
+  private boolean ranksAGauge() {
+    return expression.syntax().operands().get(0) instanceof Syntax.Series series
+        && List.of(RandomFleet.LOAD, RandomFleet.INFLIGHT).contains(series.metric());
+  }
+
+  /** By the row "the labels of a series that is listed or ranked", a gauge has only its server's id. */
+  private static @Nullable Double valueOfServer(String id, Map<Map<String, String>, Double> vector) {
+    return vector.entrySet().stream()
+        .filter(series -> id.equals(series.getKey().get("instance")))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElse(null);
   }
 
   /** Among values that move, a ranking may say that the last place is too close to call. */
@@ -179,9 +196,7 @@ final class Comparison {
   private Map<String, String> asListed(Map<String, String> labels) {
     Map<String, String> listed = new TreeMap<>(labels);
     Term first = expression.terms().get(0);
-    if (query.aggregate() != null && expression.isRanking()) {
-      listed.keySet().retainAll(List.of("instance"));
-    } else if (first.reduction() instanceof TopK
+    if (first.reduction() instanceof TopK
         && first.expression() instanceof Aggregation root
         && root.by().equals(LabelChoice.ALL)) {
       fleet.servers().stream()
