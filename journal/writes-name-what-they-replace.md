@@ -32,3 +32,5 @@ undo it. A read now gives the sequence from before it began.
 **What it costs.** Plain scripts that replace or delete must send one header. A token that writes one query without pause can keep others from changing it, which the
 retry had prevented. It could always put its own text back, so the remedy is the same: revoke it. `aTokenThatKeepsWritingAQueryCannotKeepAnotherFromChangingIt` demanded the old
 behaviour, and now demands the refusal. The tests of the day of keys went with it, and `aPlainTryIsRefusedHoweverLongAProxyHeldIt` passes.
+
+A plain load of the inventory that only adds servers is refused too. It looks like a creation, but one that was given up would add them after a later load had said that they do not belong.

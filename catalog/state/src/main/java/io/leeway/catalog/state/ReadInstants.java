@@ -14,7 +14,7 @@ import java.util.TreeMap;
 public final class ReadInstants {
   private final SortedMap<String, Long> byQuery = new TreeMap<>();
 
-  /** Any query may have been read up to this time: under a former lease, or in version 5. */
+  /** Any query may have been read up to this time: under a former lease, or before a conversion. */
   private long anyReadUs;
 
   /** Returns zero if there is none, or only one that a wrong clock has dated ahead. */

@@ -47,7 +47,7 @@ public final class RosterScanner {
 
   public RosterScanner(Progress progress) {
     this.progress = progress;
-    this.standing = new StandingSelectors(this, progress);
+    this.standing = new StandingSelectors(this);
   }
 
   /**
@@ -235,6 +235,10 @@ public final class RosterScanner {
     }
     List<SlotChange> changes = differenceBetween(known.roster(), roster).changesOf(selector);
     return new MemberSet(known.census().after(changes, roster), roster);
+  }
+
+  void onStep() {
+    progress.onStep();
   }
 
   StandingSelectors standing() {

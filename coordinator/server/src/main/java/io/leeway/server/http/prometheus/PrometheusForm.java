@@ -53,6 +53,15 @@ final class PrometheusForm {
     return Steps.only(all("time").isEmpty() ? nowUs : Math.min(nowUs, timeUs("time")));
   }
 
+  /** The most series, names or values that the client wants. As in Prometheus, 0 means all. */
+  long limit() {
+    String text = all("limit").isEmpty() ? "0" : text("limit");
+    if (!text.matches("\\d{1,18}")) {
+      throw new IllegalArgumentException("give limit as a whole number");
+    }
+    return Long.parseLong(text) == 0 ? Long.MAX_VALUE : Long.parseLong(text);
+  }
+
   Steps range() {
     return new Steps(timeUs("start"), timeUs("end"), stepUs());
   }
