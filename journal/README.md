@@ -57,6 +57,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [server-or-series-labels](server-or-series-labels.md) | A label is a server's if most servers have it when the query is put. Replaced by [compiled-once](compiled-once.md). |
 | [compiled-once](compiled-once.md) | What a query asks of a server follows from that server's own record. |
 | [windows-through-changes](windows-through-changes.md) | Agents keep their windows under new labels, and fill them in maintenance. |
+| [two-readings](two-readings.md) | A window's interval holds both readings of a counter that appears or slips, and of the scaling of `increase`. Samples keep their own timestamps. |
+| [one-doubt-for-a-page](one-doubt-for-a-page.md) | Agents cancel the doubt about a reading's time, and report the differences that ties and high quantiles need. |
+| [empty-and-nan](empty-and-nan.md) | A count of none decides no comparison, and a NaN travels beyond all numbers. |
 | [promql-fuzzer](promql-fuzzer.md) | Random queries are compared with a real Prometheus, and what differed was mended, refused or listed. |
 
 ## Time and long links

@@ -196,9 +196,7 @@ final class Comparison {
   private Map<String, String> asListed(Map<String, String> labels) {
     Map<String, String> listed = new TreeMap<>(labels);
     Term first = expression.terms().get(0);
-    if (first.reduction() instanceof TopK
-        && first.expression() instanceof Aggregation root
-        && root.by().equals(LabelChoice.ALL)) {
+    if (first.reduction() instanceof TopK && (!(first.expression() instanceof Aggregation root) || root.by().equals(LabelChoice.ALL))) {
       fleet.servers().stream()
           .filter(server -> server.id().equals(labels.get("instance")))
           .forEach(server -> listed.entrySet().removeAll(server.labels().entrySet()));
