@@ -131,8 +131,8 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
       inBuckets.add(sumOf(inside.values().stream().flatMap(List::stream).toList()));
       inside.clear();
     }
-    if (q == 1 && inBuckets.stream().allMatch(count -> count.lo() >= 0)) {
-      return ofGreatest(buckets, inBuckets);
+    if (inBuckets.stream().allMatch(count -> count.lo() >= 0)) {
+      return ofOwnCounts(q, buckets, inBuckets);
     }
     List<Range> cumulative = new ArrayList<>();
     Range sum = NONE;
@@ -146,15 +146,23 @@ record Histogram(double q, boolean isClassic, List<Bucket> buckets, List<Range> 
   }
 
   /**
-   * A remainder of the quantile 1 is the count above its edge. Added from the top, it is exactly
-   * zero where the buckets are empty, which a difference of two intervals never is.
+   * A remainder is also q times the count above its edge, less 1 - q times the count up to it. That
+   * uses each count once, so its doubt is not multiplied, and empty buckets leave exactly zero.
    */
-  private static Histogram ofGreatest(List<Bucket> buckets, List<Range> inBuckets) {
-    Deque<Range> remainders = new ArrayDeque<>(List.of(NONE));
+  private static Histogram ofOwnCounts(double q, List<Bucket> buckets, List<Range> inBuckets) {
+    Deque<Range> above = new ArrayDeque<>(List.of(NONE));
     for (int index = inBuckets.size() - 1; index >= 0; index--) {
-      remainders.addFirst(remainders.getFirst().plus(inBuckets.get(index)));
+      above.addFirst(above.getFirst().plus(inBuckets.get(index)));
     }
-    return new Histogram(1, false, buckets, List.copyOf(remainders));
+    Range share = Range.exactly(q);
+    Range shareLessOne = share.plus(Range.exactly(-1));
+    List<Range> remainders = new ArrayList<>(List.of(above.removeFirst().times(share)));
+    Range upTo = NONE;
+    for (Range count : inBuckets) {
+      upTo = upTo.plus(count);
+      remainders.add(above.removeFirst().times(share).plus(upTo.times(shareLessOne)));
+    }
+    return new Histogram(q, false, buckets, remainders);
   }
 
   private static Histogram of(

@@ -1,5 +1,8 @@
 package io.leeway.simulation.scenario;
 
+import io.leeway.agent.instrument.Buckets;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +110,23 @@ class SlowReadingsTest {
         assertThat(truth).isBetween(range.lo() - 1e-9, range.hi() + 1e-9);
       }
     }
+  }
+
+  @Test
+  void soIsAnExponentialOne() {
+    fleet.put("q", "histogram_quantile(0.99, sum(rate(w[10s]))) within 1%");
+    for (int beat = 0; beat < 15; beat++) {
+      Map<String, Double> counts = new HashMap<>();
+      for (int bucket = 0; bucket <= 10; bucket++) {
+        counts.put(Buckets.positive(Buckets.SCALE, bucket), beat * (bucket == 0 ? 960.0 : 4.0));
+      }
+      servers.forEach(server -> fleet.show(server, "w", "bucket", counts));
+      fleet.runBeats(1);
+    }
+
+    assertThat(fleet.latest("q").status()).isEqualTo(Status.BOUNDED);
+    Range range = requireNonNull(fleet.latest("q").range());
+    assertThat(Math.pow(2, 8.5 / 8)).isBetween(range.lo(), range.hi());
   }
 
   private static String spelt(String condition, String sum) {
