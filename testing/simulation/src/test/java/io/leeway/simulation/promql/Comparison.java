@@ -1,7 +1,5 @@
 package io.leeway.simulation.promql;
 
-import io.leeway.model.query.Syntax;
-import java.util.Set;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Ranked;
@@ -11,6 +9,7 @@ import io.leeway.coordinator.answer.Status;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Matcher;
 import io.leeway.model.query.Query;
+import io.leeway.model.query.Syntax;
 import io.leeway.model.query.Term;
 import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.expression.Aggregation;
@@ -21,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -147,8 +147,11 @@ final class Comparison {
         && List.of(RandomFleet.LOAD, RandomFleet.INFLIGHT).contains(series.metric());
   }
 
-  /** By the row "the labels of a series that is listed or ranked", a gauge has only its server's id. */
-  private static @Nullable Double valueOfServer(String id, Map<Map<String, String>, Double> vector) {
+  /**
+   * By the row "the labels of a series that is listed or ranked", a gauge has only its server's id.
+   */
+  private static @Nullable Double valueOfServer(
+      String id, Map<Map<String, String>, Double> vector) {
     return vector.entrySet().stream()
         .filter(series -> id.equals(series.getKey().get("instance")))
         .map(Map.Entry::getValue)
@@ -196,7 +199,9 @@ final class Comparison {
   private Map<String, String> asListed(Map<String, String> labels) {
     Map<String, String> listed = new TreeMap<>(labels);
     Term first = expression.terms().get(0);
-    if (first.reduction() instanceof TopK && (!(first.expression() instanceof Aggregation root) || root.by().equals(LabelChoice.ALL))) {
+    if (first.reduction() instanceof TopK
+        && (!(first.expression() instanceof Aggregation root)
+            || root.by().equals(LabelChoice.ALL))) {
       fleet.servers().stream()
           .filter(server -> server.id().equals(labels.get("instance")))
           .forEach(server -> listed.entrySet().removeAll(server.labels().entrySet()));

@@ -1,11 +1,9 @@
 package io.leeway.simulation.scenario;
 
-import io.leeway.agent.instrument.Buckets;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.agent.instrument.Buckets;
 import io.leeway.agent.series.Labels;
 import io.leeway.agent.series.Scrape;
 import io.leeway.coordinator.answer.AlertState;
@@ -13,7 +11,9 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Status;
 import io.leeway.protocol.number.Range;
 import io.leeway.simulation.world.SourceHost;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
