@@ -11,6 +11,7 @@ import io.leeway.link.Link;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
 import io.leeway.link.Probe;
+import io.leeway.link.Recall;
 import io.leeway.link.RunRecords;
 import io.leeway.link.evidence.Plan;
 import io.leeway.model.membership.RunState;
@@ -504,6 +505,8 @@ public final class Relay implements StateMachine, Link.Listener {
       }
     } else if (frame instanceof Probe probe) {
       collectors.onProbe(probe, uplink::send);
+    } else if (frame instanceof Recall asked) {
+      uplink.send(current.checker().recall(asked));
     } else if (frame instanceof GaugeRequest request) {
       uplink.send(requireNonNull(moves).statistics(request));
     } else if (frame instanceof Poll poll && now != null) {

@@ -32,6 +32,8 @@ public interface Frame extends MessageCodec.Message {
         .with(47, GaugeStatistics.class, GaugeStatistics::read)
         .with(48, RunRecords.class, RunRecords::read)
         .with(120, OverheardRuns.class, OverheardRuns::read)
+        .with(123, Recall.class, Recall::read)
+        .with(124, Recalled.class, Recalled::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

@@ -9,7 +9,7 @@ import io.leeway.catalog.state.Command.Refuse;
 import io.leeway.catalog.state.Command.RestoreQueries;
 import io.leeway.catalog.state.Command.Retire;
 import io.leeway.catalog.state.FleetChange;
-import io.leeway.catalog.state.RecordEpisodes;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
@@ -18,7 +18,7 @@ import io.leeway.coordinator.admission.QueryBudget;
 import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
-import io.leeway.coordinator.episode.EpisodeRecorder;
+import io.leeway.coordinator.page.PageKeeper;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.terms.LiveQuery;
@@ -39,16 +39,13 @@ record CatalogChangeRouter(
     TermRegistry registry,
     Rounds rounds,
     LatestAnswers latestAnswers,
-    EpisodeRecorder episodes,
+    PageKeeper pages,
     Sharing sharing,
     Peers peers,
     Failover failover,
     RelayManager relayManager) {
   void onApplied(Command command) {
     replica.catalog().lastCompiled().forEach(this::syncQuery);
-    if (replica.catalog().rosters().latest().version() == replica.catalog().revision()) {
-      latestAnswers.onRosterChanged(replica.catalog().queries());
-    }
     if (command instanceof PutQuery put) {
       syncQuery(put.id());
     } else if (command instanceof RestoreQueries backup) {
@@ -57,9 +54,10 @@ record CatalogChangeRouter(
       syncQuery(delete.id());
     } else if (command instanceof TimeChange.RescheduleQueries) {
       syncChangedQueries();
-    } else if (command instanceof RecordEpisodes recorded) {
-      episodes.onRecorded(recorded);
+    } else if (command instanceof PageChange.Write write) {
+      pages.onWritten(write);
     } else if (!(command instanceof Refuse
+        || command instanceof PageChange
         || command instanceof RecordRead
         || command instanceof FleetChange.MarkOutliers
         || command instanceof TimeChange.SettleRoster)) {
@@ -91,7 +89,7 @@ record CatalogChangeRouter(
     replica.catalog().queries().values().stream()
         .sorted(Comparator.comparingLong(StandingQuery::revision))
         .forEach(query -> syncQuery(query.id()));
-    latestAnswers.onRosterChanged(replica.catalog().queries());
+    pages.onReplaced();
     syncPlacement();
   }
 
@@ -122,6 +120,7 @@ record CatalogChangeRouter(
       rounds.onQueryChanged(live, clock.monotonicUs());
     } else if (registry.remove(id)) {
       latestAnswers.delete(id);
+      pages.onDeleted(id);
     }
   }
 

@@ -21,7 +21,6 @@ import io.leeway.coordinator.cluster.Failover;
 import io.leeway.coordinator.cluster.Health;
 import io.leeway.coordinator.cluster.Peers;
 import io.leeway.coordinator.delivery.LatestAnswers;
-import io.leeway.coordinator.episode.EpisodeRecorder;
 import io.leeway.coordinator.estimate.EstimateContext;
 import io.leeway.coordinator.estimate.Estimator;
 import io.leeway.coordinator.evaluation.Retries;
@@ -34,6 +33,8 @@ import io.leeway.coordinator.failure.FailureListener;
 import io.leeway.coordinator.membership.ZoneLists;
 import io.leeway.coordinator.notice.CatalogConfirmations;
 import io.leeway.coordinator.notice.SpikeNotifier;
+import io.leeway.coordinator.page.PageKeeper;
+import io.leeway.coordinator.page.Recalls;
 import io.leeway.coordinator.probe.SubjectNumbers;
 import io.leeway.coordinator.round.RoundContext;
 import io.leeway.coordinator.round.Rounds;
@@ -50,6 +51,7 @@ import io.leeway.link.GaugeStatistics;
 import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.PeerHello;
+import io.leeway.link.Recalled;
 import io.leeway.model.roster.Progress;
 import io.leeway.model.roster.Roster;
 import io.leeway.model.roster.RosterScanner;
@@ -90,6 +92,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
   private final BusyHeartbeats busyHeartbeats;
   private final Sharing sharing;
   private final Rounds rounds;
+  private final PageKeeper pages;
+  private final LatestAnswers latestAnswers;
   private final TimeBudget timeBudget;
   private final RecordedOutliers recordedOutliers;
   private final OutlierRegistry outliers;
@@ -149,8 +153,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
     TermRegistry registry = new TermRegistry(budget, replica.scanner());
     this.plans = new ZonePlans(registry, wiring);
     this.estimator = new Estimator(wiring, registry, plans, answerListener);
-    EpisodeRecorder episodes = new EpisodeRecorder(replica, clock, random);
-    LatestAnswers latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, episodes);
+    this.pages =
+        new PageKeeper(replica, new Recalls(config.id(), wiring), wiring::latestTimeUs, failures);
+    this.latestAnswers = new LatestAnswers(estimator, clock, wallClock::steps, pages::review);
     this.sharing =
         new Sharing(
             config.id(),
@@ -188,7 +193,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
             estimator,
             spikeGate,
             statisticsRequests,
-            surveyor);
+            surveyor,
+            pages);
     this.catalogChanges =
         new CatalogChangeRouter(
             replica,
@@ -198,7 +204,7 @@ public final class Coordinator implements StateMachine, Link.Listener {
             registry,
             rounds,
             latestAnswers,
-            episodes,
+            pages,
             sharing,
             peers,
             failover,
@@ -260,7 +266,9 @@ public final class Coordinator implements StateMachine, Link.Listener {
         Math.min(nextUs, peers.poll(now, health.mayKeepZones(now.monotonicUs()), this::greeting));
     updateSubscription(now);
 
+    pages.reconsider(latestAnswers);
     nextUs = Math.min(nextUs, rounds.poll(now));
+    pages.flush();
     nextUs = Math.min(nextUs, sharing.poll(now));
     maybeDoMaintenance(now);
     failover.poll(now.monotonicUs());
@@ -342,7 +350,8 @@ public final class Coordinator implements StateMachine, Link.Listener {
           RelayManager.Listener,
           RoundContext,
           EstimateContext,
-          ZonePlans.Context {
+          ZonePlans.Context,
+          Recalls.Links {
     @Override
     public void onApplied(Command command) {
       coordinatorApi.onCatalogChanged();
@@ -385,6 +394,24 @@ public final class Coordinator implements StateMachine, Link.Listener {
         movePlanner.count(moves);
         estimator.onMoves(zone, moves, clock.monotonicUs());
       }
+    }
+
+    @Override
+    public void onRecalled(Recalled reply) {
+      pages.onRecalled(reply);
+    }
+
+    @Override
+    public void sendToZone(int zone, Frame frame) {
+      RelaySession relaySession = relaySessions().get(zone);
+      if (relaySession != null) {
+        sendToRelay(relaySession, frame);
+      }
+    }
+
+    @Override
+    public void sendToPeer(String peer, Frame frame) {
+      peers.send(peer, frame);
     }
 
     @Override

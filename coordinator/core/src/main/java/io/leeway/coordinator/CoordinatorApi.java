@@ -7,7 +7,6 @@ import io.leeway.catalog.state.Command.PutQuery;
 import io.leeway.catalog.state.CoordinatorEntry;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.Placement;
-import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.RecordRead;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.WriteKey;
@@ -232,21 +231,6 @@ public final class CoordinatorApi {
     sharing.awaitFirstAnswers(queries(ids), wallClock.read(), done);
   }
 
-  /**
-   * Says whether a page in Alertmanager shows an open episode that the catalog lacks. While one
-   * does, this coordinator's answers follow it, since the catalog may be too old or too full for
-   * it.
-   */
-  public void recall(RecordEpisodes.Change shown, boolean isShown) {
-    StandingQuery standing = catalog().queries().get(shown.query());
-    LiveQuery query = registry.query(shown.query());
-    if (query != null && standing != null && (!isShown || standing.sinceUs() == shown.sinceUs())) {
-      query
-          .groups()
-          .forEach(group -> group.alertDeciders().recall(group.labels(), shown.episode(), isShown));
-    }
-  }
-
   /** A coordinator of a large cluster has answers only to the queries that it is asked for. */
   public Answer latest(StandingQuery query) {
     return latestAnswers.serve(query, wallClock.read().time());
@@ -325,6 +309,11 @@ public final class CoordinatorApi {
   /** Has the catalog remember the relays that are connected, so that a survey can miss them. */
   public void recordRelays() {
     surveyor.recordRelays(wallClock.read().monotonicUs());
+  }
+
+  /** Says why pages cannot be delivered from here, which every coordinator's status then shows. */
+  public void setDeliveryProblems(List<String> problems) {
+    surveyor.setDeliveryProblems(problems);
   }
 
   public ClusterOverview overview() {

@@ -17,10 +17,13 @@ import io.leeway.coordinator.frame.Subscription;
 import io.leeway.coordinator.frame.SurveyReply;
 import io.leeway.coordinator.frame.SurveyRequest;
 import io.leeway.coordinator.frame.UnservedZones;
+import io.leeway.coordinator.page.PageKeeper;
 import io.leeway.coordinator.round.Rounds;
 import io.leeway.coordinator.share.Sharing;
 import io.leeway.coordinator.survey.Surveyor;
 import io.leeway.link.Frame;
+import io.leeway.link.Recall;
+import io.leeway.link.Recalled;
 import io.leeway.protocol.time.TimeFix;
 import io.leeway.protocol.time.WallClock;
 
@@ -34,7 +37,8 @@ record PeerFrameRouter(
     Estimator estimator,
     SpikeGate spikeGate,
     StatisticsRequests statisticsRequests,
-    Surveyor surveyor) {
+    Surveyor surveyor,
+    PageKeeper pages) {
   void onFrame(String peer, Frame frame, TimeFix now) {
     if (frame instanceof PeerHeartbeat heartbeat) {
       // After a step our time interval is so wide that it overlaps every peer's, and agreement
@@ -65,6 +69,10 @@ record PeerFrameRouter(
       statisticsRequests.onRequest(peer, request, rounds.rosterInFocus(now), now);
     } else if (frame instanceof StatisticsReply reply) {
       statisticsRequests.onReply(peer, reply);
+    } else if (frame instanceof Recall recall) {
+      pages.onRecall(recall);
+    } else if (frame instanceof Recalled reply) {
+      pages.onRecalled(reply);
     } else if (frame instanceof SurveyRequest request) {
       surveyor.onRequest(peer, request, now.monotonicUs());
     } else if (frame instanceof SurveyReply reply) {

@@ -16,8 +16,7 @@ import io.leeway.protocol.text.Notation;
 import io.leeway.protocol.time.Clock;
 import io.leeway.security.Credentials;
 import io.leeway.security.Expiries;
-import io.leeway.server.alerting.AlertingOptions;
-import io.leeway.server.alerting.Notifier;
+import io.leeway.server.alerting.Alerting;
 import io.leeway.server.http.HttpApi;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -35,7 +34,7 @@ public final class CoordinatorHost implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   private final CompletableFuture<String> failure = new CompletableFuture<>();
-  private final List<Notifier> notifiers;
+  private final Alerting alerting;
   private final HttpApi api;
   private final String httpScheme;
   private final CoordinatorConfig config;
@@ -43,17 +42,15 @@ public final class CoordinatorHost implements AutoCloseable {
   private CoordinatorHost(CoordinatorOptions options, EventLoops loops, TrafficMeter meter)
       throws IOException {
     httpScheme = options.credentials() == null ? "http" : "https";
-    AlertingOptions alerting = options.alerting();
-    notifiers = alerting.alertmanagers().stream().map(url -> new Notifier(url, alerting)).toList();
+    alerting = new Alerting(options.alerting());
     try {
 
       api =
           new HttpApi(
               registry -> {
                 new TrafficMetrics(meter, loops.malformedInput()).bindTo(registry);
-                notifiers.forEach(notifier -> notifier.bindTo(registry));
-              },
-              () -> notifiers.forEach(Notifier::onFiring));
+                alerting.bindTo(registry);
+              });
       closers.push(api::close);
       config = startCoordinator(options, loops, meter);
 
@@ -138,10 +135,8 @@ public final class CoordinatorHost implements AutoCloseable {
               return made;
             });
     api.serve(coordinator.coordinatorApi(), runner, log::checkMembers, meter);
-    for (Notifier notifier : notifiers) {
-      notifier.start(coordinator.coordinatorApi(), runner);
-      closers.push(notifier::close);
-    }
+    alerting.start(coordinator.coordinatorApi(), runner);
+    closers.push(alerting::close);
     return identity;
   }
 

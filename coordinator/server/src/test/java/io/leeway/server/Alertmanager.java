@@ -8,18 +8,10 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A real Alertmanager, and a webhook that records what it tells. */
@@ -75,30 +67,6 @@ final class Alertmanager implements AutoCloseable {
         .filter(alert -> hasName(alert, name))
         .map(alert -> alert.get("status").asText())
         .toList();
-  }
-
-  /** Posts a page of the default cluster that no coordinator has sent. */
-  void post(Map<String, String> labels) throws Exception {
-    Map<String, String> all = new HashMap<>(labels);
-    all.put("monitor", "leeway");
-    Map<String, Object> page =
-        Map.of(
-            "labels",
-            all,
-            "startsAt",
-            Instant.now().toString(),
-            "endsAt",
-            Instant.now().plus(Duration.ofDays(1)).toString());
-    HttpRequest request =
-        HttpRequest.newBuilder(url.resolve("/api/v2/alerts"))
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofByteArray(Http.JSON.writeValueAsBytes(List.of(page))))
-            .build();
-    HttpClient http = HttpClient.newHttpClient();
-    Cluster.await(
-        () ->
-            http.sendAsync(request, BodyHandlers.discarding()).handle((reply, down) -> reply).get(),
-        reply -> reply != null && reply.statusCode() == 200);
   }
 
   /** It forgets every alert. */

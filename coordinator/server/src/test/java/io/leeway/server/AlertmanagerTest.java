@@ -1,7 +1,6 @@
 package io.leeway.server;
 
 import static io.leeway.server.Cluster.await;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,7 +13,6 @@ import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -148,31 +146,6 @@ class AlertmanagerTest {
     await(() -> annotations(HOT, "waiting_for"), List.of("hot")::equals);
     assertThat(ofSecond.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
     assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
-  }
-
-  /** The page is as one from before an upgrade, or from a coordinator that crashed at once. */
-  @Test
-  void aPageWithoutAnEpisodeKeepsItsAlertUnknownUntilItsServerIsHeard() throws Exception {
-    CoordinatorHost host = cluster.coordinator("c1");
-    RelayHost relay = cluster.relay("ams", host);
-    LeewayClient client = cluster.client(host);
-    Map<String, LabelledGauge> disks = new HashMap<>();
-    for (String id : List.of("cool", "dead", "hot")) {
-      Agent agent = cluster.agent(id, relay.address(), 100);
-      disks.put(id, agent.instruments().gauge("disk_pct", "query", "root"));
-    }
-    disks.forEach((id, disk) -> disk.set(id.equals("cool") ? 50 : Double.NaN));
-    client.putQuery(HOT, "disk_pct > 90 tolerate 2 missing", Map.of(), Map.of());
-    await(() -> client.answer(HOT), now -> now.missing() == 2 && now.alert() == Alert.CLEAR);
-
-    alertmanager.post(
-        Map.of("alertname", HOT, "query", HOT, "instance", "hot", "exported_query", "root"));
-
-    await(() -> client.answer(HOT), now -> now.missing() == 2 && now.alert() == Alert.UNKNOWN);
-    assertThat(alertmanager.active(HOT)).hasSize(1);
-    requireNonNull(disks.get("hot")).set(50);
-    await(() -> client.answer(HOT).alert(), Alert.CLEAR::equals);
-    await(() -> alertmanager.active(HOT), List::isEmpty);
   }
 
   /** Makes a tolerant alert fire, and then silences the server at fault, which it returns. */

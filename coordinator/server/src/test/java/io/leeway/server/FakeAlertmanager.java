@@ -12,18 +12,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Keeps alerts as Alertmanager does, and fails or stalls when a test says so. */
+/** Keeps alerts as Alertmanager does, takes only posts, and fails or stalls when a test says so. */
 final class FakeAlertmanager implements AutoCloseable {
   private final HttpServer server;
   private final Map<JsonNode, JsonNode> byLabels = new ConcurrentHashMap<>();
   private final List<JsonNode> posted = new CopyOnWriteArrayList<>();
   volatile boolean isDown;
-  volatile boolean isUnreadable;
 
-  /** Reads are not answered until this is complete. */
-  volatile CompletableFuture<?> readsResume = CompletableFuture.completedFuture(null);
+  /** Posts are not answered until this is complete. */
+  volatile CompletableFuture<?> postsResume = CompletableFuture.completedFuture(null);
 
   volatile boolean isStalled;
+
+  /**
+   * Whether a post of an end is answered as by a proxy that has given up waiting, but may send it
+   * again.
+   */
+  volatile boolean timesOutOnEnds;
 
   FakeAlertmanager() throws IOException {
     server = HttpServer.create(Cluster.ANY_PORT, 0);
@@ -44,11 +49,6 @@ final class FakeAlertmanager implements AutoCloseable {
     return posted.stream().filter(alert -> isActive(alert, name)).count();
   }
 
-  /** Whether an alert of this name has been posted at all, as active or as ended. */
-  boolean hasReceived(String name) {
-    return posted.stream().anyMatch(alert -> alert.at("/labels/alertname").asText().equals(name));
-  }
-
   /** Takes each end of the alert again, as if delayed on its way, and says what is then active. */
   synchronized List<JsonNode> activeAfterLateEnds(String name) {
     posted.stream()
@@ -59,7 +59,7 @@ final class FakeAlertmanager implements AutoCloseable {
 
   @Override
   public void close() {
-    readsResume.complete(null);
+    postsResume.complete(null);
     server.stop(0);
   }
 
@@ -68,17 +68,17 @@ final class FakeAlertmanager implements AutoCloseable {
       if (isDown) {
         exchange.sendResponseHeaders(503, -1);
       } else if (exchange.getRequestMethod().equals("POST")) {
-        for (JsonNode alert : Http.JSON.readTree(exchange.getRequestBody())) {
-          take(alert);
-        }
-        exchange.sendResponseHeaders(200, -1);
+        JsonNode alerts = Http.JSON.readTree(exchange.getRequestBody());
+        alerts.forEach(this::take);
+        isStalled = !postsResume.isDone();
+        postsResume.join();
+        exchange.sendResponseHeaders(
+            timesOutOnEnds && !alerts.valueStream().allMatch(FakeAlertmanager::isActive)
+                ? 504
+                : 200,
+            -1);
       } else {
-        isStalled = !readsResume.isDone();
-        readsResume.join();
-        List<JsonNode> active =
-            byLabels.values().stream().filter(FakeAlertmanager::isActive).toList();
-        exchange.sendResponseHeaders(200, 0);
-        Http.JSON.writeValue(exchange.getResponseBody(), isUnreadable ? "nonsense" : active);
+        exchange.sendResponseHeaders(405, -1);
       }
     }
   }

@@ -3,12 +3,14 @@ package io.leeway.server;
 import static io.leeway.server.Cluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.agent.Agent;
 import io.leeway.client.Alert;
 import io.leeway.client.LeewayClient;
 import io.leeway.relay.host.RelayHost;
 import io.leeway.server.alerting.AlertingOptions;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.URL;
 import java.nio.file.Path;
@@ -20,9 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Pages go from real agents to an Alertmanager that is down, unreadable, slow or shared. */
+/** Pages go from real agents to an Alertmanager that is down, slow or shared. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PageDeliveryTest {
   private static final String HOT = "Hot";
@@ -83,33 +84,78 @@ class PageDeliveryTest {
   }
 
   @Test
-  void whatIsFiringIsSentAlthoughAlertmanagerCannotBeRead() throws Exception {
-    alertmanager.isUnreadable = true;
+  void theStatusIsUnhealthyWhilePagesCannotBeDelivered() throws Exception {
+    alertmanager.isDown = true;
+    LeewayClient client = cluster.client(cluster.coordinator("c1"));
+    String problem =
+        "coordinator c1 cannot deliver pages to " + alertmanager.url() + ": it replied 503";
+    await(
+        client::status,
+        status -> !status.healthy() && status.problems().toString().contains(problem));
 
-    fire(cluster);
-
-    await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
+    alertmanager.isDown = false;
+    await(client::status, status -> status.healthy());
   }
 
   @Test
-  void aReadThatStallsStartsNoPageFromAnAnswerThatHasExpired() throws Exception {
+  void serversAtFaultAreNamedAndCountedWithoutAnAlertmanager() throws Exception {
+    try (Cluster alone = new Cluster(dir.resolve("alone"), AlertingOptions.NONE)) {
+      CoordinatorHost host = alone.coordinator("c1");
+      RelayHost relay = alone.relay("ams", host);
+      LeewayClient client = alone.client(host);
+      client.putMetric(Cluster.LOAD);
+      for (int index = 0; index < 13; index++) {
+        Agent agent = alone.agent("s" + index, relay.address(), index == 0 ? 100 : 950);
+        agent.instruments().gauge("serving", "job", "web").set(index == 0 ? 0 : 1);
+        for (int disk = 0; disk < 10; disk++) {
+          agent.instruments().gauge("disk_pct", "disk", "d" + disk).set(99);
+        }
+      }
+      client.putQuery("Gauges", "max(load) > 900");
+      client.putQuery("Series", "max by (site) (disk_pct) > 90");
+      client.putQuery("Each", "disk_pct > 90");
+      client.putQuery("TooFew", "count by (site) (serving == 1) < 13");
+
+      await(
+          () -> listed(host, "Gauges"),
+          alert -> alert.path("servers").size() == 10 && alert.path("servers_total").asInt() == 12);
+      await(() -> listed(host, "Series"), alert -> alert.path("servers_total").asInt() == 13);
+      await(() -> listed(host, "Each"), alert -> alert.path("groups_total").asInt() == 130);
+      await(
+          () -> listed(host, "TooFew"),
+          alert -> alert.path("servers").toString().equals("[\"s0\"]"));
+    }
+  }
+
+  @Test
+  void aCountThatFallsBecauseAServerHasDiedNamesThatServerAlone() throws Exception {
+    Incident incident = fire(cluster);
+    incident.client().putQuery("TooFew", "count by (site) (load > 1) < 2 tolerate 1 missing");
+    incident.setLoad(Double.NaN, Alert.UNKNOWN);
+
+    await(() -> alertmanager.active("TooFew").toString(), page -> page.contains("\"servers\""));
+    assertThat(alertmanager.active("TooFew").get(0).at("/annotations/servers").asText())
+        .isEqualTo("hot");
+  }
+
+  @Test
+  void aPostThatStallsStartsNoPageFromAnAnswerThatHasExpired() throws Exception {
     Incident incident = fire(cluster);
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
-    alertmanager.readsResume = new CompletableFuture<>();
+    alertmanager.postsResume = new CompletableFuture<>();
     incident.client().putQuery("Other", "max(load) > 1");
     await(() -> alertmanager.isStalled, stalled -> stalled);
     incident.setLoad(100, Alert.CLEAR);
     long starts = alertmanager.starts(HOT);
 
-    alertmanager.readsResume.complete(null);
+    alertmanager.postsResume.complete(null);
 
     await(() -> alertmanager.active(HOT), List::isEmpty);
     assertThat(alertmanager.starts(HOT)).isEqualTo(starts);
   }
 
   @Test
-  @ExpectedToFail("Bug 1280: a firing that ends during a read of Alertmanager is never posted")
-  void aBriefFiringReachesAnAlertmanagerThatIsSlowToBeRead() throws Exception {
+  void aBriefFiringReachesAnAlertmanagerThatIsSlow() throws Exception {
     CoordinatorHost host = cluster.coordinator("c1");
     LeewayClient client = cluster.client(host);
     client.putMetric(Cluster.LOAD);
@@ -117,21 +163,22 @@ class PageDeliveryTest {
     Incident incident = new Incident(client, hot);
     client.putQuery(HOT, "max(load) > 900 every 200ms");
     incident.setLoad(100, Alert.CLEAR);
-    alertmanager.readsResume = new CompletableFuture<>();
+    alertmanager.postsResume = new CompletableFuture<>();
     client.putQuery("Other", "max(load) > 1 every 200ms");
     await(() -> alertmanager.isStalled, stalled -> stalled);
     incident.setLoad(950, Alert.FIRING);
     incident.setLoad(100, Alert.CLEAR);
 
-    alertmanager.readsResume.complete(null);
+    alertmanager.postsResume.complete(null);
 
     await(() -> alertmanager.active("Other"), active -> !active.isEmpty());
-    assertThat(alertmanager.hasReceived(HOT)).isTrue();
+    await(() -> alertmanager.starts(HOT), starts -> starts > 0);
+    await(() -> alertmanager.active(HOT), List::isEmpty);
   }
 
   @Test
-  @ExpectedToFail("Bug 405: Alertmanager takes an end that was delayed on its way")
   void anEndThatArrivesLateLeavesTheNextPageOpen() throws Exception {
+    alertmanager.timesOutOnEnds = true;
     Incident incident = fire(cluster);
     await(() -> alertmanager.active(HOT), active -> !active.isEmpty());
     incident.setLoad(100, Alert.CLEAR);
@@ -178,6 +225,13 @@ class PageDeliveryTest {
     cluster.catalog.close();
 
     assertThat(statusOf(host, "/v1/alerts")).isEqualTo(503);
+  }
+
+  private static JsonNode listed(CoordinatorHost host, String alert) throws IOException {
+    try (InputStream reply =
+        host.httpAddress().resolve("/v1/alerts?search=" + alert).toURL().openStream()) {
+      return Http.JSON.readTree(reply).at("/alerts/0");
+    }
   }
 
   private static int statusOf(CoordinatorHost host, String path) throws IOException {

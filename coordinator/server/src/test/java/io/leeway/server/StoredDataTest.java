@@ -87,7 +87,7 @@ class StoredDataTest {
     assertThat(metricsOfRetired(now)).isEqualTo(metricsOfRetired(saved));
     assertThat(windowsOf(now)).isEqualTo(windowsOf(saved));
     assertThat(marksOf(now)).containsAll(marksOf(saved));
-    assertThat(byName(now.path("episodes"), "query").keySet())
+    assertThat(byName(now.path("pages"), "query").keySet())
         .containsAll(byName(saved.path("episodes"), "query").keySet());
   }
 

@@ -3,6 +3,8 @@ package io.leeway.relay.evidence;
 import static java.util.Objects.requireNonNull;
 
 import io.leeway.link.Assignment;
+import io.leeway.link.Recall;
+import io.leeway.link.Recalled;
 import io.leeway.link.evidence.Digest;
 import io.leeway.link.evidence.Digest.ScaleFactor;
 import io.leeway.link.evidence.Layout;
@@ -38,6 +40,7 @@ public final class DigestChecker {
   private final OutlierFinder outliers;
   private final MovedOutliers moved;
   private final ZoneBudget budget;
+  private final LastValues lastValues;
   private Columns columns;
 
   public DigestChecker(Assignment assignment, KeyPool keys) {
@@ -53,20 +56,23 @@ public final class DigestChecker {
   }
 
   private DigestChecker(
-      Assignment assignment, Layout layout, ZoneBudget budget, @Nullable Columns earlier) {
+      Assignment assignment, Layout layout, ZoneBudget budget, @Nullable DigestChecker earlier) {
     this.budget = budget;
     this.assignment = assignment;
     this.moved = new MovedOutliers(assignment);
     this.layout = layout;
     this.outliers = new OutlierFinder(assignment.metrics(), assignment.sources());
-    this.columns = new Columns(layout, assignment.sources().size(), earlier);
+    this.columns =
+        new Columns(layout, assignment.sources().size(), earlier == null ? null : earlier.columns);
+    this.lastValues =
+        new LastValues(assignment, budget.cells(), earlier == null ? null : earlier.lastValues);
     outliers.watch(columns.all());
   }
 
   /** Returns the checker that carries the session on, with the same layout and another roster. */
   public DigestChecker reassigned(Assignment next) {
     layout.reassign(next.sources().size(), next.occupied().cardinality());
-    return new DigestChecker(next, layout, budget, columns);
+    return new DigestChecker(next, layout, budget, this);
   }
 
   /** Returns what the coordinator has, once it has received every digest made so far. */
@@ -89,6 +95,7 @@ public final class DigestChecker {
   public void follow(Plan plan) {
     layout.apply(plan);
     if (plan.changesSubjects()) {
+      lastValues.follow(layout);
       columns = new Columns(layout, assignment.sources().size(), columns);
       outliers.watch(columns.all());
     }
@@ -97,7 +104,20 @@ public final class DigestChecker {
   /** Works out the tallies of the subjects that have a listing, which is null for the others. */
   public TrueTallies tally(InstantReports reports, @Nullable Listing[] listings) {
     ZoneBudget left = budget.besides(columns.memberBytes());
-    return new TrueTallies(reports, layout, columns, outliers, left, listings);
+    return new TrueTallies(reports, layout, columns, outliers, lastValues, left, listings);
+  }
+
+  /** Returns the values with which some sources were last counted in a tally of this session. */
+  public Recalled recall(Recall asked) {
+    return new Recalled(
+        assignment.session(),
+        asked.asker(),
+        asked.zone(),
+        asked.instantUs(),
+        asked.items().stream()
+            .distinct()
+            .flatMap(item -> lastValues.recall(item).stream())
+            .toList());
   }
 
   /**

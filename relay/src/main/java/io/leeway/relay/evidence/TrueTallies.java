@@ -46,6 +46,7 @@ public final class TrueTallies {
   private static final class Running {
     final Subject subject;
     final Combination combination;
+    final long question;
     Listing listing;
     Combiner combiner;
     @Nullable Map<Unknown, BitSet> unknown;
@@ -59,6 +60,7 @@ public final class TrueTallies {
     Running(Subject subject, Listing listing, List<KeyedValue> centres) {
       this.subject = subject;
       this.combination = subject.combination();
+      this.question = subject.question().key();
       this.listing = listing;
       this.combiner = Combiner.serving(combination, listing, centres);
     }
@@ -114,6 +116,7 @@ public final class TrueTallies {
   private final InstantReports reports;
   private final Columns columns;
   private final OutlierFinder outliers;
+  private final LastValues lastValues;
   private final BitSet present;
   private final @Nullable Running[] bySubject;
 
@@ -132,6 +135,10 @@ public final class TrueTallies {
   private final int[] demands;
   private final double[] peaks;
   private final double[] troughs;
+
+  /** The question for which each reading was last kept, since many subjects ask the same one. */
+  private final long[] keptFor;
+
   private @Nullable Map<Long, ExpressionReading> evaluated;
 
   /** Combines the subjects that have a listing, which is null for the others. */
@@ -140,6 +147,7 @@ public final class TrueTallies {
       Layout layout,
       Columns columns,
       OutlierFinder outliers,
+      LastValues lastValues,
       ZoneBudget budget,
       @Nullable Listing[] listings) {
     this.layout = layout;
@@ -147,6 +155,7 @@ public final class TrueTallies {
     this.reports = reports;
     this.columns = columns;
     this.outliers = outliers;
+    this.lastValues = lastValues;
     this.present = reports.present();
     this.presentCount = present.cardinality();
     this.bySubject = new Running[layout.size()];
@@ -154,6 +163,7 @@ public final class TrueTallies {
     this.demands = new int[readings.length];
     this.peaks = new double[readings.length];
     this.troughs = new double[readings.length];
+    this.keptFor = new long[readings.length];
     for (int number = 0; number < listings.length; number++) {
       Listing listing = listings[number];
       if (listing != null) {
@@ -247,7 +257,7 @@ public final class TrueTallies {
         Unknown reason =
             choice.column() == Columns.NONE
                 ? Unknown.TOO_MUCH_WORK
-                : add(running, said, choice, share);
+                : add(running, source, said, choice, share);
         if (reason != null) {
           running.leaveOut(source, reason);
         }
@@ -260,11 +270,12 @@ public final class TrueTallies {
 
   /** Adds the present source's values to a tally, or else returns why it has none. */
   private @Nullable Unknown add(
-      Running running, SourceReport said, Columns.Choice choice, int share) {
+      Running running, int source, SourceReport said, Columns.Choice choice, int share) {
     int column = choice.column();
     ExpressionReading reading = requireNonNull(readings[column]);
     Unknown reason = demands[column] > share ? Unknown.TOO_MUCH_WORK : reading.reason();
     demands[column] += reading.values().size();
+    long extraBefore = running.extraSeries;
     if (reason == null && choice.standsForGauge()) {
       reading = withoutNaN(reading, running.combination);
       reason =
@@ -278,6 +289,11 @@ public final class TrueTallies {
       cells += running.combiner.cells();
       values += reading.values().size();
       addPeak(running, column);
+      if (keptFor[column] != running.question) {
+        keptFor[column] = running.question;
+        int count = 1 + (int) (running.extraSeries - extraBefore);
+        lastValues.keep(source, running.question, reports.instantUs(), count, reading.values());
+      }
     }
     return reason;
   }
@@ -355,6 +371,7 @@ public final class TrueTallies {
   /** Finds a source's readings, and how many values each column is about to add to tallies. */
   private void read(int source, SourceReport said, IntList subjects) {
     Arrays.fill(readings, null);
+    Arrays.fill(keptFor, 0);
     Arrays.fill(demands, 0);
     evaluated = null;
     for (int index = 0; index < subjects.size(); index++) {

@@ -21,18 +21,23 @@ public final class OldEpisodes {
 
   /** One group of an alert has fired, and may have ended since. */
   public record Episode(
-      SortedMap<String, String> group, long version, long firedUs, long lastFiredUs, long endedUs) {
+      SortedMap<String, String> group,
+      long version,
+      long firedUs,
+      long lastFiredUs,
+      long endedUs,
+      List<String> excused) {
     private static Episode read(WireReader in) {
       SortedMap<String, String> group = in.labels();
       long version = in.unsigned();
       in.fixed64();
       long firedUs = in.signed();
-      Episode episode =
-          new Episode(group, version, firedUs, Math.max(firedUs, in.fixed64()), in.fixed64());
-      // The members that were excused follow. It is cautious to excuse none.
+      long lastFiredUs = Math.max(firedUs, in.fixed64());
+      long endedUs = in.fixed64();
       in.flag();
-      Fields.readMap(in, WireReader::texts);
-      return episode;
+      List<String> excused =
+          Fields.readMap(in, WireReader::texts).values().stream().flatMap(List::stream).toList();
+      return new Episode(group, version, firedUs, lastFiredUs, endedUs, excused);
     }
 
     private boolean isOpen() {
@@ -174,7 +179,8 @@ public final class OldEpisodes {
             old.isOpen()
                     && old.lastFiredUs < firing.instantUs
                     && firing.groups.contains(hashOf(group))
-                ? new Episode(group, old.version + 1, old.firedUs, firing.instantUs, old.endedUs)
+                ? new Episode(
+                    group, old.version + 1, old.firedUs, firing.instantUs, old.endedUs, old.excused)
                 : old);
     if (firing.mark != null) {
       known.marksByWriter.merge(firing.mark.writer, firing.mark, Mark::with);

@@ -65,7 +65,7 @@ public final class Catalog {
   private final TimeChangeHandler timeChanges;
   private final Placement placement;
   private final KnownRelays knownRelays = new KnownRelays();
-  private final Episodes episodes = new Episodes();
+  private final Pages pages = new Pages();
   private final ReadInstants readInstants = new ReadInstants();
   private List<String> lastCompiled = List.of();
   private Settings settings;
@@ -162,8 +162,8 @@ public final class Catalog {
     return readInstants;
   }
 
-  public Episodes episodes() {
-    return episodes;
+  public Pages pages() {
+    return pages;
   }
 
   public Settings settings() {
@@ -301,11 +301,11 @@ public final class Catalog {
     } else if (command instanceof Refuse) {
       return Outcome.failed(Kind.INVALID, "the query was not admitted");
     } else if (command instanceof DeleteQuery delete) {
+      pages.onQueryChanged(delete.id(), queries.byId().get(delete.id()), null, stampUs);
       queries.remove(delete.id());
-      episodes.forget(delete.id());
       return Outcome.done(revision);
-    } else if (command instanceof RecordEpisodes || command instanceof RestoreEpisodes) {
-      episodes.apply(command, queries.byId());
+    } else if (command instanceof PageChange change) {
+      pages.apply(change, queries.byId(), stampUs);
       return Outcome.done(revision);
     } else if (command instanceof RecordRead read) {
       readInstants.record(read, stampUs, settings.timetable());
@@ -378,13 +378,12 @@ public final class Catalog {
     long sinceUs = stampUs;
     if (old != null && old.query().meansTheSameAs(query)) {
       sinceUs = old.sinceUs();
-    } else {
-      episodes.forget(put.id());
     }
     // A token takes a query over only if it has room for one more.
     String owner = old != null && queries.problemWithCount(put) != null ? old.owner() : put.owner();
     queries.put(
         new StandingQuery(put.id(), query, revision, sinceUs, owner, put.metadata(), token));
+    pages.onQueryChanged(put.id(), old, queries.byId().get(put.id()), stampUs);
     return Outcome.done(revision);
   }
 
@@ -434,7 +433,7 @@ public final class Catalog {
     fleet.writeExpectedLabels(out);
     writeOrder.write(out);
     readInstants.write(out);
-    episodes.write(out);
+    pages.write(out);
     return out.toBytes();
   }
 
@@ -463,7 +462,7 @@ public final class Catalog {
     catalog.fleet.readExpectedLabels(in);
     catalog.writeOrder.read(in);
     catalog.readInstants.read(in);
-    catalog.episodes.read(in);
+    catalog.pages.read(in);
     return catalog;
   }
 }

@@ -80,7 +80,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   private long appendAgainAtUs;
   private long lastToken;
   private long confirmedToken;
-  private long lastConfirmationUs;
+
   private HistoryId history = HistoryId.UNKNOWN;
   private long askedAtUs;
 
@@ -165,12 +165,6 @@ public final class CatalogReplica implements CatalogLog.Listener {
   /** For a coordinator's own commands, which it proposes again for as long as they are needed. */
   public void propose(Command command) {
     submit("", command, outcome -> {});
-  }
-
-  /** Whether the last confirmation was slow, or the one that is on its way already is. */
-  public boolean isSlow() {
-    long awaitedUs = confirmedToken < timedToken ? clock.monotonicUs() - timedFromUs : 0;
-    return Math.max(lastConfirmationUs, awaitedUs) > CatalogTimes.SLOW_CONFIRMATION_US;
   }
 
   /** Calls back with true once the catalog holds all that was committed before this call. */
@@ -391,8 +385,7 @@ public final class CatalogReplica implements CatalogLog.Listener {
   @Override
   public void onCurrent(long token) {
     if (confirmedToken < timedToken && token >= timedToken) {
-      lastConfirmationUs = clock.monotonicUs() - timedFromUs;
-      writeTime.onSample(lastConfirmationUs);
+      writeTime.onSample(clock.monotonicUs() - timedFromUs);
     }
     confirmedToken = Math.max(confirmedToken, token);
     while (!conversion.isPending() && !reads.isEmpty() && reads.element().token() <= token) {

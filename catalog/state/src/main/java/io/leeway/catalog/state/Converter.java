@@ -17,10 +17,9 @@ import io.leeway.model.roster.RosterScanner;
 import io.leeway.protocol.datagram.Limits;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -151,28 +150,22 @@ public final class Converter {
                 new Metadata(query.labels(), query.annotations())));
       }
     }
-    queries.forEach(this::restoreEpisodes);
+    queries.forEach(this::restorePages);
     apply(new Command.RestoreQueries(old.revision(), queries));
   }
 
-  private void restoreEpisodes(StandingQuery query) {
-    List<RecordEpisodes.Change> changes = new ArrayList<>();
+  private void restorePages(StandingQuery query) {
+    List<Page> pages = new ArrayList<>();
+    OptionalLong unnamedUs = old.episodes().unnamedFiredUs(query.id());
     for (OldEpisodes.Episode open : old.episodes().openOf(query.id())) {
-      changes.add(
-          RecordEpisodes.Change.of(
-              query, Episode.after(null, open.group(), open.firedUs(), Map.of())));
+      // A firing that was only marked may have heard any of the excused.
+      Excused excused = unnamedUs.isPresent() ? Excused.NOBODY : Excused.of(open.excused());
+      pages.add(Page.none(open.group()).opened(open.firedUs(), excused, 0));
     }
-    old.episodes()
-        .unnamedFiredUs(query.id())
-        .ifPresent(
-            firedUs ->
-                changes.add(
-                    RecordEpisodes.Change.ofOverflow(
-                        query,
-                        Episode.after(null, new TreeMap<>(), firedUs, Map.of()),
-                        OverflowScope.of(List.of(), BitSet.valueOf(new long[] {1})))));
-    if (!changes.isEmpty()) {
-      apply(new RestoreEpisodes(query, new RecordEpisodes(changes)));
+    unnamedUs.ifPresent(
+        firedUs -> pages.add(Page.none(Page.OVERFLOW).opened(firedUs, Excused.NOBODY, 0)));
+    if (!pages.isEmpty()) {
+      apply(new PageChange.Restore(query, pages));
     }
   }
 

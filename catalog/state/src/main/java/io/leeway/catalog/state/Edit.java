@@ -40,7 +40,7 @@ record Edit(String thing, @Nullable String before, @Nullable String after) {
       return backup.queries().stream()
           .map(saved -> ofQuery(saved.id(), textOf(saved.query(), saved.metadata()), catalog))
           .toList();
-    } else if (command instanceof RestoreEpisodes saved) {
+    } else if (command instanceof PageChange.Restore saved) {
       return touching(Stream.of("query " + saved.query().id()));
     } else if (command instanceof Command.DeclareMetric declare) {
       return List.of(ofMetric(declare.metric().name(), declare.metric().toString(), catalog));

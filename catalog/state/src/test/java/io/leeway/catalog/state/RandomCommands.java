@@ -1,6 +1,5 @@
 package io.leeway.catalog.state;
 
-import io.leeway.model.formula.Labels;
 import io.leeway.model.membership.RunClaim;
 import io.leeway.model.membership.RunId;
 import io.leeway.model.metric.Metric;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -144,20 +142,32 @@ public final class RandomCommands {
         member(), random.nextInt(1, 3), random.nextInt(3), instantUs(), random.nextInt(4) == 0);
   }
 
-  /** Begins, narrows or ends an episode of one of a catalog's queries. */
-  public Command ofEpisodes(Catalog catalog) {
-    List<RecordEpisodes.Change> changes = new ArrayList<>();
+  /** Moves a page of each of a catalog's queries to some phase, or posts some ends. */
+  public Command ofPages(Catalog catalog) {
+    List<PageChange.Row> rows = new ArrayList<>();
     for (StandingQuery query : catalog.queries().values()) {
-      SortedMap<String, String> group = new TreeMap<>(Map.of("site", pick("a", "", LONGEST)));
-      Map<String, Set<String>> excused = Map.of(metricName(), Set.copyOf(sources()));
-      Episode old = catalog.episodes().of(query.id()).get(Labels.of(group));
-      Episode next =
-          old == null || !old.isOpen()
-              ? Episode.after(old, group, instantUs(), excused)
-              : pick(old, old.excusing(excused), old.endedAt(instantUs()));
-      changes.add(RecordEpisodes.Change.of(query, next));
+      Page old =
+          catalog.pages().rowOf(query.id(), new TreeMap<>(Map.of("site", pick("a", "", LONGEST))));
+      Page open = old.opened(instantUs(), Excused.of(sources()), 3).naming(sources());
+      rows.add(
+          PageChange.Row.of(
+              query,
+              pick(
+                  open,
+                  open,
+                  old.waiting(1, instantUs(), new Page.Waited(2, 1)),
+                  old.moved(pick(Page.Phase.values()), instantUs()))));
     }
-    return new RecordEpisodes(changes);
+    List<Long> ends =
+        catalog.pages().ends().all().stream().map(end -> end.page().version()).toList();
+    Command write = new PageChange.Write(rows);
+    return pick(
+        write,
+        write,
+        write,
+        new PageChange.NameServers(rows),
+        new PageChange.BeginPost(pick(1L, 2L), ends),
+        new PageChange.SettlePost(pick(1L, 2L), pick("", "http://am")));
   }
 
   /** A client's key, which may have been used before, and may name any place in the sequence. */

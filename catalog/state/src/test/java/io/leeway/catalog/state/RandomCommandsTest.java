@@ -30,7 +30,7 @@ class RandomCommandsTest {
   }
 
   @Test
-  void episodesKeysAndCorrectedQueriesAreTheSameAfterASnapshot() {
+  void pagesKeysAndCorrectedQueriesAreTheSameAfterASnapshot() {
     for (long seed = 1; seed <= SEEDS; seed++) {
       RandomCommands commands = new RandomCommands(seed, () -> nowUs);
       Catalog replayed = new Catalog(new RosterScanner(Progress.IGNORED));
@@ -39,7 +39,7 @@ class RandomCommandsTest {
         nowUs += 300_000;
         Request request =
             step % 4 == 0
-                ? new Request("", commands.ofEpisodes(replayed))
+                ? new Request("", commands.ofPages(replayed))
                 : new Request(commands.key(replayed.writeSequence()), commands.ofUsers());
         Catalog restarted = read(replayed.toSnapshot());
 

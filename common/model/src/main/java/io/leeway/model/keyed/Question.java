@@ -40,4 +40,9 @@ public record Question(
         in.choice(Combination.values()),
         in.optional(WireReader::float64));
   }
+
+  /** Returns a number that is the same for questions to which a source gives the same values. */
+  public long key() {
+    return 31 * expression.id() + combination.ordinal();
+  }
 }

@@ -1,16 +1,20 @@
 package io.leeway.model.query;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.leeway.model.metric.Threshold;
 import io.leeway.protocol.expression.Texts;
 import io.leeway.protocol.number.Range;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The query that ranks the servers behind an alert, the worst first. */
 public final class ServerRanking {
-  private static final int SERVERS = 10;
+  /** A ranking lists this many. */
+  public static final int SERVERS = 10;
+
   private static final Bound BOUND = new Bound(0, 0.05);
 
   /** An aggregate over servers, and whether it is its rise that makes the alert fire. */
@@ -22,6 +26,20 @@ public final class ServerRanking {
     /** Whether one server's value is enough to take the aggregate that way. */
     boolean isMovedByOne() {
       return reduce.aggregate() == (isUpward ? Aggregate.MAX : Aggregate.MIN);
+    }
+
+    /**
+     * Returns the text of the series to rank. A count that falls lacks those that fail its test.
+     */
+    Optional<String> culprits() {
+      if (reduce.aggregate() != Aggregate.COUNT || isUpward) {
+        return Optional.of(reduce.operand().toString());
+      }
+      return reduce.operand() instanceof Syntax.Infix test
+              && test.operator().isComparison()
+              && test.right() instanceof Syntax.Literal
+          ? Optional.of("(%s) unless (%s)".formatted(test.left(), test))
+          : Optional.empty();
     }
 
     Aggregate direction() {
@@ -48,7 +66,71 @@ public final class ServerRanking {
     }
     return causeOf(alert)
         .filter(cause -> !cause.isExtreme() || cause.isMovedByOne() || isCompared(cause, alert))
-        .flatMap(cause -> parse(textOf(cause, alert)));
+        .flatMap(
+            cause ->
+                cause
+                    .culprits()
+                    .map(
+                        culprits ->
+                            "%s(%d, %s)%s %s"
+                                .formatted(
+                                    cause.direction(),
+                                    SERVERS,
+                                    culprits,
+                                    groupingOf(alert),
+                                    BOUND)))
+        .flatMap(ServerRanking::parse);
+  }
+
+  /**
+   * Returns the query that counts the servers at fault in each of the alert's groups, or the series
+   * at fault if it is an alert on each. There is none if no test tells them from the others, as in
+   * a sum.
+   */
+  public static Optional<Query> countOf(Query alert) {
+    Threshold threshold = requireNonNull(alert.alert()).threshold();
+    String test = threshold == null ? "" : " " + threshold;
+    if (isOfEachSeries(alert)) {
+      return parse("count((%s)%s) within 0".formatted(alert.expression().syntax(), test));
+    }
+    String ofEachServer =
+        alert.expression().isOfGauges()
+            ? "%s"
+            : "count by ("
+                + Stream.concat(
+                        Stream.of(Schema.INSTANCE),
+                        alert.expression().by().stream().map(Texts::name))
+                    .collect(joining(", "))
+                    .replace("%", "%%")
+                + ") (%s)";
+    return causeOf(alert)
+        .flatMap(
+            cause ->
+                cause.isMovedByOne() && isCompared(cause, alert)
+                    ? Optional.of("(" + cause.reduce().operand() + ")" + test)
+                    : cause.culprits().filter(any -> cause.reduce().aggregate() == Aggregate.COUNT))
+        .flatMap(
+            culprits ->
+                parse(
+                    "count(%s)%s within 0"
+                        .formatted(ofEachServer.formatted(culprits), groupingOf(alert))));
+  }
+
+  /**
+   * Returns whether each agent judges the condition, so that the groups are the series at fault.
+   */
+  public static boolean isOfEachSeries(Query alert) {
+    return isOfSingleServers(alert.expression().syntax(), alert.expression().schema());
+  }
+
+  /**
+   * Returns whether the alert fires when a sum or a count falls, as the loss of a member makes it.
+   */
+  public static boolean isOfAShortfall(Query alert) {
+    return causeOf(alert)
+        .filter(cause -> isCompared(cause, alert) && !cause.isUpward())
+        .filter(cause -> cause.reduce().aggregate().isZeroWhenEmpty())
+        .isPresent();
   }
 
   /**
@@ -138,15 +220,9 @@ public final class ServerRanking {
         .anyMatch(factor -> factor instanceof Syntax.Literal number && number.value().signum() < 0);
   }
 
-  private static String textOf(Cause cause, Query alert) {
+  private static String groupingOf(Query alert) {
     String by = String.join(", ", alert.expression().by().stream().map(Texts::name).toList());
-    return "%s(%d, %s)%s %s"
-        .formatted(
-            cause.direction(),
-            SERVERS,
-            cause.reduce().operand(),
-            by.isEmpty() ? "" : " by (" + by + ")",
-            BOUND);
+    return by.isEmpty() ? "" : " by (" + by + ")";
   }
 
   private static Optional<Query> parse(String text) {

@@ -79,20 +79,19 @@ public final class CatalogTimes {
   /** The longest that a deploy token may start: 2 hours. */
   public static final long LONGEST_DEPLOY_US = 2 * 3_600_000_000L;
 
-  /** No answer is this old, so an episode that is further ahead of one has a wrong clock's time. */
-  public static final long WRONG_EPISODE_US = 60_000_000;
+  /** No answer is this old, so a page that is further ahead of one has a wrong clock's time. */
+  public static final long WRONG_PAGE_US = 60_000_000;
 
-  /** A tolerant alert's firing waits no longer than this for the catalog to have it. */
-  public static final long LONGEST_HOLD_US = COMMIT_US;
+  /** Alertmanager keeps a page for this long unless it is renewed, so no older end need be sent. */
+  public static final long PAGE_VALIDITY_US = 86_400_000_000L;
 
-  /** It waits only this long if clients have no current answer, since reads may be waiting. */
-  public static final long FIRST_ANSWER_HOLD_US = 100_000;
+  /**
+   * A request that had no reply may arrive for this long, which is as long as TCP sends it again.
+   */
+  public static final long LATEST_POST_US = 960_000_000;
 
-  /** It is given at least this long before the next beat's answer must take its place. */
-  public static final long HELD_FIRING_SHOWN_US = 900_000;
-
-  /** A catalog that takes longer than this to confirm is slower than any link accounts for. */
-  public static final long SLOW_CONFIRMATION_US = Timetable.LONGEST_ROUND_TRIP_US + 50_000;
+  /** The wait of an alert's "for" is written to the catalog about this often, or more often. */
+  public static final long WAIT_RECORD_US = 30_000_000;
 
   private CatalogTimes() {}
 

@@ -2,8 +2,7 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.catalog.state.Episode;
-import io.leeway.catalog.state.FiringMark;
+import io.leeway.catalog.state.Page;
 import io.leeway.model.formula.Formula;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
@@ -16,10 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the alerts of one group of members, whose series' groups come and go. One history is kept
@@ -52,59 +48,36 @@ public final class AlertDeciders {
 
   private AlertDecider unlisted = new AlertDecider();
 
-  /** The catalog's open episodes, by the labels of their series. */
-  private Map<Labels, Episode> episodes = Map.of();
-
-  /** The same for those that only a page shows. */
-  private final Map<Labels, Episode> recalled = new TreeMap<>();
-
-  private @Nullable Episode overflow;
-
-  /** Whether a {@link FiringMark} stands for these members. */
-  private boolean isMarked;
-
   /**
-   * Takes in an episode that only a page shows, or lets it go, if it is of these members.
+   * Returns the same evaluation, with its alerts decided.
    *
-   * @param shared the server labels that the members share
+   * @param rows the catalog's rows of these members, by the labels of their series. Each has a
+   *     group in the result
+   * @param hasOverflowed whether any group may have fired without a row of its own
    */
-  public void recall(Map<String, String> shared, Episode episode, boolean isShown) {
-    if (episode.group().entrySet().containsAll(shared.entrySet())) {
-      SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
-      ofSeries.keySet().removeAll(shared.keySet());
-      recalled.compute(Labels.of(ofSeries), (labels, old) -> isShown ? episode : null);
-    }
-  }
-
-  /**
-   * Takes the open episodes of these members, and the overflow if it stands for them. Each episode
-   * has a group in every evaluation from now on.
-   */
-  void follow(Map<Labels, Episode> open, @Nullable Episode openOverflow) {
-    episodes = open;
-    if (!recalled.isEmpty()) {
-      episodes = new TreeMap<>(recalled);
-      episodes.putAll(open);
-    }
-    overflow = openOverflow;
-  }
-
-  void setMarked(boolean isMarked) {
-    this.isMarked = isMarked;
-  }
-
-  /** The same evaluation, with its alerts decided. */
-  Evaluation decide(Query query, Evaluation evaluation, long instantUs, Timetable timetable) {
+  Evaluation decide(
+      Query query,
+      Evaluation evaluation,
+      Map<Labels, Page> rows,
+      boolean hasOverflowed,
+      long instantUs,
+      Timetable timetable) {
     BiFunction<AlertDecider, Value, Value> decide =
-        (decider, value) ->
-            value.withAlert(unlessMarked(decider.decide(query, value, instantUs, timetable)));
-
-    unlisted.follow(null, overflow);
-    for (Labels labels : episodes.keySet()) {
+        (decider, value) -> {
+          Page row = decider == unlisted ? null : rows.get(value.labels());
+          AlertDecision decision = decider.decide(query, value, row, instantUs, timetable);
+          return value.withAlert(
+              row != null || hasOverflowed || value.holds()
+                  ? new AlertDecision(
+                      decision.state(),
+                      decision.basis(),
+                      decider.findingOn(value, evaluation.silence()))
+                  : decision);
+        };
+    for (Labels labels : rows.keySet()) {
       byLabels.computeIfAbsent(
           labels, absent -> new Remembered(labels, new AlertDecider(unlisted)));
     }
-    byLabels.forEach((labels, group) -> group.decider.follow(episodes.get(labels), overflow));
     Map<Labels, Remembered> notListed = new LinkedHashMap<>(byLabels);
     List<Value> listed = new ArrayList<>();
     for (Value value : evaluation.values()) {
@@ -120,7 +93,7 @@ public final class AlertDeciders {
       // Nothing can be said of these members, if they have groups of series at all.
       Result unknown = evaluation.result().withAlert(AlertDecision.UNKNOWN);
       List<Value> hidden =
-          episodes.keySet().stream()
+          rows.keySet().stream()
               .filter(notListed::containsKey)
               .map(labels -> new Value(labels, unknown, null))
               .toList();
@@ -128,11 +101,11 @@ public final class AlertDeciders {
     }
 
     if (notListed.entrySet().stream()
-            .filter(group -> !episodes.containsKey(group.getKey()))
+            .filter(group -> !rows.containsKey(group.getKey()))
             .mapToInt(group -> group.getValue().weight)
             .sum()
         > MAX_REMEMBERED) {
-      forgetTheNewest(notListed);
+      forgetTheNewest(notListed, rows);
     }
 
     // A group that has gone keeps its own history for one window, because the shared history says
@@ -143,10 +116,11 @@ public final class AlertDeciders {
     List<Value> gone = new ArrayList<>();
     notListed.forEach(
         (labels, group) -> {
-          if (group.decider.mayStillHold()) {
+          if (rows.containsKey(labels)) {
             group.neededAtUs = Math.max(group.neededAtUs, instantUs);
           }
-          if (group.neededAtUs < forgetBeforeUs || (forUs == 0 && !group.decider.hasHeld())) {
+          if (group.neededAtUs < forgetBeforeUs
+              || (forUs == 0 && !group.decider.hasHeld() && !rows.containsKey(labels))) {
             byLabels.remove(labels);
           } else {
             gone.add(decide.apply(group.decider, valueOfGone(labels, rest, onlyOfMissing)));
@@ -155,31 +129,24 @@ public final class AlertDeciders {
     return evaluation.decided(listed, gone, decide.apply(unlisted, rest));
   }
 
-  private AlertDecision unlessMarked(AlertDecision decision) {
-    return isMarked && decision.state() == AlertState.CLEAR && decision.basis() == Basis.REPORTED
-        ? AlertDecision.UNKNOWN
-        : decision;
-  }
-
   /**
    * A flood of new groups must not make older alerts forgotten. The shared history starts again,
    * since it says nothing of the beats at which the forgotten groups were listed.
    */
-  private void forgetTheNewest(Map<Labels, Remembered> notListed) {
+  private void forgetTheNewest(Map<Labels, Remembered> notListed, Map<Labels, Page> rows) {
     int weight = 0;
     for (Labels labels : List.copyOf(notListed.keySet())) {
       weight += requireNonNull(notListed.get(labels)).weight;
-      if (weight > MAX_REMEMBERED / 2 && !episodes.containsKey(labels)) {
+      if (weight > MAX_REMEMBERED / 2 && !rows.containsKey(labels)) {
         notListed.remove(labels);
         byLabels.remove(labels);
       }
     }
     unlisted = new AlertDecider();
-    unlisted.follow(null, overflow);
   }
 
   /** Whether each group is one server's, and the condition fails of all that reported. */
-  static boolean areOnlyOfMissing(Expression expression, Value rest) {
+  private static boolean areOnlyOfMissing(Expression expression, Value rest) {
     return rest.condition() != null
         && rest.condition().overReported() == Truth.FALSE
         && expression.formula().parts().filter(Formula.Leaf.class::isInstance).count() == 1

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.protocol.time.Timetable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An alert's window is the instant itself, and every beat back to the last one that is at least
  * the whole duration before it. It is firing if the condition certainly held at all of them, and
- * clear if it certainly failed at one. A beat that this coordinator missed, or could not decide,
- * proves neither: so a restart or a gap makes an alert unknown for a while, and never wrong.
+ * clear if it certainly failed at one.
+ *
+ * <p>A beat that lacks evidence, or that this coordinator missed, is left out of the window, if the
+ * group's row in the catalog is older than that beat. Any coordinator that saw the condition fail
+ * then has removed the row. A history that is new begins with the wait that the row records.
  *
  * <p>Late reports can change a beat's verdict, so the latest few are kept, and the state is worked
  * out from them each time.
@@ -23,13 +27,7 @@ final class AlertHistory {
     /** The evidence allows either. This does not replace an evaluation that decided the beat. */
     UNDECIDED,
 
-    /** It failed over the members that reported, which ends the wait but clears nothing. */
-    INTERRUPTED,
-
-    /**
-     * Every server that can be at fault was silent. The beat is left out of the window, and a wait
-     * may leave out one window's worth of them in all.
-     */
+    /** The beat lacks evidence. A wait may leave out one window's worth of such beats in all. */
     PAUSED;
 
     static Verdict of(AlertState state) {
@@ -44,20 +42,26 @@ final class AlertHistory {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int REVISABLE_BEATS = 8;
 
-  /** The beats in a row at which it has held, the pauses between them, and its latest failure. */
-  private record Run(long held, long paused, long failedAtBeat) {
-    static final Run NONE = new Run(0, 0, NEVER);
+  /**
+   * The beats at which it has held, the pauses between them, and the last beats that broke a run.
+   */
+  private record Run(long held, long paused, long failedAtBeat, long restartedAtBeat) {
+    static final Run NONE = new Run(0, 0, NEVER, 0);
 
     /** Takes a null verdict for a beat that was missed. */
-    Run after(@Nullable Verdict verdict, long beat, long beatsBack) {
+    Run after(@Nullable Verdict verdict, long beat, long beatsBack, boolean mayPause) {
       if (verdict == Verdict.HELD) {
-        return new Run(held + 1, paused, failedAtBeat);
-      } else if (verdict == Verdict.PAUSED
-          && held > 0
-          && (held > beatsBack || paused < beatsBack)) {
-        return new Run(held, paused + 1, failedAtBeat);
+        return new Run(held + 1, paused, failedAtBeat, restartedAtBeat);
+      } else if (verdict == null || verdict == Verdict.PAUSED) {
+        return afterPause(1, beatsBack, mayPause);
       }
-      return new Run(0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat);
+      return new Run(0, 0, verdict == Verdict.FAILED ? beat : failedAtBeat, beat);
+    }
+
+    Run afterPause(long beats, long beatsBack, boolean mayPause) {
+      return mayPause && held > 0 && (held > beatsBack || paused + beats <= beatsBack)
+          ? new Run(held, paused + beats, failedAtBeat, restartedAtBeat)
+          : new Run(0, 0, failedAtBeat, restartedAtBeat);
     }
   }
 
@@ -71,6 +75,25 @@ final class AlertHistory {
 
   /** As of the beat before that. */
   private Run settled = Run.NONE;
+
+  /** As of the latest instant that was observed. */
+  private Run latest = Run.NONE;
+
+  /** The group's row, if that is waiting or open. */
+  private @Nullable Page row;
+
+  void follow(@Nullable Page current) {
+    row = current != null && current.phase() != Page.Phase.CLOSING ? current : null;
+  }
+
+  Page.Waited waited() {
+    return new Page.Waited(
+        latest.held() * timetable.beatUs(), latest.paused() * timetable.beatUs());
+  }
+
+  long restartedUs() {
+    return latest.restartedAtBeat() * timetable.beatUs();
+  }
 
   AlertHistory copy() {
     AlertHistory copy = new AlertHistory();
@@ -107,8 +130,9 @@ final class AlertHistory {
     }
     Run run = settled;
     for (long past = firstRecent; past <= beat; past++) {
-      run = run.after(recent[slotOf(past)], past, beatsBack);
+      run = run.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
     }
+    latest = run;
     if (atInstant == AlertState.CLEAR || first <= run.failedAtBeat()) {
       return AlertState.CLEAR;
     }
@@ -134,13 +158,38 @@ final class AlertHistory {
       firstRecent = first;
       settled = Run.NONE;
       Arrays.fill(recent, null);
+      if (row != null) {
+        resume(row, beat, beatsBack);
+      }
     }
-    // The beats beyond those that were kept were all missed, so one of them stands for the rest.
-    for (long past = firstRecent; past < first && past <= firstRecent + REVISABLE_BEATS; past++) {
-      settled = settled.after(recent[slotOf(past)], past, beatsBack);
+    long keptUntil = firstRecent + REVISABLE_BEATS;
+    for (long past = firstRecent; past < Math.min(first, keptUntil); past++) {
+      settled = settled.after(recent[slotOf(past)], past, beatsBack, mayPause(past));
       recent[slotOf(past)] = null;
     }
+    if (keptUntil < first) {
+      settled = settled.afterPause(first - keptUntil, beatsBack, mayPause(keptUntil));
+    }
     firstRecent = Math.max(firstRecent, first);
+  }
+
+  /** Takes up the wait that a row records, as far as it is of beats before this one. */
+  private void resume(Page recorded, long beat, long beatsBack) {
+    if (recorded.phase() == Page.Phase.OPEN) {
+      firstRecent = beat;
+      settled = new Run(beatsBack + 1, 0, NEVER, 0);
+      return;
+    }
+    long beatUs = timetable.beatUs();
+    long next = Math.floorDiv(recorded.atUs(), beatUs) + 1;
+    firstRecent = Math.min(next, beat);
+    long held = recorded.waited().heldUs() / beatUs - (next - firstRecent);
+    settled = new Run(Math.max(0, held), recorded.waited().pausedUs() / beatUs, NEVER, 0);
+  }
+
+  private boolean mayPause(long beat) {
+    return row != null
+        && (row.phase() == Page.Phase.OPEN || row.sinceUs() < beat * timetable.beatUs());
   }
 
   private static int slotOf(long beat) {

@@ -5,9 +5,14 @@ import io.leeway.model.query.Expression;
 import io.leeway.model.query.Need;
 import io.leeway.model.roster.Zone;
 import io.leeway.protocol.number.Range;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +73,48 @@ public record Answer(
         result.notCounting(zone, positions),
         recounted,
         unlisted);
+  }
+
+  /**
+   * Returns the same answer with other alerts, of which the whole answer's follows from its
+   * groups'.
+   *
+   * @param ofGroup gives the alert of each group, or of an answer that has no groups
+   * @param ofUnlisted gives the alert that stands for the groups that some members may also have
+   */
+  public Answer withAlerts(
+      Function<Group, AlertDecision> ofGroup, Function<Result, AlertDecision> ofUnlisted) {
+    List<AlertDecision> all = new ArrayList<>();
+    BiFunction<Result, AlertDecision, Result> decided =
+        (part, decision) -> {
+          all.add(decision);
+          return part.withAlert(decision);
+        };
+    UnaryOperator<Group> change =
+        group -> new Group(group.labels(), decided.apply(group.result(), ofGroup.apply(group)));
+    List<Group> listed = groups.stream().map(change).toList();
+    UnlistedAlerts rest =
+        new UnlistedAlerts(
+            unlisted.gone().stream().map(change).toList(),
+            unlisted.others().stream()
+                .map(
+                    some ->
+                        new UnlistedAlerts.Others(
+                            some.labels(),
+                            decided.apply(some.result(), ofUnlisted.apply(some.result()))))
+                .toList());
+    AlertDecision whole =
+        all.isEmpty()
+            ? ofGroup.apply(new Group(Collections.emptySortedMap(), result))
+            : AlertDecision.ofGroups(all);
+    return new Answer(
+        query,
+        revision,
+        timestampUs,
+        expiresUs,
+        result.withAlert(status() == Status.UNAVAILABLE ? AlertDecision.UNKNOWN : whole),
+        listed,
+        rest);
   }
 
   public Status status() {

@@ -2,9 +2,8 @@ package io.leeway.coordinator.answer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.catalog.state.Episode;
-import io.leeway.catalog.state.Episodes;
-import io.leeway.catalog.state.OverflowScope;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Pages;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.query.Expression;
@@ -14,8 +13,8 @@ import io.leeway.model.roster.GroupOwners;
 import io.leeway.model.roster.Grouping;
 import io.leeway.protocol.time.Timetable;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -43,36 +42,33 @@ public final class AnswerAssembler {
   }
 
   /** For an instant whose roster and queries are confirmed. */
-  public Answer confirmed(List<Part> parts, Timetable timetable, Episodes episodes) {
+  public Answer confirmed(List<Part> parts, Timetable timetable, Pages pages) {
     Query query = standing.query();
     if (query.alert() == null) {
       return assemble(parts, Part::evaluation);
     }
-    shareOut(episodes.of(standing.id()), parts);
-    List<OverflowScope> marked =
-        episodes.marksOf(standing.id()).stream()
-            .map(mark -> mark.scope().dividedBy(expression.by()))
-            .toList();
-    for (Part part : parts) {
-      part.deciders()
-          .get()
-          .setMarked(
-              marked.stream().anyMatch(scope -> scope.open().get(scope.slotOf(part.labels()))));
-    }
-    if (hasData(parts)) {
-      return assemble(
-          parts,
-          part -> part.deciders().get().decide(query, part.evaluation(), instantUs, timetable));
-    } else if (expression.isOfGauges() && parts.stream().allMatch(this::hasAllLabels)) {
+    boolean hasData = hasData(parts);
+    if (!hasData && expression.isOfGauges() && parts.stream().allMatch(this::hasAllLabels)) {
       // A sum of no members is 0, but that is more likely a mistake in the selector than good news.
       return assemble(parts, part -> undecided(part.evaluation()));
     }
+    SortedMap<Labels, Page> rows = pages.of(standing.id());
+    Map<Labels, Map<Labels, Page>> byMembers = shareOut(rows.values(), parts);
+    boolean hasOverflowed = rows.containsKey(Labels.of(Page.OVERFLOW));
     return assemble(
         parts,
         part ->
             part.deciders()
                 .get()
-                .decide(query, part.evaluation().neverFailing(), instantUs, timetable));
+                .decide(
+                    query,
+                    hasData ? part.evaluation() : part.evaluation().neverFailing(),
+                    rows.isEmpty()
+                        ? Map.of()
+                        : byMembers.getOrDefault(Labels.of(part.labels()), Map.of()),
+                    hasOverflowed,
+                    instantUs,
+                    timetable));
   }
 
   public Answer unconfirmed(List<Part> parts) {
@@ -87,29 +83,22 @@ public final class AnswerAssembler {
     return answer(answer.result().withCoverage(coverage), answer.groups(), answer.unlisted());
   }
 
-  /** Tells each group of members of its open episodes. */
-  private void shareOut(Episodes.OfQuery recorded, List<Part> parts) {
-    Map<Map<String, String>, Map<Labels, Episode>> byMembers = new HashMap<>();
+  /** Returns the rows by the labels of their members, and then by those of their series. */
+  private static Map<Labels, Map<Labels, Page>> shareOut(Collection<Page> rows, List<Part> parts) {
+    Map<Labels, Map<Labels, Page>> byMembers = new TreeMap<>();
     GroupOwners owners =
-        new GroupOwners(
-            recorded.open().isEmpty() ? List.of() : parts.stream().map(Part::labels).toList());
-    for (Episode episode : recorded.open().values()) {
-      SortedMap<String, String> ofServers = owners.ownerOf(episode.group());
-      if (ofServers != null) {
-        SortedMap<String, String> ofSeries = new TreeMap<>(episode.group());
+        new GroupOwners(rows.isEmpty() ? List.of() : parts.stream().map(Part::labels).toList());
+    for (Page row : rows) {
+      SortedMap<String, String> ofServers = owners.ownerOf(row.group());
+      if (ofServers != null && !row.group().equals(Page.OVERFLOW)) {
+        SortedMap<String, String> ofSeries = new TreeMap<>(row.group());
         ofSeries.keySet().removeAll(ofServers.keySet());
         byMembers
-            .computeIfAbsent(ofServers, unused -> new TreeMap<>())
-            .put(Labels.of(ofSeries), episode);
+            .computeIfAbsent(Labels.of(ofServers), unused -> new TreeMap<>())
+            .put(Labels.of(ofSeries), row);
       }
     }
-    for (Part part : parts) {
-      part.deciders()
-          .get()
-          .follow(
-              byMembers.getOrDefault(part.labels(), Map.of()),
-              recorded.overflowOf(standing.query(), part.labels()));
-    }
+    return byMembers;
   }
 
   private Evaluation undecided(Evaluation evaluation) {
@@ -149,8 +138,8 @@ public final class AnswerAssembler {
       }
       Value rest = evaluation.rest();
       if (rest != null) {
-        boolean onlyOfMissing = AlertDeciders.areOnlyOfMissing(expression, rest);
-        others.add(new UnlistedAlerts.Others(part.labels(), rest.result(), onlyOfMissing));
+
+        others.add(new UnlistedAlerts.Others(part.labels(), rest.result()));
       }
     }
     if (groups.size() > Grouping.MAX_GROUPS) {

@@ -20,6 +20,7 @@ public final class Evaluation {
   private final List<Value> gone;
   private final @Nullable Value rest;
   private final BitSet termsWithData;
+  private final @Nullable Silence silence;
 
   /**
    * Takes the values in order.
@@ -29,11 +30,16 @@ public final class Evaluation {
    * @param termsWithData the terms of gauges that have members, and those of series that have some
    */
   Evaluation(List<Value> values, @Nullable Value rest, BitSet termsWithData) {
-    this(values, List.of(), rest, termsWithData);
+    this(values, List.of(), rest, termsWithData, null);
   }
 
   private Evaluation(
-      List<Value> values, List<Value> gone, @Nullable Value rest, BitSet termsWithData) {
+      List<Value> values,
+      List<Value> gone,
+      @Nullable Value rest,
+      BitSet termsWithData,
+      @Nullable Silence silence) {
+    this.silence = silence;
     this.values = values;
     this.gone = gone;
     this.rest = rest;
@@ -118,26 +124,36 @@ public final class Evaluation {
     return rest;
   }
 
+  /** Returns the same evaluation of an alert, with the means to work it out from last values. */
+  public Evaluation with(Silence ofMissing) {
+    return new Evaluation(values, gone, rest, termsWithData, ofMissing);
+  }
+
+  @Nullable Silence silence() {
+    return silence;
+  }
+
   boolean hasData(int term) {
     return termsWithData.get(term);
   }
 
   Evaluation decided(
       List<Value> decidedValues, List<Value> goneValues, @Nullable Value decidedRest) {
-    return new Evaluation(decidedValues, goneValues, decidedRest, termsWithData);
+    return new Evaluation(decidedValues, goneValues, decidedRest, termsWithData, silence);
   }
 
   /** For a query that lacks data. A group that is not listed has ended if no member is left. */
   Evaluation neverFailing() {
     Evaluation doubted = mapValues(Value::neverFailing);
     return rest != null && rest.result().members() == 0
-        ? new Evaluation(doubted.values, gone, rest, termsWithData)
+        ? new Evaluation(doubted.values, gone, rest, termsWithData, silence)
         : doubted;
   }
 
   private Evaluation mapValues(UnaryOperator<Value> change) {
     List<Value> changed = new ArrayList<>(values.size());
     values.forEach(value -> changed.add(change.apply(value)));
-    return new Evaluation(changed, gone, rest == null ? null : change.apply(rest), termsWithData);
+    return new Evaluation(
+        changed, gone, rest == null ? null : change.apply(rest), termsWithData, silence);
   }
 }

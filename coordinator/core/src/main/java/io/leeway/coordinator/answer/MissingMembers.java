@@ -27,8 +27,6 @@ public final class MissingMembers {
   /** An answer names this many. */
   public static final int MAX_NAMES = 100;
 
-  private static final String EVERY_VALUE = "*";
-
   /** Members of one zone that lack a value of one metric or expression, for one reason. */
   public record Part(Zone zone, Positions sources, Reason reason, Assumption assumed) {
     public String id(int member) {
@@ -38,11 +36,6 @@ public final class MissingMembers {
     @Override
     public String toString() {
       return ids().toList() + " " + reason;
-    }
-
-    private Part without(Set<String> ids) {
-      Positions rest = sources.where(position -> !ids.contains(zone.member(position).id()));
-      return new Part(zone, rest, reason, assumed);
     }
 
     private Part besides(BitSet positions) {
@@ -140,12 +133,10 @@ public final class MissingMembers {
   }
 
   /**
-   * Those that an episode may excuse: each is listed, and gave none of the values that the query
-   * asks of it. They are not named by those values, which a declaration can change.
+   * Returns those that a page may excuse: each gave none of the values that the query asks of it.
    */
-  public Map<String, Set<String>> excusable(Expression expression) {
-    Set<String> ids = expression.terms().size() == 1 ? sources() : lackingAllOf(expression);
-    return ids.isEmpty() ? Map.of() : Map.of(EVERY_VALUE, ids);
+  public Set<String> excusable(Expression expression) {
+    return expression.terms().size() == 1 ? sources() : lackingAllOf(expression);
   }
 
   private Set<String> lackingAllOf(Expression expression) {
@@ -163,38 +154,6 @@ public final class MissingMembers {
       }
     }
     return ids;
-  }
-
-  /** The ids of those that are listed, and are not excused. */
-  public Stream<String> besides(Map<String, Set<String>> excused) {
-    return parts
-        .get()
-        .flatMap(Part::ids)
-        .filter(id -> excused.values().stream().noneMatch(ids -> ids.contains(id)))
-        .distinct();
-  }
-
-  /** The ids of those that are listed, and lack a value which they had earlier. */
-  Set<String> besides(MissingMembers earlier) {
-    Set<String> ids = new HashSet<>();
-    lacking()
-        .forEach(
-            (id, values) -> {
-              if (!earlier.lacking().getOrDefault(id, Set.of()).containsAll(values)) {
-                ids.add(id);
-              }
-            });
-    return ids;
-  }
-
-  /** Those of these that are certainly missing later too. */
-  MissingMembers alsoIn(MissingMembers later) {
-    Set<String> heard = besides(later);
-    if (heard.isEmpty()) {
-      return this;
-    }
-    List<Part> rest = parts.get().map(part -> part.without(heard)).toList();
-    return new MissingMembers(lacking().size() - heard.size(), rest);
   }
 
   @Override

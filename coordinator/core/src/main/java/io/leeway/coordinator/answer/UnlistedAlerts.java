@@ -17,7 +17,6 @@ public record UnlistedAlerts(List<Answer.Group> gone, List<Others> others) {
    * The groups that some members may have, apart from those that are listed or gone.
    *
    * @param labels the server labels that the members share
-   * @param onlyOfMissing whether each group is one server's, and none that reported is left out
    */
-  public record Others(SortedMap<String, String> labels, Result result, boolean onlyOfMissing) {}
+  public record Others(SortedMap<String, String> labels, Result result) {}
 }

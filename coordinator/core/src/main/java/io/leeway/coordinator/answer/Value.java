@@ -1,6 +1,7 @@
 package io.leeway.coordinator.answer;
 
 import io.leeway.model.formula.Labels;
+import io.leeway.model.formula.Truth;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,10 @@ record Value(Labels labels, Result result, @Nullable Condition condition) {
 
   Value withAlert(AlertDecision decision) {
     return with(result.withAlert(decision));
+  }
+
+  boolean holds() {
+    return condition != null && condition.overTolerated() == Truth.TRUE;
   }
 
   Value neverFailing() {

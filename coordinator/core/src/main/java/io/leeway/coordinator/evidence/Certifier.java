@@ -11,6 +11,7 @@ import io.leeway.coordinator.answer.Evaluation;
 import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
 import io.leeway.coordinator.answer.TermResult;
 import io.leeway.coordinator.answer.TermSummary;
 import io.leeway.coordinator.membership.InstantRuns;
@@ -289,7 +290,7 @@ public final class Certifier {
       Answer answer =
           confirmed
               ? assembler.confirmed(
-                  parts, view.catalog().settings().timetable(), view.catalog().episodes())
+                  parts, view.catalog().settings().timetable(), view.catalog().pages())
               : assembler.unconfirmed(parts);
       return hasGuests ? assembler.withMembersOf(withoutGuests, answer) : answer;
     }
@@ -474,8 +475,13 @@ public final class Certifier {
                 && Dilution.lacksTooMany(
                     asked.tolerance(), term, resultOf(term), answeredBy, scanner);
       }
-      return Evaluation.of(
-          isDiluted ? asked.withoutTolerance() : asked, terms, members, agree, meter);
+      Evaluation evaluation =
+          Evaluation.of(isDiluted ? asked.withoutTolerance() : asked, terms, members, agree, meter);
+      return asked.alert() == null
+          ? evaluation
+          : evaluation.with(
+              new Silence(
+                  asked, terms, group.terms().stream().map(ResolvedTerm::questions).toList()));
     }
 
     private int countMembers(List<? extends ResolvedTerm> terms) {

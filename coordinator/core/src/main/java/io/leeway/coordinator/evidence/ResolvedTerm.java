@@ -33,6 +33,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** A term, with its members and its declared metrics in whichever roster is asked about. */
@@ -107,6 +108,11 @@ public class ResolvedTerm {
   /** Returns what a zone's relay is asked about some of its members. */
   public final Subject subjectOf(Zone zone, Positions sources) {
     return subjects.of(zone, sources);
+  }
+
+  /** Returns the question of its subjects in each zone. */
+  final Function<Zone, Question> questions() {
+    return subjects::questionIn;
   }
 
   /** Whether it can be evaluated: a gauge must be declared, and series need not be. */

@@ -1,6 +1,7 @@
 package io.leeway.coordinator.evidence;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.link.evidence.Subject;
 import io.leeway.link.evidence.Variant;
@@ -60,6 +61,10 @@ final class Subjects {
   /** Returns what is asked of a member that has the term's labels, and its gauge if it has one. */
   Question question() {
     return question;
+  }
+
+  Question questionIn(Zone zone) {
+    return requireNonNullElse(commonQuestion(zone), question);
   }
 
   Subject of(Zone zone, Positions sources) {

@@ -12,13 +12,15 @@ import java.util.List;
  *
  * @param healthy whether its clock is sound and its catalog current
  * @param failingInputs those of some of the servers of its zones
+ * @param deliveryProblems why it cannot deliver pages, for each Alertmanager that it cannot
  */
 public record SurveyReply(
     long requestId,
     boolean healthy,
     List<Expiry> keys,
     List<ZoneRelays> zones,
-    List<FailingInputs> failingInputs)
+    List<FailingInputs> failingInputs,
+    List<String> deliveryProblems)
     implements Frame {
   /** The relays of a zone that its owner hears from. */
   public record ZoneRelays(String zone, List<RelayReport> relays) {
@@ -56,7 +58,7 @@ public record SurveyReply(
   @Override
   public void write(WireWriter out) {
     out.unsigned(requestId).flag(healthy).list(keys, Expiry::write).list(zones, ZoneRelays::write);
-    out.list(failingInputs, FailingInputs::write);
+    out.list(failingInputs, FailingInputs::write).texts(deliveryProblems);
   }
 
   static SurveyReply read(WireReader in) {
@@ -65,6 +67,7 @@ public record SurveyReply(
         in.flag(),
         Expiry.readAll(in),
         in.list(ZoneRelays::read),
-        in.list(FailingInputs::read));
+        in.list(FailingInputs::read),
+        in.texts());
   }
 }

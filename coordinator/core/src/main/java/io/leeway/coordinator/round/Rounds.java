@@ -193,8 +193,7 @@ public final class Rounds {
       boolean waits = beat != null && round.yieldsTo(beat);
       nextUs = Math.min(nextUs, waits ? now.monotonicUs() + 1 : round.advance(now));
     }
-    long deliveryUs = Timetable.PREVIOUS_EXPIRY_US - context.answerTimes().deadlineUs();
-    nextUs = Math.min(nextUs, latestAnswers.flush(now, deliveryUs));
+    latestAnswers.flush(now);
     return beat != null && startRetries(beat.roster(), now) ? now.monotonicUs() + 1 : nextUs;
   }
 

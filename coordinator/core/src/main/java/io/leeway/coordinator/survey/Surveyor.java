@@ -47,6 +47,7 @@ public final class Surveyor {
   private final RelayManager relayManager;
   private final SortedMap<Long, Pending> pending = new TreeMap<>();
   private long lastId;
+  private List<String> deliveryProblems = List.of();
 
   public Surveyor(
       String self,
@@ -128,7 +129,17 @@ public final class Surveyor {
 
   private SurveyReply replyTo(SurveyRequest request, long nowUs) {
     return new SurveyReply(
-        request.id(), health.isHealthy(), keys.get(), ownRelays(nowUs), failingInputs());
+        request.id(),
+        health.isHealthy(),
+        keys.get(),
+        ownRelays(nowUs),
+        failingInputs(),
+        deliveryProblems);
+  }
+
+  /** Takes what the replies to surveys are to say of the delivery of pages. */
+  public void setDeliveryProblems(List<String> problems) {
+    deliveryProblems = problems;
   }
 
   private List<FailingInputs> failingInputs() {

@@ -22,6 +22,7 @@ import io.leeway.link.Link;
 import io.leeway.link.Moves;
 import io.leeway.link.OverheardRuns;
 import io.leeway.link.Poll;
+import io.leeway.link.Recalled;
 import io.leeway.link.RelayHeartbeat;
 import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
@@ -68,6 +69,8 @@ public final class RelayManager {
     void onMoves(RelaySession relaySession, Moves moves, List<Moves.OfSource> spikes);
 
     void onGauges(RelaySession relaySession, GaugeStatistics statistics);
+
+    void onRecalled(Recalled reply);
 
     /** Whether any coordinator had a digest of the zone at the last deadline. */
     boolean wasHeard(Zone zone);
@@ -416,6 +419,11 @@ public final class RelayManager {
       onClaims(ownedZone, connection, claims.claims(), now);
     } else if (frame instanceof OverheardRuns runs) {
       ownedZone.onOverheard(runs, latest(ownedZone), nowUs);
+    } else if (frame instanceof Recalled reply) {
+      RelaySession relaySession = ownedZone.sessionOf(connection, reply.session());
+      if (relaySession != null && relaySession.zone().number() == reply.zone()) {
+        listener.onRecalled(reply);
+      }
     } else if (frame instanceof GaugeStatistics statistics) {
       RelaySession relaySession = ownedZone.sessionOf(connection, statistics.session());
       if (relaySession != null) {

@@ -2,7 +2,6 @@ package io.leeway.coordinator.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.leeway.catalog.state.Episode;
 import io.leeway.model.formula.Labels;
 import io.leeway.model.formula.Truth;
 import io.leeway.model.query.Query;
@@ -23,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class AlertDecidersTest {
   private static final Query QUERY =
       Query.parse("sum by (app) (errors) > 5 for 1m").withSchema(Schema.SERIES);
-  private static final Query TOLERANT = Query.parse("max(load) > 5 for 1s tolerate 1 missing");
+
   private static final Result ANY = Result.unavailable(Reason.TOO_MANY_GROUPS);
   private static final Condition HOLDS = new Condition(Truth.TRUE, Truth.TRUE, Truth.TRUE);
 
@@ -48,26 +47,6 @@ class AlertDecidersTest {
         .contains(holding("hidden").labels());
   }
 
-  /** Beat 2 fails over those that report, and then holds once a late report is in. */
-  @Test
-  void anAlertThatFiredOverAllIsNotPendingOverThoseThatReport() {
-    Coverage lacking = new Coverage(2, new MissingMembers(1, List.of()), true, 0);
-    Value silent =
-        new Value(
-            Labels.NONE,
-            Result.unavailable(Reason.SOURCE_SILENT, lacking),
-            new Condition(Truth.UNKNOWN, Truth.FALSE, Truth.FALSE));
-    Value fails = new Value(Labels.NONE, ANY, Condition.FALSE);
-    stateAt(0, fails);
-    stateAt(1, holding("x"));
-    stateAt(2, silent);
-    stateAt(2, silent);
-    stateAt(2, holding("x"));
-    assertThat(stateAt(3, holding("x"))).isEqualTo(AlertState.FIRING);
-
-    assertThat(stateAt(4, silent)).isEqualTo(AlertState.UNKNOWN);
-  }
-
   /** The list is cut short at beats 3 to 9, so the group may have been low then. */
   @Test
   void aServerThatWasDeadAllAlongDoesNotStopTheWaitOfAFor() {
@@ -79,25 +58,11 @@ class AlertDecidersTest {
       Value value = new Value(Labels.NONE, result, new Condition(holds, holds, holds));
       state =
           decider
-              .decide(query, value, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT)
+              .decide(query, value, null, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT)
               .state();
     }
 
     assertThat(state).isEqualTo(AlertState.UNKNOWN);
-  }
-
-  @Test
-  void aMemberThatIsNotExcusedIsAwaitedUntilTheEpisodeEnds() {
-    Condition fails = new Condition(Truth.UNKNOWN, Truth.FALSE, Truth.FALSE);
-    Value value = new Value(holding("x").labels(), lacking("b"), fails);
-    Episode episode = Episode.after(null, value.labels().toMap(), 0, Map.of());
-    decide(0, List.of(value));
-
-    deciders.follow(Map.of(value.labels(), episode), null);
-    assertThat(decide(1, List.of(value)).result().alert()).isEqualTo(AlertState.UNKNOWN);
-
-    deciders.follow(Map.of(), null);
-    assertThat(decide(2, List.of(value)).result().alert()).isEqualTo(AlertState.CLEAR);
   }
 
   private static Result lacking(String server) {
@@ -110,15 +75,11 @@ class AlertDecidersTest {
         Reason.SOURCE_SILENT, new Coverage(2, new MissingMembers(1, List.of(part)), true, 0));
   }
 
-  private AlertState stateAt(int beat, Value value) {
-    long instantUs = beat * Timetable.DEFAULT.beatUs();
-    return decider.decide(TOLERANT, value, instantUs, Timetable.DEFAULT).state();
-  }
-
   private Evaluation decide(int beat, List<Value> values) {
     Value rest = new Value(Labels.NONE, ANY, Condition.UNKNOWN);
     Evaluation evaluation = new Evaluation(values, rest, new BitSet());
-    return deciders.decide(QUERY, evaluation, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
+    return deciders.decide(
+        QUERY, evaluation, Map.of(), false, beat * Timetable.DEFAULT.beatUs(), Timetable.DEFAULT);
   }
 
   private static Value holding(String app) {

@@ -2,12 +2,14 @@ package io.leeway.coordinator.answer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertHistory.Verdict;
 import io.leeway.protocol.time.Timetable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -52,7 +54,7 @@ class AlertHistoryTest {
   @Test
   void anInstantBetweenBeatsCountsOnlyForItself() {
     long forUs = BEAT_US;
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     history.observe(forUs, HOLDS, 0, Timetable.DEFAULT);
     history.observe(forUs, HOLDS, BEAT_US, Timetable.DEFAULT);
 
@@ -64,7 +66,7 @@ class AlertHistoryTest {
 
   @Test
   void aSkippedBeatBreaksTheWaitIfItStaysUndecidedWithEveryReportIn() {
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     history.observe(BEAT_US, HOLDS, 0, Timetable.DEFAULT);
     history.observe(BEAT_US, Verdict.PAUSED, BEAT_US, Timetable.DEFAULT);
     assertThat(history.observe(BEAT_US, HOLDS, 2 * BEAT_US, Timetable.DEFAULT))
@@ -79,7 +81,7 @@ class AlertHistoryTest {
 
   @Test
   void aSkippedBeatBreaksTheWaitEvenIfItsLastReportComesAfterLaterBeats() {
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     history.observe(2 * BEAT_US, HOLDS, 0, Timetable.DEFAULT);
     history.observe(2 * BEAT_US, HOLDS, BEAT_US, Timetable.DEFAULT);
     history.observe(2 * BEAT_US, Verdict.PAUSED, 2 * BEAT_US, Timetable.DEFAULT);
@@ -96,7 +98,7 @@ class AlertHistoryTest {
 
   @Test
   void aFailureThatIsLearntAfterTheNextBeatWasSkippedStartsTheWaitAgain() {
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     observe(history, 0, Verdict.HELD, Verdict.HELD, Verdict.PAUSED, Verdict.PAUSED);
     observe(history, 2, Verdict.FAILED);
 
@@ -106,7 +108,7 @@ class AlertHistoryTest {
 
   @Test
   void aBeatThatWasSkippedInADraftCountsOnceItIsFoundToHaveHeld() {
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     observe(history, 0, Verdict.FAILED, Verdict.HELD, Verdict.PAUSED);
     observe(history, 2, Verdict.UNDECIDED);
 
@@ -116,9 +118,10 @@ class AlertHistoryTest {
 
   @Test
   void aWaitIsPausedForOneWindowInAll() {
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     observe(history, 0, Verdict.HELD, Verdict.PAUSED, Verdict.HELD, Verdict.PAUSED);
-    AlertHistory longer = history.copy();
+    AlertHistory longer = withRow();
+    observe(longer, 0, Verdict.HELD, Verdict.PAUSED, Verdict.HELD, Verdict.PAUSED);
 
     assertThat(observe(history, 4, Verdict.HELD)).isEqualTo(AlertState.FIRING);
     assertThat(observe(longer, 4, Verdict.PAUSED, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
@@ -127,12 +130,67 @@ class AlertHistoryTest {
   @Test
   void beatsOfAnotherLeaseProveNothing() {
     long forUs = 1_000_000;
-    AlertHistory history = new AlertHistory();
+    AlertHistory history = withRow();
     history.observe(forUs, FAILS, BEAT_US, Timetable.DEFAULT);
 
     Timetable slower = new Timetable(3_800_000);
     assertThat(history.observe(forUs, HOLDS, slower.beatUs(), slower))
         .isEqualTo(AlertState.UNKNOWN);
+  }
+
+  @Test
+  void aMissedBeatIsAPauseOnlyWhileTheCatalogHasTheWait() {
+    AlertHistory history = withRow();
+    observe(history, 0, Verdict.HELD, Verdict.HELD);
+    assertThat(observe(history, 3, Verdict.HELD)).isEqualTo(AlertState.FIRING);
+
+    history.follow(null);
+    assertThat(observe(history, 3, Verdict.HELD)).isEqualTo(AlertState.UNKNOWN);
+  }
+
+  /**
+   * The model: it fires once it has held at three beats, with no failure and at most two pauses
+   * among them.
+   */
+  @Test
+  void everyShortHistoryFiresExactlyWhenTheModelDoesWhereverItsCoordinatorRestarts() {
+    List<Verdict> kinds = List.of(Verdict.values());
+    int beats = 7;
+    for (int code = 0; code < 1 << 2 * beats; code++) {
+      for (int restartAt = 0; restartAt < beats; restartAt++) {
+        AlertHistory history = new AlertHistory();
+        Page row = null;
+        int held = 0;
+        int paused = 0;
+        for (int beat = 0; beat < beats; beat++) {
+          Verdict verdict = kinds.get(code >> 2 * beat & 3);
+          history = beat == restartAt ? new AlertHistory() : history;
+          history.follow(row);
+          boolean pauses = verdict == Verdict.PAUSED && held > 0 && (held > 2 || paused < 2);
+          held = verdict == Verdict.HELD ? held + 1 : pauses ? held : 0;
+          paused = held == 0 ? 0 : paused + (pauses ? 1 : 0);
+
+          assertThat(observe(history, beat, verdict) == AlertState.FIRING)
+              .as("history %d, beat %d", code, beat)
+              .isEqualTo(verdict == Verdict.HELD && held > 2);
+          if (verdict == Verdict.HELD) {
+            row =
+                Page.none(new TreeMap<>())
+                    .waiting(
+                        row == null ? beat * BEAT_US : row.sinceUs(),
+                        beat * BEAT_US,
+                        history.waited());
+          }
+          row = held == 0 ? null : row;
+        }
+      }
+    }
+  }
+
+  private static AlertHistory withRow() {
+    AlertHistory history = new AlertHistory();
+    history.follow(Page.none(new TreeMap<>()).waiting(0, 0, Page.Waited.NOTHING));
+    return history;
   }
 
   /** Takes the verdicts of beats in a row, for an alert whose window is three beats. */

@@ -2,11 +2,14 @@ package io.leeway.server.alerting;
 
 import static java.util.Objects.requireNonNull;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.model.formula.Labels;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,6 +36,8 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
    *
    * @param timestampUs of the answer from which the annotations and the state come
    * @param firingSinceUs kept while it is unknown, if it was firing before
+   * @param serversTotal how many servers are at fault, unless they are still being counted
+   * @param groupsTotal for how many series the condition holds, if the query lists only some
    */
   public record Item(
       String query,
@@ -43,7 +48,17 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
       @Nullable Long unknownSinceUs,
       Map<String, String> labels,
       Map<String, String> annotations,
-      List<String> servers) {}
+      List<String> servers,
+      @Nullable Integer serversTotal,
+      @Nullable Integer groupsTotal) {}
+
+  private record OfQuery(PageFacts facts, Map<Labels, Page> pages) {
+    static OfQuery of(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
+      Map<Labels, Page> pages = new TreeMap<>();
+      alert.pages().forEach(page -> pages.put(page.labels(), page));
+      return new OfQuery(new PageFacts(alert, snapshot), pages);
+    }
+  }
 
   private record Found(AlertSnapshot.Entry entry, Answer.Group group, AlertOnsets.Onset onset) {
     AlertState state() {
@@ -80,9 +95,16 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
     all.sort(ORDER);
     List<Found> firing = withState(all, AlertState.FIRING);
     List<Found> unknown = withState(all, AlertState.UNKNOWN);
+    Map<String, OfQuery> byQuery = new HashMap<>();
     List<Item> listed =
         Stream.concat(firing.stream().limit(limit), unknown.stream().limit(limit))
-            .map(found -> itemOf(found, snapshot))
+            .map(
+                found ->
+                    itemOf(
+                        found,
+                        byQuery.computeIfAbsent(
+                            found.entry().query().id(), id -> OfQuery.of(found.entry(), snapshot)),
+                        snapshot))
             .toList();
     return new ActiveAlerts(snapshot.alerts().size(), firing.size(), unknown.size(), listed);
   }
@@ -92,28 +114,33 @@ public record ActiveAlerts(int rules, int firing, int unknown, List<Item> alerts
   }
 
   /** Annotations describe a condition that holds, so an unknown alert has none. */
-  private static Item itemOf(Found found, AlertSnapshot snapshot) {
+  private static Item itemOf(Found found, OfQuery known, AlertSnapshot snapshot) {
     StandingQuery query = found.entry().query();
-    boolean fires = found.state() == AlertState.FIRING;
-    List<String> servers =
-        fires ? ServerRankings.serversOf(query, found.group(), snapshot, List.of()) : List.of();
+    Page page =
+        known
+            .pages()
+            .getOrDefault(Labels.of(found.group().labels()), Page.none(found.group().labels()));
     Map<String, String> annotations = new TreeMap<>();
+    boolean fires = found.state() == AlertState.FIRING;
     if (fires) {
       annotations.putAll(
           MESSAGES
-              .firingAlert(query, found.group(), servers, snapshot.now(), snapshot.now())
+              .page(query.id(), query.metadata(), page, known.facts().of(page, Map.of()), snapshot)
               .annotations());
       annotations.keySet().retainAll(query.metadata().annotations().keySet());
     }
+    boolean hasFired = fires || page.isActive();
     return new Item(
         query.id(),
         found.group().labels(),
         found.state(),
         found.entry().answer().timestampUs(),
-        found.onset().firingUs(),
+        page.isActive() ? Long.valueOf(page.sinceUs()) : found.onset().firingUs(),
         found.onset().unknownUs(),
         query.metadata().labels(),
         annotations,
-        servers);
+        hasFired ? PageFacts.serversOf(page) : List.of(),
+        hasFired ? known.facts().serversInAll(page) : Integer.valueOf(0),
+        known.facts().groupsInAll());
   }
 }

@@ -34,13 +34,6 @@ public final class AlertOnsets implements AnswerListener {
   /** By query, and then by the group's labels. */
   private final Map<String, Map<Map<String, String>, Onset>> onsets = new ConcurrentHashMap<>();
 
-  private final Runnable onFiring;
-
-  /** Takes what to run when a group begins to fire, which must not block. */
-  public AlertOnsets(Runnable onFiring) {
-    this.onFiring = onFiring;
-  }
-
   /** Its firing and unknown groups. The whole answer stands in if no group shows its state. */
   static List<Answer.Group> groupsNotClear(Answer answer) {
     List<Answer.Group> groups =
@@ -83,9 +76,7 @@ public final class AlertOnsets implements AnswerListener {
     }
     for (Answer.Group group : groupsNotClear(answer)) {
       Onset before = of(answer.query(), group.labels());
-      if (before.firingUs() == null && group.result().alert() == AlertState.FIRING) {
-        onFiring.run();
-      }
+
       next.put(
           group.labels(),
           before.after(requireNonNull(group.result().alert()), answer.timestampUs()));

@@ -1,22 +1,25 @@
 package io.leeway.server.alerting;
 
-import io.leeway.catalog.state.Episodes;
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
-import io.leeway.coordinator.answer.Reason;
-import io.leeway.model.roster.Roster;
-import java.time.Duration;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.formula.Labels;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest answers of the alerts, taken at one moment on the coordinator's thread.
+ * The alerts' latest answers and their pages, taken at one moment on the coordinator's thread.
  *
  * @param problem why this coordinator may know less than the others, if it may
  * @param hasCatalog false until it has loaded the catalog, and so knows which alerts there are
@@ -30,66 +33,49 @@ public record AlertSnapshot(
     Instant now,
     Map<String, Entry> alerts,
     Map<String, Entry> rankings,
-    Roster roster) {
+    List<PageEnds.End> ends) {
 
-  public record Entry(StandingQuery query, Answer answer, Episodes.OfQuery episodes) {
-    public Entry(StandingQuery query, Answer answer) {
-      this(query, answer, Episodes.OfQuery.NONE);
+  /** A query, its latest answer and its active pages. */
+  public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
+    /** Returns the results of its groups. An answer without groups is its own only group. */
+    Map<Labels, Result> results() {
+      Map<Labels, Result> results = new TreeMap<>(Map.of(Labels.NONE, answer.result()));
+      Stream.concat(answer.unlisted().gone().stream(), answer.groups().stream())
+          .forEach(group -> results.put(Labels.of(group.labels()), group.result()));
+      return results;
     }
-
-    /** Whether the answer has not expired, and was made with a confirmed catalog. */
-    boolean isCurrent() {
-      return answer.reason() != Reason.NO_CURRENT_ANSWER
-          && answer.reason() != Reason.CATALOG_UNCONFIRMED;
-    }
-  }
-
-  /** Of a coordinator that has loaded the catalog. */
-  public AlertSnapshot(
-      String coordinator,
-      @Nullable String problem,
-      Instant now,
-      Map<String, Entry> alerts,
-      Map<String, Entry> rankings,
-      Roster roster) {
-    this(coordinator, problem, true, now, alerts, rankings, roster);
   }
 
   public static AlertSnapshot take(CoordinatorApi api) {
+    Catalog catalog = api.catalog();
     Map<String, Entry> alerts = new HashMap<>();
     Map<String, Entry> rankings = new HashMap<>();
-    for (StandingQuery query : api.catalog().queries().values()) {
+    for (StandingQuery query : catalog.queries().values()) {
       if (query.query().alert() != null) {
-        Episodes.OfQuery episodes = api.catalog().episodes().of(query.id());
-        alerts.put(query.id(), new Entry(query, api.latest(query), episodes));
+        List<Page> pages =
+            catalog.pages().of(query.id()).values().stream().filter(Page::isActive).toList();
+        alerts.put(query.id(), new Entry(query, api.latest(query), pages));
       } else if (query.isAlertRanking()) {
         api.keepAnswering(Set.of(query.id()));
-        rankings.put(query.id(), new Entry(query, api.latest(query)));
+        rankings.put(query.id(), new Entry(query, api.latest(query), List.of()));
       }
     }
-    Roster roster = api.catalog().rosters().latest();
-    boolean hasCatalog = api.catalog().revision() > 0;
     return new AlertSnapshot(
-        api.id(), api.problem(), hasCatalog, instantOf(api.nowUs()), alerts, rankings, roster);
+        api.id(),
+        api.problem(),
+        catalog.revision() > 0,
+        instantOf(api.nowUs()),
+        alerts,
+        rankings,
+        catalog.pages().ends().all());
   }
 
-  /** How long it is until the first of its current answers expires, or else a day. */
-  Duration lifetime() {
-    return alerts.values().stream()
-        .filter(Entry::isCurrent)
-        .map(alert -> Duration.between(now, instantOf(alert.answer().expiresUs())))
-        .min(Comparator.naturalOrder())
-        .orElse(Duration.ofDays(1));
+  /** Returns a recorded time, or the present if a wrong clock has put that in the future. */
+  Instant pastInstantOf(long unixUs) {
+    return instantOf(unixUs).isAfter(now) ? now : instantOf(unixUs);
   }
 
-  /** False of a server that has been retired, or is in maintenance. */
-  boolean isMember(String server) {
-    return roster.zones().stream()
-        .anyMatch(zone -> zone.positionOf(server) >= 0 && !zone.maintenance().containsKey(server));
-  }
-
-  /** Alertmanager gives times back in whole milliseconds. */
-  static Instant instantOf(long unixUs) {
+  private static Instant instantOf(long unixUs) {
     return Instant.EPOCH.plus(unixUs, ChronoUnit.MICROS).truncatedTo(ChronoUnit.MILLIS);
   }
 }

@@ -24,7 +24,8 @@ public record AlertingOptions(
   public AlertingOptions {
     labels = Metadata.of(labels.isEmpty() ? DEFAULT_LABELS : labels, Map.of()).labels();
     for (URI url : alertmanagers) {
-      if (url.getHost() == null || !Set.of("http", "https").contains("" + url.getScheme())) {
+      if (url.getRawAuthority() == null
+          || !Set.of("http", "https").contains("" + url.getScheme())) {
         throw new IllegalArgumentException("give an Alertmanager's URL, such as http://am:9093");
       }
     }

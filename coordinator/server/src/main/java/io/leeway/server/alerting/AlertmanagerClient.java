@@ -1,245 +1,280 @@
 package io.leeway.server.alerting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactory.Feature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.leeway.server.series.LabelOrder;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.ProxyOptions;
+import io.vertx.core.net.SocketAddress;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.io.IOException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
-import java.net.URLEncoder;
+import java.net.URL;
+import java.net.URLDecoder;
+import java.net.UnknownHostException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The requests of Alertmanager's API, version 2, that Leeway needs. */
+/**
+ * Posts alerts to one Alertmanager as Prometheus does: it tries every address of the name, follows
+ * redirects, and takes any 2xx. Each post has a new connection, so one that fails was seldom sent.
+ */
 final class AlertmanagerClient implements AutoCloseable {
-  private static final int ALERTS_PER_REQUEST = 200;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** A post is called back if it has no reply this long after its answers have expired. */
-  private static final Duration REPLY_GRACE = Duration.ofMillis(500);
+  /** An address is given this long if the name has others. */
+  private static final Duration TIMEOUT_PER_ADDRESS = Duration.ofSeconds(2);
 
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration LOOK_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_REDIRECTS = 10;
+  private static final Set<Integer> REDIRECTS = Set.of(301, 302, 307, 308);
+  private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Label names could be chosen to overflow Jackson's table of field names, so it keeps none. */
-  private static final ObjectMapper JSON =
-      new ObjectMapper(JsonFactory.builder().disable(Feature.CANONICALIZE_FIELD_NAMES).build())
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  /** What became of a post. */
+  enum Fate {
+    TAKEN,
+    REFUSED,
+    UNSENT,
+    /** It was sent, and may have been taken, or may be yet. */
+    IN_DOUBT;
 
-  /** Says which cluster sent an alert. Its labels cannot, since they may include another's. */
-  private static final String SENDER = "cluster_labels";
+    boolean wasAnswered() {
+      return this == TAKEN || this == REFUSED;
+    }
+  }
+
+  interface Resolver {
+    InetAddress[] addressesOf(String host) throws UnknownHostException;
+  }
+
+  record Delivery(Fate fate, String problem) {}
 
   record AlertJson(
-      Map<String, String> labels,
-      @Nullable Map<String, String> annotations,
-      String startsAt,
-      String endsAt,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String generatorURL) {
+      Map<String, String> labels, Map<String, String> annotations, String startsAt, String endsAt) {
     static AlertJson of(AlertmanagerAlert alert) {
       return new AlertJson(
           alert.labels(),
           alert.annotations(),
           alert.startsAt().toString(),
-          alert.endsAt().toString(),
-          null);
-    }
-
-    /** Prometheus links each of its alerts to its rule, and no release of Leeway has done so. */
-    boolean isOfAnotherProgram() {
-      return generatorURL != null && !generatorURL.isEmpty();
-    }
-
-    AlertmanagerAlert toAlert() {
-      return new AlertmanagerAlert(
-          new TreeMap<>(labels),
-          annotations == null ? Map.of() : annotations,
-          parse(startsAt),
-          parse(endsAt));
-    }
-
-    private static Instant parse(String time) {
-      return OffsetDateTime.parse(time).toInstant();
+          alert.endsAt().toString());
     }
   }
 
-  private final HttpConnector http;
+  private record Response(int status, @Nullable String location, String body) {}
+
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(1)
+              .setWorkerPoolSize(1)
+              .setInternalBlockingPoolSize(1)
+              .setUseDaemonThread(true)
+              .setFileSystemOptions(
+                  new FileSystemOptions()
+                      .setClassPathResolvingEnabled(false)
+                      .setFileCachingEnabled(false)));
+  private final HttpClient toNames = newClient(true);
+  private final HttpClient toAddresses = newClient(false);
+  private final Resolver resolver;
   private final String base;
-  private final Map<String, String> labels;
-  private final String sender;
+  private final String userInfo;
 
-  /** By its labels, the number of the request in which {@link #postInTurns} last sent an alert. */
-  private Map<Map<String, String>, Long> lastTurns = LabelOrder.newMap();
+  /** The address that last took a connection, which is tried first. */
+  private @Nullable InetAddress lastReached;
 
-  private long turn;
-
-  /**
-   * Whether the last post had no reply in time. The next is then waited for, since a slow proxy may
-   * drop a request whose client has gone, and no page would ever get through it.
-   */
-  private boolean isSlow;
-
-  /** Takes the labels that this cluster adds to every alert. */
-  AlertmanagerClient(URI url, Map<String, String> labels) {
-    this.labels = new TreeMap<>(labels);
-    this.sender = matchers().collect(Collectors.joining(", "));
-    String hostAndPort = url.getRawAuthority().substring(url.getRawAuthority().indexOf('@') + 1);
-    this.base = url.getScheme() + "://" + hostAndPort + url.getRawPath().replaceAll("/+$", "");
-    this.http = new HttpConnector(url);
+  AlertmanagerClient(URI url) {
+    this(url, InetAddress::getAllByName);
   }
 
-  /**
-   * This cluster's alerts that have not ended, silenced and inhibited ones too. One that names no
-   * sender is from an earlier release, and counts if it has the labels, unless another program
-   * shows that it sent it.
-   */
-  List<AlertmanagerAlert> active() throws IOException, InterruptedException {
-    String filters =
-        matchers()
-            .map(matcher -> "filter=" + URLEncoder.encode(matcher, UTF_8))
-            .collect(Collectors.joining("&"));
-    byte[] reply = get("alerts?" + filters);
-    return Arrays.stream(JSON.readValue(reply, AlertJson[].class))
-        .filter(alert -> !alert.isOfAnotherProgram())
-        .map(AlertJson::toAlert)
-        .filter(alert -> alert.annotations().getOrDefault(SENDER, sender).equals(sender))
-        .toList();
+  AlertmanagerClient(URI url, Resolver resolver) {
+    this.resolver = resolver;
+    String authority = url.getRawAuthority();
+    int at = authority.lastIndexOf('@');
+    this.base =
+        url.getScheme()
+            + "://"
+            + authority.substring(at + 1)
+            + url.getRawPath().replaceAll("/+$", "");
+    this.userInfo =
+        URLDecoder.decode(authority.substring(0, Math.max(0, at)).replace("+", "%2B"), UTF_8);
   }
 
-  /** When it says that it started, which is when it last forgot its alerts, if it says. */
-  Optional<String> startedAt() throws InterruptedException {
+  /** A connection can take seconds to make, so it asks only then whether the alerts are current. */
+  Delivery post(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
+      throws InterruptedException {
+    Fate onFailure = Fate.UNSENT;
     try {
-      byte[] reply = get("status");
-      return Optional.ofNullable(JSON.readTree(reply).path("uptime").textValue());
-    } catch (IOException unread) {
-      // The requests that follow report an Alertmanager that is out of reach.
-      return Optional.empty();
-    }
-  }
-
-  /** Posts them in order, and returns false if they were no longer current before all were sent. */
-  boolean post(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
-      throws IOException, InterruptedException {
-    for (int from = 0; from < alerts.size(); from += ALERTS_PER_REQUEST) {
-      List<AlertJson> batch =
-          alerts.stream()
-              .skip(from)
-              .limit(ALERTS_PER_REQUEST)
-              .map(alert -> AlertJson.of(alert.annotated(SENDER, sender)))
-              .toList();
-      byte[] body = JSON.writeValueAsBytes(batch);
-      if (!areCurrent.getAsBoolean() || !postUnlessExpired(body, areCurrent)) {
-        return false;
+      Buffer body =
+          Buffer.buffer(JSON.writeValueAsBytes(alerts.stream().map(AlertJson::of).toList()));
+      URL first = URI.create(base + "/api/v2/alerts").toURL();
+      URL url = first;
+      for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
+        onFailure = Fate.UNSENT;
+        HttpClientRequest request = connect(url);
+        try {
+          if (!areCurrent.getAsBoolean()) {
+            return new Delivery(Fate.UNSENT, "it took too long to connect");
+          }
+          if (!userInfo.isEmpty() && mayHavePassword(url, first)) {
+            request.putHeader(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString(userInfo.getBytes(UTF_8)));
+          }
+          onFailure = Fate.IN_DOUBT;
+          Response response = exchange(request, body);
+          if (!REDIRECTS.contains(response.status) || response.location == null) {
+            return deliveryBy(response);
+          }
+          url = new URL(url, response.location);
+        } finally {
+          abort(request);
+        }
       }
+      return new Delivery(Fate.REFUSED, "it redirects too often");
+    } catch (IOException e) {
+      return new Delivery(onFailure, requireNonNullElse(e.getMessage(), e.toString()));
     }
-    return true;
-  }
-
-  /**
-   * A connection can take seconds to make, so the body is chosen only then, and an empty list
-   * stands in for alerts that have expired. A post that a partition holds up is called back.
-   */
-  private boolean postUnlessExpired(byte[] alerts, BooleanSupplier areCurrent)
-      throws IOException, InterruptedException {
-    try (HttpConnector.Exchange post = http.open(HttpMethod.POST, urlOf("alerts"))) {
-      boolean wereCurrent = areCurrent.getAsBoolean();
-      post.sendJson(wereCurrent ? alerts : "[]".getBytes(UTF_8));
-      boolean wasSlow = isSlow;
-      isSlow = !isOverInTime(post, areCurrent);
-      if (isSlow && !(wasSlow && isOverWhileInReach(post))) {
-        return false;
-      }
-      post.reply();
-      return wereCurrent;
-    }
-  }
-
-  /** A partition is not waited out, since the kernel would deliver the post when it healed. */
-  private static boolean isOverWhileInReach(HttpConnector.Exchange post)
-      throws InterruptedException {
-    while (post.isPeerInReach(PROBE_TIMEOUT)) {
-      if (post.isOverWithin(REPLY_GRACE)) {
-        return true;
-      }
-    }
-    return post.isOverWithin(Duration.ZERO);
-  }
-
-  private static boolean isOverInTime(HttpConnector.Exchange post, BooleanSupplier areCurrent)
-      throws InterruptedException {
-    while (areCurrent.getAsBoolean()) {
-      if (post.isOverWithin(LOOK_INTERVAL)) {
-        return true;
-      }
-    }
-    return post.isOverWithin(REPLY_GRACE);
-  }
-
-  /**
-   * The same, for when Alertmanager's own alerts cannot be read, and so nothing else shows which
-   * are the most urgent. Those that were posted the longest ago come first.
-   */
-  boolean postInTurns(List<AlertmanagerAlert> alerts, BooleanSupplier areCurrent)
-      throws IOException, InterruptedException {
-    Map<Map<String, String>, Long> turns = LabelOrder.newMap();
-    alerts.forEach(alert -> turns.put(alert.labels(), lastTurns.getOrDefault(alert.labels(), 0L)));
-    lastTurns = turns;
-    List<AlertmanagerAlert> queue = new ArrayList<>(alerts);
-    queue.sort(Comparator.comparing(alert -> turns.getOrDefault(alert.labels(), 0L)));
-    for (int from = 0; from < queue.size(); from += ALERTS_PER_REQUEST) {
-      List<AlertmanagerAlert> batch =
-          queue.subList(from, Math.min(queue.size(), from + ALERTS_PER_REQUEST));
-      if (!post(batch, areCurrent)) {
-        return false;
-      }
-      turn++;
-      batch.forEach(alert -> turns.put(alert.labels(), turn));
-    }
-    return true;
   }
 
   @Override
   public void close() {
-    http.close();
+    vertx.close();
   }
 
-  /** Its URL, without the password. */
+  /** Returns its URL, without the password. */
   @Override
   public String toString() {
     return base;
   }
 
-  private Stream<String> matchers() {
-    return labels.entrySet().stream().map(label -> label.getKey() + "=" + quote(label.getValue()));
+  private HttpClient newClient(boolean namesTheServer) {
+    return vertx.createHttpClient(
+        new HttpClientOptions()
+            .setKeepAlive(false)
+            .setSoLinger(0)
+            .setForceSni(namesTheServer)
+            .setMaxHeaderSize(1 << 16)
+            .setConnectTimeout((int) TIMEOUT.toMillis()));
   }
 
-  private URI urlOf(String resource) {
-    return URI.create(base + "/api/v2/" + resource);
+  private static boolean mayHavePassword(URL url, URL configured) {
+    return url.getHost().equalsIgnoreCase(configured.getHost())
+        && (url.getProtocol().equals(configured.getProtocol())
+            || url.getProtocol().equals("https"));
   }
 
-  private byte[] get(String resource) throws IOException, InterruptedException {
-    try (HttpConnector.Exchange get = http.open(HttpMethod.GET, urlOf(resource))) {
-      get.send();
-      return get.reply();
+  /** A proxy that reports an error of the server's may have passed the request on. */
+  private static Delivery deliveryBy(Response response) {
+    Fate fate =
+        switch (response.status / 100) {
+          case 2 -> Fate.TAKEN;
+          case 5 -> Fate.IN_DOUBT;
+          default -> Fate.REFUSED;
+        };
+    return new Delivery(
+        fate, "it replied %d: %.300s".formatted(response.status, response.body).strip());
+  }
+
+  /** The host is found as by any Java program: through the JDK's proxy, or by its resolver. */
+  private HttpClientRequest connect(URL url) throws IOException, InterruptedException {
+    HttpClient http = url.getHost().matches("\\[.*|[0-9.]+") ? toAddresses : toNames;
+    RequestOptions options = new RequestOptions().setMethod(HttpMethod.POST).setAbsoluteURI(url);
+    URI uri = URI.create(url.toString());
+    Proxy proxy = ProxySelector.getDefault().select(uri).get(0);
+    if (proxy.type() == Proxy.Type.HTTP && proxy.address() instanceof InetSocketAddress address) {
+      options.setProxyOptions(
+          new ProxyOptions().setHost(address.getHostString()).setPort(address.getPort()));
+      return await(http.request(options.setConnectTimeout(TIMEOUT.toMillis())));
+    }
+    List<InetAddress> addresses = new ArrayList<>(List.of(resolver.addressesOf(url.getHost())));
+    addresses.sort(Comparator.comparing(address -> !address.equals(lastReached)));
+    options.setConnectTimeout((addresses.size() == 1 ? TIMEOUT : TIMEOUT_PER_ADDRESS).toMillis());
+    IOException failure = new UnknownHostException(url.getHost());
+    for (InetAddress address : addresses) {
+      String literal =
+          address instanceof Inet6Address
+              ? "[" + address.getHostAddress() + "]"
+              : address.getHostAddress();
+      try {
+        HttpClientRequest request =
+            await(
+                http.request(
+                    new RequestOptions(options)
+                        .setServer(SocketAddress.inetSocketAddress(options.getPort(), literal))));
+        lastReached = address;
+        return request;
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private static Response exchange(HttpClientRequest request, Buffer body)
+      throws IOException, InterruptedException {
+    Future<Response> reply =
+        request
+            .response()
+            .compose(
+                response ->
+                    response
+                        .body()
+                        .map(
+                            text ->
+                                new Response(
+                                    response.statusCode(),
+                                    response.getHeader("Location"),
+                                    text.toString(UTF_8))));
+    request.exceptionHandler(reportedByTheReply -> {});
+    request.putHeader("Content-Type", "application/json").end(body);
+    return await(reply);
+  }
+
+  /**
+   * Resets the connection, since after an ordinary close the kernel goes on sending what has not
+   * arrived, for minutes. Netty's first context closes at once, and the others would flush first.
+   */
+  private static void abort(HttpClientRequest request) {
+    var first = ((ConnectionBase) request.connection()).channel().pipeline().firstContext();
+    if (first != null) {
+      first.close().awaitUninterruptibly(TIMEOUT.toMillis());
     }
   }
 
-  private static String quote(String value) {
-    return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  private static <T> T await(Future<T> pending) throws IOException, InterruptedException {
+    try {
+      return pending
+          .toCompletionStage()
+          .toCompletableFuture()
+          .get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(requireNonNullElse(e.getCause(), e).getMessage(), e);
+    } catch (TimeoutException e) {
+      throw new IOException("it did not reply in " + TIMEOUT.toSeconds() + " s", e);
+    }
   }
 }

@@ -1,41 +1,54 @@
 package io.leeway.server.alerting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertState;
-import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Basis;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.metric.Threshold;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.model.query.Schema;
 import io.leeway.model.query.ServerRanking;
+import io.leeway.model.reduction.TopK;
 import io.leeway.protocol.datagram.Names;
+import io.leeway.protocol.number.Range;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the servers behind a firing alert. An aggregate does not say who they are, so a ranking of
- * them is registered as an ordinary query, for as long as the alert fires. Every coordinator asks
- * for the same one, and a quiet alert costs nothing.
+ * Names the servers behind a firing alert in its rows. An aggregate does not say who they are, so a
+ * ranking of them is registered as an ordinary query for as long as the alert fires, and a count of
+ * them too if a list is full. Every coordinator asks for the same ones, and a quiet alert costs
+ * nothing.
  */
 final class ServerRankings {
   /** Limits the queries that are added when many alerts fire at once. */
   private static final int MAX_RANKINGS = 20;
 
   /** Twice what a ranking lists, which leaves room for servers at fault that have gone missing. */
-  private static final int MAX_SERVERS_NAMED = 20;
+  private static final int MAX_SERVERS_NAMED = 2 * ServerRanking.SERVERS;
+
+  private static final int MAX_ROWS_PER_WRITE = 50;
 
   /** How long a ranking outlives its alert, and the wait before a refused one is put again. */
   private static final Duration PAUSE = Duration.ofMinutes(1);
@@ -43,38 +56,53 @@ final class ServerRankings {
   private final Map<String, Instant> neededAt = new HashMap<>();
   private final Map<String, Instant> putAt = new HashMap<>();
 
-  /** Whether a change would replace a user's query, from before the rankings' ids were reserved. */
-  static boolean harmsUser(Command change, Map<String, StandingQuery> queries) {
-    StandingQuery old = change instanceof Command.PutQuery put ? queries.get(put.id()) : null;
-    return old != null && !old.isAlertRanking();
+  /**
+   * By alert, the answer by which servers were last named. Coordinators may differ until the next.
+   */
+  private final Map<String, Long> namedAtUs = new HashMap<>();
+
+  /** Returns the results of an alert's count of its servers, by group, if it has one. */
+  static Map<Labels, Result> countsOf(StandingQuery alert, AlertSnapshot snapshot) {
+    return resultsOf(countIdOf(alert), ServerRanking::countOf, alert, snapshot);
   }
 
-  /** Null unless it has one. One that was put for a former question ranks other servers. */
-  static AlertSnapshot.@Nullable Entry rankingOf(StandingQuery alert, AlertSnapshot snapshot) {
-    AlertSnapshot.Entry ranking = snapshot.rankings().get(idOf(alert));
-    if (ranking == null || ranking.query().revision() > alert.revision()) {
-      return ranking;
-    }
-    return ServerRanking.of(alert.query())
-            .filter(wanted -> wanted.toString().equals(ranking.query().query().toString()))
-            .isPresent()
-        ? ranking
-        : null;
+  /** Returns whether an alert on each series has so many groups that its answer may lack some. */
+  static boolean listsTooFew(AlertSnapshot.Entry alert) {
+    return alert.answer().groups().size() >= TopK.MAX_K
+        && ServerRanking.isOfEachSeries(alert.query().query());
   }
 
-  /** The writes that give each firing alert its ranking, and remove those no longer needed. */
+  /** Returns whether a sum or a count has fallen too far only because members are missing. */
+  static boolean blamesTheMissing(Query alert, Result result) {
+    Range whole = result.range();
+    Threshold threshold = requireNonNull(alert.alert()).threshold();
+    return result.missing() > 0
+        && requireNonNull(result.alertDecision()).basis() == Basis.REPORTED
+        && (whole == null || threshold == null || !threshold.passes(whole.hi()))
+        && ServerRanking.isOfAShortfall(alert);
+  }
+
+  /** Returns the writes that name servers, and that put and delete the queries that find them. */
   List<Command> changes(AlertSnapshot snapshot) {
     Instant now = snapshot.now();
     putAt.values().removeIf(at -> at.plus(PAUSE).isBefore(now));
     neededAt.keySet().retainAll(snapshot.rankings().keySet());
+    namedAtUs.keySet().retainAll(snapshot.alerts().keySet());
+    if (snapshot.problem() != null) {
+      return List.of();
+    }
     List<Command> changes = new ArrayList<>();
     for (AlertSnapshot.Entry alert : snapshot.alerts().values()) {
+      StandingQuery query = alert.query();
       if (alert.answer().result().alert() == AlertState.FIRING) {
-        String id = idOf(alert.query());
-        if (rankingOf(alert.query(), snapshot) != null) {
-          neededAt.put(id, now);
+        require(idOf(query), ServerRanking::of, query, snapshot).ifPresent(changes::add);
+        if (listsTooFew(alert)
+            || alert.pages().stream()
+                .anyMatch(page -> page.servers().size() >= ServerRanking.SERVERS)) {
+          require(countIdOf(query), ServerRanking::countOf, query, snapshot)
+              .ifPresent(changes::add);
         }
-        putIfNeeded(id, alert.query(), snapshot).ifPresent(changes::add);
+        name(alert, snapshot).ifPresent(changes::add);
       }
     }
     for (String id : snapshot.rankings().keySet()) {
@@ -83,84 +111,115 @@ final class ServerRankings {
         changes.add(new Command.DeleteQuery(id));
       }
     }
-    return snapshot.problem() == null ? changes : List.of();
+    return changes;
+  }
+
+  private Optional<Command> name(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
+    StandingQuery query = alert.query();
+    if (Objects.equals(namedAtUs.get(query.id()), alert.answer().timestampUs())) {
+      return Optional.empty();
+    }
+    Map<Labels, Result> results = alert.results();
+    Map<Labels, Result> ranked = resultsOf(idOf(query), ServerRanking::of, query, snapshot);
+    List<PageChange.Row> rows = new ArrayList<>();
+    for (Page page : alert.pages()) {
+      Result result = results.get(page.labels());
+      if (result != null
+          && result.alert() == AlertState.FIRING
+          && rows.size() < MAX_ROWS_PER_WRITE) {
+        List<String> servers =
+            serversOf(query.query(), result, ranked.get(page.labels()), page.servers());
+        if (!Set.copyOf(servers).equals(Set.copyOf(page.servers()))) {
+          rows.add(
+              PageChange.Row.of(
+                  query, page.stored(page.version(), Excused.NOBODY, 0).naming(servers)));
+        }
+      }
+    }
+    if (!rows.isEmpty() && rows.size() < MAX_ROWS_PER_WRITE) {
+      namedAtUs.put(query.id(), alert.answer().timestampUs());
+    }
+    return rows.isEmpty() ? Optional.empty() : Optional.of(new PageChange.NameServers(rows));
   }
 
   /**
-   * The worst first, and none until the ranking has an answer. If some are beyond the threshold by
-   * themselves, the others are left out. A server that was named before and is now missing comes
-   * last, since nothing shows that it is no longer at fault.
+   * Returns the servers at fault, the worst first. A server that was named before and is now
+   * missing comes last, since nothing shows that it is no longer at fault.
    */
-  static List<String> serversOf(
-      StandingQuery alert, Answer.Group group, AlertSnapshot snapshot, List<String> namedBefore) {
-    String server = group.labels().get(Schema.INSTANCE);
-    if (server != null) {
-      return List.of(server);
+  private static List<String> serversOf(
+      Query alert, Result result, @Nullable Result ranked, List<String> namedBefore) {
+    if (blamesTheMissing(alert, result)) {
+      return result.missingSources().stream().limit(ServerRanking.SERVERS).toList();
+    } else if (ranked == null || ranked.range() == null) {
+      return namedBefore;
     }
-    AlertSnapshot.Entry ranking = rankingOf(alert, snapshot);
-    Optional<Result> ranked =
-        ranking == null ? Optional.empty() : resultFor(group, ranking.answer());
-    boolean namesOnlyTheFirst = ServerRanking.namesOnlyTheFirst(alert.query());
+    boolean namesOnlyTheFirst = ServerRanking.namesOnlyTheFirst(alert);
     List<Ranked> leaders =
-        ranked.stream()
-            .flatMap(result -> result.ranking().stream())
-            .filter(leader -> ServerRanking.isAtFault(alert.query(), leader.range()))
+        ranked.ranking().stream()
+            .filter(leader -> ServerRanking.isAtFault(alert, leader.range()))
             .filter(leader -> leader.bestRank() == 1 || !namesOnlyTheFirst)
             .toList();
     List<Ranked> beyond =
         leaders.stream()
-            .filter(leader -> ServerRanking.mayPassAlone(alert.query(), leader.range()))
+            .filter(leader -> ServerRanking.mayPassAlone(alert, leader.range()))
             .toList();
     Stream<String> heard =
-        (beyond.isEmpty() ? leaders : beyond).stream().map(ServerRankings::serverOf);
-    // The two answers may be of different beats, and a ranking without a value has heard nobody.
-    Predicate<String> isUnheard =
-        named ->
-            lacks(group.result(), named)
-                || ranked
-                    .map(result -> result.range() == null || lacks(result, named))
-                    .orElse(false);
-    return Stream.concat(heard, namedBefore.stream().filter(isUnheard))
-        .distinct()
-        .limit(MAX_SERVERS_NAMED)
-        .toList();
+        (beyond.isEmpty() ? leaders : beyond)
+            .stream().map(leader -> leader.labels().getOrDefault(Schema.INSTANCE, leader.source()));
+    // The two answers may be of different beats.
+    Stream<String> unheard =
+        namedBefore.stream()
+            .filter(
+                named ->
+                    Stream.of(result, ranked)
+                        .anyMatch(either -> either.coverage().missing().mayInclude(named)));
+    return Stream.concat(heard, unheard).distinct().limit(MAX_SERVERS_NAMED).toList();
   }
 
-  private static boolean lacks(Result result, String server) {
-    return result.coverage().missing().mayInclude(server);
-  }
-
-  private Optional<Command> putIfNeeded(String id, StandingQuery alert, AlertSnapshot snapshot) {
+  /** A query that was put for a former question is of other servers, and so gives no results. */
+  private static Map<Labels, Result> resultsOf(
+      String id,
+      Function<Query, Optional<Query>> derive,
+      StandingQuery alert,
+      AlertSnapshot snapshot) {
     AlertSnapshot.Entry registered = snapshot.rankings().get(id);
-    boolean isCurrent = registered != null && registered.query().revision() > alert.revision();
-    if (isCurrent
-        || putAt.containsKey(id)
+    if (registered == null) {
+      return Map.of();
+    }
+    String text = registered.query().query().toString();
+    boolean isCurrent =
+        registered.query().revision() > alert.revision()
+            || derive.apply(alert.query()).map(Query::toString).filter(text::equals).isPresent();
+    return isCurrent ? registered.results() : Map.of();
+  }
+
+  private Optional<Command> require(
+      String id,
+      Function<Query, Optional<Query>> derive,
+      StandingQuery alert,
+      AlertSnapshot snapshot) {
+    if (!resultsOf(id, derive, alert, snapshot).isEmpty()) {
+      neededAt.put(id, snapshot.now());
+      return Optional.empty();
+    } else if (putAt.containsKey(id)
         || Math.max(snapshot.rankings().size(), putAt.size()) >= MAX_RANKINGS) {
       return Optional.empty();
     }
-    Optional<Query> ranking = ServerRanking.of(alert.query());
-    ranking.ifPresent(unused -> putAt.put(id, snapshot.now()));
-    return ranking.map(
+    Optional<Query> wanted = derive.apply(alert.query());
+    wanted.ifPresent(unused -> putAt.put(id, snapshot.now()));
+    return wanted.map(
         query -> new Command.PutQuery(id, query, StandingQuery.RANKING_OWNER, Metadata.NONE));
-  }
-
-  private static Optional<Result> resultFor(Answer.Group group, Answer ranking) {
-    if (ranking.groups().isEmpty()) {
-      return Optional.of(ranking.result());
-    }
-    return ranking.groups().stream()
-        .filter(ranked -> ranked.labels().equals(group.labels()))
-        .map(Answer.Group::result)
-        .findFirst();
-  }
-
-  private static String serverOf(Ranked ranked) {
-    return ranked.labels().getOrDefault(Schema.INSTANCE, ranked.source());
   }
 
   private static String idOf(StandingQuery alert) {
     byte[] id = (StandingQuery.RANKING_PREFIX + alert.id()).getBytes(UTF_8);
     return StandingQuery.RANKING_PREFIX
         + (id.length <= Names.MAX_LENGTH ? alert.id() : UUID.nameUUIDFromBytes(id));
+  }
+
+  private static String countIdOf(StandingQuery alert) {
+    return StandingQuery.RANKING_PREFIX
+        + "count:"
+        + UUID.nameUUIDFromBytes(alert.id().getBytes(UTF_8));
   }
 }

@@ -108,7 +108,7 @@ public final class HttpApi implements AutoCloseable {
   private final WatchStreams streams = new WatchStreams();
   private final FreshReads freshReads = new FreshReads(vertx);
   private final History history = new History(HISTORY_BYTES);
-  private final AlertOnsets onsets;
+  private final AlertOnsets onsets = new AlertOnsets();
   private final ExecutorService historian =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("history", true));
   private final Connections connections = new Connections(HELD_BYTES, newcomers);
@@ -122,10 +122,8 @@ public final class HttpApi implements AutoCloseable {
    * Starts the API's threads.
    *
    * @param moreMetrics what else to show at {@code /metrics}
-   * @param onFiring what to run when a group of an alert begins to fire
    */
-  public HttpApi(MeterBinder moreMetrics, Runnable onFiring) {
-    onsets = new AlertOnsets(onFiring);
+  public HttpApi(MeterBinder moreMetrics) {
     meters = new Meters(clock, moreMetrics);
     // On the loop, writing one batch into the history would hold up sending the next.
     AnswerListener toHistory =

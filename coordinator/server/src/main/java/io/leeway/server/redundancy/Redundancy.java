@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Every process of the cluster, and what an operator should know about them.
@@ -47,6 +48,7 @@ public record Redundancy(
         .forEach(one -> problems.add(one.condition()));
     processes.addAll(relays);
     problems.addAll(shortened(lostRelays));
+    problems.addAll(shortened(undelivered(survey)));
     problems.addAll(shortened(expiring(processes, Instant.MIN, now, "expired")));
 
     List<String> warnings = singlePointsOfFailure(catalog, survey);
@@ -65,6 +67,16 @@ public record Redundancy(
     String doubt = "coordinator %s is not healthy, and cannot tell".formatted(survey.coordinator());
     return processes.stream()
         .map(one -> reliable || one.obstacle() != null ? one : one.withObstacle(doubt))
+        .toList();
+  }
+
+  private static List<String> undelivered(Survey survey) {
+    return survey.coordinators().stream()
+        .flatMap(
+            one ->
+                Stream.ofNullable(one.reply())
+                    .flatMap(reply -> reply.deliveryProblems().stream())
+                    .map(problem -> "coordinator " + one.entry().id() + " " + problem))
         .toList();
   }
 

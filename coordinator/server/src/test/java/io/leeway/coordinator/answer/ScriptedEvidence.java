@@ -31,7 +31,7 @@ public final class ScriptedEvidence {
     return new Evaluation(List.of(value), null, withData);
   }
 
-  private static MissingMembers.Part silent(String server) {
+  public static MissingMembers.Part silent(String server) {
     List<Member> alone = List.of(new Member(server, new TreeMap<>()));
     return new MissingMembers.Part(
         Roster.EMPTY.withZone(1, 0, "ams", alone).zones().get(0),

@@ -6,6 +6,7 @@ import static io.leeway.coordinator.answer.AlertState.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
@@ -15,7 +16,6 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
-import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.ActiveAlerts.Item;
 import java.time.Instant;
 import java.util.List;
@@ -33,8 +33,7 @@ class ActiveAlertsTest {
           "",
           Metadata.of(Map.of("severity", "page"), Map.of("summary", "{{ $labels.site }} is hot")));
 
-  private int firings;
-  private final AlertOnsets onsets = new AlertOnsets(() -> firings++);
+  private final AlertOnsets onsets = new AlertOnsets();
 
   @Test
   void eachGroupThatIsNotClearIsListedWithWhenItBegan() {
@@ -64,17 +63,6 @@ class ActiveAlertsTest {
   }
 
   @Test
-  void eachBeginningOfAFiringIsToldAtOnce() {
-    see(answer(1, FIRING, CLEAR));
-    see(answer(2, FIRING, UNKNOWN));
-    assertThat(firings).isEqualTo(1);
-
-    see(answer(3, CLEAR, CLEAR));
-    see(answer(4, FIRING, CLEAR));
-    assertThat(firings).isEqualTo(2);
-  }
-
-  @Test
   void theLimitIsForEachStateAndLeavesTheCountsWhole() {
     ActiveAlerts both = ActiveAlerts.of(snapshot(answer(1, UNKNOWN, FIRING)), onsets, "", 1);
     ActiveAlerts cut = ActiveAlerts.of(snapshot(answer(1, FIRING, FIRING)), onsets, "", 1);
@@ -97,12 +85,11 @@ class ActiveAlertsTest {
   void aTemplateCannotRepeatALongLabelWithoutEnd() {
     Metadata repeating =
         Metadata.of(Map.of(), Map.of("summary", "{{$labels.site}}".repeat(200) + "end"));
-    StandingQuery query = new StandingQuery("Hot", QUERY.query(), 1, 0, "", repeating);
+    Page page = Page.none(new TreeMap<>(Map.of("site", "x".repeat(1_000))));
 
     AlertmanagerAlert alert =
         new AlertMessages(Map.of())
-            .firingAlert(
-                query, group("x".repeat(1_000), FIRING), List.of(), Instant.EPOCH, Instant.EPOCH);
+            .page("Hot", repeating, page, Map.of(), snapshot(answer(1, FIRING, FIRING)));
 
     assertThat(alert.annotations().get("summary")).hasSizeBetween(1_000, 6_000).endsWith("xend");
   }
@@ -113,8 +100,9 @@ class ActiveAlertsTest {
   }
 
   private static AlertSnapshot snapshot(Answer answer) {
-    Map<String, AlertSnapshot.Entry> alerts = Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer));
-    return new AlertSnapshot("c1", null, Instant.EPOCH, alerts, Map.of(), Roster.EMPTY);
+    Map<String, AlertSnapshot.Entry> alerts =
+        Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer, List.of()));
+    return new AlertSnapshot("c1", null, true, Instant.EPOCH, alerts, Map.of(), List.of());
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

@@ -1,12 +1,12 @@
 package io.leeway.server.alerting;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
+import io.leeway.server.alerting.AlertmanagerClient.Fate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -15,6 +15,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +24,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlertmanagerClientTest {
   private final HttpServer server =
@@ -62,64 +64,35 @@ class AlertmanagerClientTest {
   @Test
   void nothingIsPostedFromAnAnswerThatExpiredWhileTheConnectionWasMade() throws Exception {
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    AlertmanagerClient client = new AlertmanagerClient(url, Map.of());
+    AlertmanagerClient client = new AlertmanagerClient(url);
     List<AlertmanagerAlert> pages =
         List.of(new AlertmanagerAlert(Map.of("site", "a"), Map.of(), Instant.EPOCH, Instant.EPOCH));
-    AtomicInteger looks = new AtomicInteger();
 
-    assertThat(client.post(pages, () -> looks.getAndIncrement() == 0)).isFalse();
+    assertThat(client.post(pages, () -> false).fate()).isEqualTo(Fate.UNSENT);
     assertThat(received).isEmpty();
 
-    assertThat(client.post(pages, () -> true)).isTrue();
+    assertThat(client.post(pages, () -> true).fate()).isEqualTo(Fate.TAKEN);
     assertThat(received).containsExactly("a");
-  }
-
-  @Test
-  void anAlertOfPrometheusIsNotTakenForOneOfAnEarlierRelease() throws Exception {
-    String alert =
-        """
-        {"labels": {"alertname": "%s", "query": "hot"}, %s
-         "startsAt": "2030-01-01T00:00:00Z", "endsAt": "2030-01-02T00:00:00Z"}""";
-    String alerts =
-        List.of(
-                alert.formatted("earlier", ""),
-                alert.formatted("foreign", "\"generatorURL\": \"http://prometheus/graph\","))
-            .toString();
-    server.createContext(
-        "/api/v2/alerts",
-        exchange -> {
-          exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write(alerts.getBytes(UTF_8));
-          exchange.close();
-        });
-    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-
-    try (AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
-      assertThat(client.active())
-          .map(active -> active.labels().get("alertname"))
-          .containsExactly("earlier");
-    }
   }
 
   /** What Alertmanager has no room to receive waits in the sender's kernel, as in a partition. */
   @Test
-  void aPostThatHasNotArrivedWhenItsAnswersExpireNeverArrives() throws Exception {
+  void aPostThatHasNotArrivedWhenItIsGivenUpNeverArrives() throws Exception {
     List<AlertmanagerAlert> pages =
         List.of(page("a".repeat(30_000)), page("b".repeat(30_000)), page("last"));
     try (ServerSocket deaf = new ServerSocket()) {
       deaf.setReceiveBufferSize(2_048);
       deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
-      AtomicBoolean areCurrent = new AtomicBoolean(true);
-      try (AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
-        FutureTask<Boolean> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get));
+      try (AlertmanagerClient client = new AlertmanagerClient(url)) {
+        FutureTask<Fate> posted = new FutureTask<>(() -> client.post(pages, () -> true).fate());
         new Thread(posted).start();
         try (Socket connection = deaf.accept()) {
           InputStream request = connection.getInputStream();
           request.readNBytes(1_000);
-          areCurrent.set(false);
 
-          Throwable failure = catchThrowable(() -> assertThat(posted.get()).isFalse());
+          Throwable failure =
+              catchThrowable(() -> assertThat(posted.get()).isEqualTo(Fate.IN_DOUBT));
 
           assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
           assertThat(failure).isNull();
@@ -130,73 +103,64 @@ class AlertmanagerClientTest {
 
   /** A proxy may drop a request whose client has gone, and then no page would ever get through. */
   @Test
-  void anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedForTheNextTime() throws Exception {
-    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    CompletableFuture<Void> firstReply = new CompletableFuture<>();
-    try (AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
-      mayReply = () -> firstReply;
-      assertThat(client.post(List.of(page("a")), () -> requests.get() == 0)).isFalse();
-      mayReply = () -> new CompletableFuture<Void>().completeOnTimeout(null, 1, TimeUnit.SECONDS);
-      firstReply.complete(null);
-
-      assertThat(client.post(List.of(page("b")), () -> requests.get() == 1)).isTrue();
-    } finally {
-      firstReply.complete(null);
-    }
-  }
-
-  /** A port that takes no more connections stands in for a partition. */
-  @Test
-  void aPostAfterASlowOneIsCalledBackOnceAlertmanagerIsOutOfReach() throws Exception {
-    List<AlertmanagerAlert> pages = List.of(page("a".repeat(60_000)), page("last"));
-    ServerSocket deaf = new ServerSocket();
-    deaf.setReceiveBufferSize(2_048);
-    deaf.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    URI url = URI.create("http://127.0.0.1:" + deaf.getLocalPort());
-    try (deaf;
-        AlertmanagerClient client = new AlertmanagerClient(url, Map.of())) {
-      for (boolean isCutOff : List.of(false, true)) {
-        AtomicBoolean areCurrent = new AtomicBoolean(true);
-        FutureTask<Boolean> posted = new FutureTask<>(() -> client.post(pages, areCurrent::get));
-        new Thread(posted).start();
-        try (Socket connection = deaf.accept()) {
-          InputStream request = connection.getInputStream();
-          request.readNBytes(1_000);
-          if (isCutOff) {
-            deaf.close();
-          }
-          areCurrent.set(false);
-
-          assertThat(posted.get()).isFalse();
-          assertThatExceptionOfType(SocketException.class).isThrownBy(request::readAllBytes);
-        }
-      }
-    }
+  void anAlertmanagerThatIsSlowerThanAnAnswerLastsIsWaitedFor() throws Exception {
+    mayReply = () -> new CompletableFuture<Void>().completeOnTimeout(null, 4, TimeUnit.SECONDS);
+    assertThat(postTo("")).isEqualTo(Fate.TAKEN);
   }
 
   private static AlertmanagerAlert page(String site) {
     return new AlertmanagerAlert(Map.of("site", site), Map.of(), Instant.EPOCH, Instant.EPOCH);
   }
 
-  @Test
-  void everyPageGetsItsTurnAlthoughEachAnswerExpiresAfterOneRequest() throws Exception {
-    URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    AlertmanagerClient client = new AlertmanagerClient(url, Map.of());
-    List<AlertmanagerAlert> pages =
-        IntStream.range(0, 500)
-            .mapToObj(site -> Map.of("site", "s" + site))
-            .map(labels -> new AlertmanagerAlert(labels, Map.of(), Instant.EPOCH, Instant.EPOCH))
-            .toList();
+  @ParameterizedTest
+  @CsvSource({"202, TAKEN", "204, TAKEN", "400, REFUSED", "504, IN_DOUBT"})
+  void anySuccessIsTakenAndAnErrorOfAProxyLeavesADoubt(int status, Fate fate) throws Exception {
+    replyAt("/other", status, "");
+    assertThat(postTo("/other")).isEqualTo(fate);
+  }
 
-    // The second round is for an Alertmanager that has forgotten them.
-    for (int round = 0; round < 2; round++) {
-      received.clear();
-      for (int answer = 0; answer < 3; answer++) {
-        requests.set(0);
-        client.postInTurns(pages, () -> requests.get() == 0);
-        assertThat(requests).hasValue(1);
-      }
-      assertThat(received).hasSize(pages.size());
+  @ParameterizedTest
+  @ValueSource(ints = {301, 302, 307, 308})
+  void aRedirectIsFollowedWithTheAlertsButNotForEver(int status) throws Exception {
+    replyAt("/moved", status, "/api/v2/alerts");
+    replyAt("/loop", status, "/loop");
+
+    assertThat(postTo("/loop")).isEqualTo(Fate.REFUSED);
+    assertThat(postTo("/moved")).isEqualTo(Fate.TAKEN);
+    assertThat(received).containsExactly("a");
+  }
+
+  /** The name has an underscore too, as those of containers often do. */
+  @Test
+  void everyAddressOfANameIsTried() throws Exception {
+    URI url = URI.create("http://alert_manager:" + server.getAddress().getPort());
+    InetAddress[] addresses = {
+      InetAddress.getByName("127.0.0.2"), server.getAddress().getAddress()
+    };
+    assertThat(new AlertingOptions(List.of(url), Map.of(), Duration.ZERO).alertmanagers())
+        .hasSize(1);
+
+    try (AlertmanagerClient client = new AlertmanagerClient(url, host -> addresses)) {
+      assertThat(client.post(List.of(page("a")), () -> true).fate()).isEqualTo(Fate.TAKEN);
     }
+  }
+
+  private Fate postTo(String path) throws InterruptedException {
+    try (AlertmanagerClient client =
+        new AlertmanagerClient(
+            URI.create("http://127.0.0.1:" + server.getAddress().getPort() + path))) {
+      return client.post(List.of(page("a")), () -> requests.get() == 0).fate();
+    }
+  }
+
+  private void replyAt(String path, int status, String location) {
+    server.createContext(
+        path,
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.getResponseHeaders().add("Location", location);
+          exchange.sendResponseHeaders(status, -1);
+          exchange.close();
+        });
   }
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,11 +43,13 @@ class CollidingLabelNamesTest {
   }
 
   @Test
-  void alertmanagersAlertsAreRead() throws Exception {
-    String time = "2026-01-01T00:00:00Z";
-    URI url = serve(List.of(Map.of("labels", LABELS, "startsAt", time, "endsAt", time)));
-
-    assertThat(new AlertmanagerClient(url, Map.of()).active().get(0).labels()).isEqualTo(LABELS);
+  void anAlertIsPosted() throws Exception {
+    try (AlertmanagerClient client = new AlertmanagerClient(serve(List.of()))) {
+      AlertmanagerAlert alert =
+          new AlertmanagerAlert(LABELS, Map.of(), Instant.EPOCH, Instant.EPOCH);
+      assertThat(client.post(List.of(alert), () -> true).fate())
+          .isEqualTo(AlertmanagerClient.Fate.TAKEN);
+    }
   }
 
   @Test

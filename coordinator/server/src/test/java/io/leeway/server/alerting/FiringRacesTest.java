@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.coordinator.answer.AlertState;
-import io.leeway.coordinator.answer.Answer;
 import io.leeway.server.alerting.ScriptedCluster.Heard;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first coordinator alone hears b at fault, and crashes as soon as it has told a client. */
 class FiringRacesTest {
@@ -35,6 +33,7 @@ class FiringRacesTest {
     assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
     assertThat(cluster.page()).isNotNull();
     assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+    cluster.repeatBeat();
     assertThat(cluster.page()).isNull();
   }
 
@@ -48,8 +47,7 @@ class FiringRacesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 402: an overflow is not dated by each beat at which its groups fire")
-  void theSameHoldsWithoutRoomForTheEpisode() {
+  void theSameHoldsWithoutRoomForTheRow() {
     ScriptedCluster cluster = clusterOf("max");
     cluster.fillCatalog();
     fireLongWhileTheOtherFindsItsServerInnocent(cluster);
@@ -58,8 +56,6 @@ class FiringRacesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Bug 402: an episode without its list does not say that one coordinator knew more")
   void aServerThatOneCoordinatorHeardIsAwaitedWithoutRoomForTheList() {
     ScriptedCluster cluster = clusterOf("sum");
     cluster.fillCatalog();
@@ -90,62 +86,52 @@ class FiringRacesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"max", "sum"})
-  void aFiringThatIsStillHeldWhenItsEndIsKnownIsPaged(String aggregate) {
+  void aFiringThatIsStillUnwrittenWhenItsEndIsKnownIsPaged(String aggregate) {
     ScriptedCluster cluster = clusterOf(aggregate);
     beat(cluster, Set.of(), false);
     cluster.nextBeat();
-    Answer firing = cluster.node(0).offer(Set.of(), true);
-    cluster.nextBeat();
-    Answer clear = cluster.node(0).offer(Set.of(), false);
-    cluster.node(1).offer(Set.of(), false);
-    cluster.settle();
+    cluster.node(0).answer(Set.of(), true);
 
-    cluster.node(0).give(firing);
-    cluster.settle();
-    cluster.node(0).send();
+    beat(cluster, Set.of(), false);
     assertThat(cluster.page()).isNotNull();
 
-    cluster.node(0).give(clear);
-    cluster.settle();
-    cluster.node(0).send();
-    assertThat(cluster.openEpisodes()).isEmpty();
+    cluster.repeatBeat();
+    assertThat(cluster.ownRows()).isEmpty();
     assertThat(cluster.page()).isNull();
   }
 
-  /**
-   * A group's labels take a whole write, so the second group's episode is left out of the first.
-   */
+  /** A group's labels take a whole write, so the second group's row is left out of the first. */
   @Test
-  void aMarkWhoseListsNeverCameHoldsOnlyItsOwnSitesUntilEachIsHeardInFull() {
+  void onlyTheGroupsWhoseRowsHaveBeenWrittenAreToldToFireAndAwaitTheirServers() {
+    ScriptedCluster cluster =
+        new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
+    cluster.nextBeat();
+    cluster.node(0).answer(sites(Set.of("z"), Set.of("z"), true));
+    cluster.node(0).commit();
+    assertThat(cluster.node(0).latest().groups())
+        .extracting(group -> group.result().alert())
+        .containsExactly(FIRING, UNKNOWN, CLEAR);
+    cluster.restart(0);
+
+    assertThat(beatOfSites(cluster, Set.of("b", "z"), Set.of("b", "z")))
+        .containsExactly(UNKNOWN, CLEAR, CLEAR);
+    assertThat(beatOfSites(cluster, Set.of("z"), Set.of("z"))).containsOnly(CLEAR);
+  }
+
+  @Test
+  void aServerThatWasDeadBeforeAFiringHoldsNothingUp() {
     ScriptedCluster cluster =
         new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
     cluster.nextBeat();
     cluster.node(0).answer(sites(Set.of("z"), Set.of("z"), true));
     tellAndCrash(cluster);
-    assertThat(cluster.openEpisodes()).hasSize(1);
-
-    assertThat(beatOfSites(cluster, Set.of("b", "z"), Set.of("b", "z")))
-        .containsExactly(UNKNOWN, UNKNOWN, CLEAR);
-    assertThat(beatOfSites(cluster, Set.of(), Set.of("z"))).containsExactly(CLEAR, UNKNOWN, CLEAR);
-    assertThat(beatOfSites(cluster, Set.of("z"), Set.of())).containsOnly(CLEAR);
-    assertThat(beatOfSites(cluster, Set.of("z"), Set.of("z"))).containsOnly(CLEAR);
-  }
-
-  @Test
-  @ExpectedToFail("Bug 1203: a mark whose lists never came excuses nobody")
-  void aServerThatWasDeadBeforeAMarkedFiringHoldsNothingUp() {
-    ScriptedCluster cluster =
-        new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
-    cluster.nextBeat();
-    cluster.node(0).answer(sites(Set.of("z"), Set.of("z"), true));
-    tellAndCrash(cluster);
 
     assertThat(beatOfSites(cluster, Set.of("z"), Set.of("z"))).containsOnly(CLEAR);
   }
 
   @Test
-  void aCoordinatorThatSawTheFiringTooLiftsTheMarkOfOneThatHasStopped() {
-    ScriptedCluster cluster = markedByACoordinatorThatHasStopped(Set.of("z"));
+  void aCoordinatorThatSawTheFiringTooKeepsTheListsOfOneThatHasStopped() {
+    ScriptedCluster cluster = toldByACoordinatorThatHasStopped(Set.of("z"));
 
     assertThat(beatOfSites(cluster, Set.of("b", "z"), Set.of("b", "z")))
         .containsExactly(UNKNOWN, UNKNOWN, CLEAR);
@@ -153,20 +139,21 @@ class FiringRacesTest {
   }
 
   @Test
-  @ExpectedToFail("Bug 402: a mark does not say whom its writer had heard")
   void itWaitsForAServerThatOnlyTheWriterHadHeard() {
-    ScriptedCluster cluster = markedByACoordinatorThatHasStopped(Set.of("b", "z"));
+    ScriptedCluster cluster = toldByACoordinatorThatHasStopped(Set.of("b", "z"));
 
     assertThat(beatOfSites(cluster, Set.of("b", "z"), Set.of("b", "z")))
         .containsExactly(UNKNOWN, UNKNOWN, CLEAR);
   }
 
   /** Both sites fire at the other coordinator too, which lacks these servers. */
-  private static ScriptedCluster markedByACoordinatorThatHasStopped(Set<String> missing) {
+  private static ScriptedCluster toldByACoordinatorThatHasStopped(Set<String> missing) {
     ScriptedCluster cluster =
         new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
     cluster.nextBeat();
     cluster.node(0).answer(sites(Set.of("z"), Set.of("z"), true));
+    cluster.node(0).commit();
+    cluster.node(0).commit();
     tellAndCrash(cluster);
     cluster.node(1).answer(sites(missing, missing, true));
     cluster.settle();
@@ -174,7 +161,7 @@ class FiringRacesTest {
   }
 
   @Test
-  void aMarkIsLiftedOnceItsListsHaveCome() {
+  void aRestartAfterEveryRowHasBeenWrittenHoldsNothingUp() {
     ScriptedCluster cluster =
         new ScriptedCluster("sum(load) by (site) > 500 tolerate 3 missing", 6);
     cluster.nextBeat();
@@ -203,7 +190,7 @@ class FiringRacesTest {
       cluster.nextBeat();
       Set<String> missing = someMissing(random);
       missing.remove("b");
-      assertThat(cluster.node(0).answer(missing, true)).isEqualTo(FIRING);
+      assertThat(cluster.node(0).answer(missing, true)).isNotEqualTo(CLEAR);
       Set<String> withCulprit = new HashSet<>(missing);
       withCulprit.add("b");
       cluster.node(1).answer(withCulprit, false);
@@ -216,6 +203,7 @@ class FiringRacesTest {
         assertThat(beat(cluster, Set.of("b", "z"), false)).as("seed %d", seed).isEqualTo(UNKNOWN);
       }
       beat(cluster, Set.of(), false);
+      cluster.repeatBeat();
       assertThat(beat(cluster, Set.of("b", "z"), false)).as("seed %d", seed).isEqualTo(CLEAR);
     }
   }
@@ -242,12 +230,12 @@ class FiringRacesTest {
     tellAndCrash(cluster);
   }
 
-  /** No answer waits for more than the write that is under way and two of its own. */
+  /** A firing is told after no more than the write that is under way and two of its own. */
   private static void tellAndCrash(ScriptedCluster cluster) {
-    for (int write = 0; write < 3 && cluster.node(0).holdsBackItsAnswer(); write++) {
+    for (int write = 0; write < 3 && cluster.node(0).state() != FIRING; write++) {
       cluster.node(0).commit();
     }
-    assertThat(cluster.node(0).holdsBackItsAnswer()).isFalse();
+    assertThat(cluster.node(0).state()).isEqualTo(FIRING);
     cluster.restart(0);
   }
 
@@ -274,8 +262,8 @@ class FiringRacesTest {
   /** The third site never fires, and always lacks a server. */
   private static List<Heard> sites(Set<String> ofFirst, Set<String> ofSecond, boolean holds) {
     return List.of(
-        new Heard(Map.of("site", "a".repeat(40_000)), ofFirst, holds),
-        new Heard(Map.of("site", "b".repeat(40_000)), ofSecond, holds),
+        new Heard(Map.of("site", "a".repeat(100_000)), ofFirst, holds),
+        new Heard(Map.of("site", "b".repeat(100_000)), ofSecond, holds),
         new Heard(Map.of("site", "c"), Set.of("y"), false));
   }
 }

@@ -1,24 +1,32 @@
 package io.leeway.server.alerting;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.leeway.catalog.state.CatalogLog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.Episode;
-import io.leeway.catalog.state.RecordEpisodes;
-import io.leeway.catalog.state.RecordEpisodes.Change;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDeciders;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerAssembler;
+import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Evaluation;
+import io.leeway.coordinator.answer.Notice;
+import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.ScriptedEvidence;
-import io.leeway.coordinator.episode.EpisodeRecorder;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.page.PageKeeper;
+import io.leeway.coordinator.page.Recalls;
+import io.leeway.link.Frame;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
-import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.Timetable;
 import java.time.Duration;
@@ -29,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +59,7 @@ final class ScriptedCluster {
   private final List<byte[]> log = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>(List.of(new Node(), new Node()));
   private final Map<Map<String, String>, AlertmanagerAlert> pages = new HashMap<>();
-  private int alertmanagerRestarts;
+
   private long nowUs;
   private int ends;
 
@@ -92,61 +101,69 @@ final class ScriptedCluster {
     }
   }
 
-  List<Episode> openEpisodes() {
-    return List.copyOf(node(0).replica.catalog().episodes().of(ID).open().values());
+  /** Both coordinators hear for one more beat what they last did, and Alertmanager is told. */
+  void repeatBeat() {
+    nextBeat();
+    nodes.stream()
+        .filter(node -> !node.lastHeard.isEmpty())
+        .forEach(node -> node.answer(node.lastHeard));
+    settle();
+    nodes.forEach(Node::send);
+  }
+
+  List<Page> ownRows() {
+    return node(0).replica.catalog().pages().of(ID).values().stream()
+        .filter(row -> row.isActive() && !row.group().equals(Page.OVERFLOW))
+        .toList();
   }
 
   @Nullable AlertmanagerAlert page() {
     return page(Map.of());
   }
 
+  /** Returns the group's own page, or else the one that stands for the groups without room. */
   @Nullable AlertmanagerAlert page(Map<String, String> group) {
-    return pages.get(new AlertMessages(OPTIONS.labels()).labels(node(0).query(), group));
+    return pages.getOrDefault(labelsOf(new TreeMap<>(group)), pages.get(labelsOf(Page.OVERFLOW)));
   }
 
-  /** Alertmanager has the alert's page from now on. */
-  void havePage(Map<String, String> annotations) {
-    Instant now = AlertSnapshot.instantOf(nowUs);
-    Map<String, String> labels =
-        new AlertMessages(OPTIONS.labels()).labels(node(0).query(), Map.of());
-    pages.put(
-        labels,
-        new AlertmanagerAlert(labels, annotations, now, now.plus(Reconciler.PAGE_VALIDITY)));
+  private static Map<String, String> labelsOf(SortedMap<String, String> group) {
+    return new AlertMessages(OPTIONS.labels()).labels(ID, Metadata.NONE, Page.none(group));
   }
 
-  /** Other alerts of the same token take all of its room, with episodes of 10,000 bytes. */
+  /**
+   * Other alerts of the same token take all of its room, and the last two all the room for lists.
+   */
   void fillCatalog() {
-    for (int sixth = 0; sixth < 6; sixth++) {
-      String id = "Flood" + sixth;
+    for (int fifth = 0; fifth < 5; fifth++) {
+      String id = "Flood" + fifth;
       write(new Command.PutQuery(id, Query.parse("max(load) by (site) > 1")));
       StandingQuery flood = requireNonNull(node(0).replica.catalog().queries().get(id));
-      write(
-          new RecordEpisodes(
-              IntStream.range(0, 50)
-                  .mapToObj(
-                      site -> new TreeMap<>(Map.of("site", "%04d".formatted(site).repeat(2_441))))
-                  .map(group -> Change.of(flood, Episode.after(null, group, nowUs, Map.of())))
-                  .toList()));
+      for (int site = 0; site < 20; site++) {
+        String name = "%d%03d".formatted(fifth, site);
+        Excused excused =
+            fifth < 3
+                ? Excused.NOBODY
+                : Excused.of(List.of(name.repeat(12_496), "x".repeat(49_984)));
+        Page row =
+            Page.none(new TreeMap<>(Map.of("site", name.repeat(9_924)))).opened(nowUs, excused, 1);
+        write(new PageChange.Write(List.of(PageChange.Row.of(flood, row))));
+      }
     }
   }
 
-  /** Each frees a sixth of the token's room. */
+  /** Each frees a fifth of the token's room. */
   void deleteFloods(int count) {
     IntStream.range(0, count).forEach(flood -> write(new Command.DeleteQuery("Flood" + flood)));
   }
 
   boolean hasOverflowed() {
-    return node(0).replica.catalog().episodes().of(ID).openOverflow() != null;
-  }
-
-  boolean hasOverflowed(Map<String, String> group) {
-    Query query = node(0).query().query();
-    return node(0).replica.catalog().episodes().of(ID).overflowOf(query, group) != null;
+    return node(0).replica.catalog().pages().rowOf(ID, Page.OVERFLOW).isActive();
   }
 
   void restartAlertmanager() {
     pages.clear();
-    alertmanagerRestarts++;
+    // Coordinators do not notice, and send everything again when that is next due.
+    nodes.forEach(node -> node.resends++);
   }
 
   /** Returns how often a page has been resolved. */
@@ -155,15 +172,25 @@ final class ScriptedCluster {
   }
 
   /** All of a coordinator that comes after the evaluation of a query. */
-  final class Node implements CatalogLog, CatalogReplica.Observer {
+  final class Node implements CatalogLog, CatalogReplica.Observer, Recalls.Links, AnswerListener {
     private final ManualClock clock = new ManualClock();
     private final CatalogReplica replica = new CatalogReplica(this, clock, tickets, this);
-    private final EpisodeRecorder recorder = new EpisodeRecorder(replica, clock, tickets);
+    private final PageKeeper keeper =
+        new PageKeeper(
+            replica,
+            new Recalls("c1", this),
+            () -> nowUs + 1,
+            (work, failure) -> {
+              throw failure;
+            });
+    private final LatestAnswers answers = new LatestAnswers(this, clock, () -> 0, this::review);
     private final Map<Map<String, String>, AlertDeciders> deciders = new HashMap<>();
-    private final AlertStates states = new AlertStates(OPTIONS);
+    private final Mirror mirror = new Mirror("am", OPTIONS);
     private final List<byte[]> proposed = new ArrayList<>();
     private @Nullable Answer latest;
+    private List<Heard> lastHeard = List.of();
     private int applied;
+    private int resends;
 
     /** Commits the one write that it has under way, if any. */
     void commit() {
@@ -173,29 +200,21 @@ final class ScriptedCluster {
       nodes.forEach(Node::catchUp);
     }
 
-    /** Evaluates the alert, and gives the answer to nobody. */
-    Answer draft(Set<String> missing, boolean holds) {
-      return draft(List.of(new Heard(Map.of(), missing, holds)));
-    }
-
-    /** The same for an alert that has groups of members, and the answer is given. */
+    /** Takes what it has heard of each group of members. */
     Answer answer(List<Heard> groups) {
-      Answer answer = draft(groups);
-      give(answer);
-      recorder.onAnswers(List.of(answer));
-      return answer;
+      lastHeard = groups;
+      answers.offer(draft(groups));
+      keeper.flush();
+      return latest();
     }
 
-    /** Makes an answer that only the recorder sees, until it is given. */
-    Answer offer(Set<String> missing, boolean holds) {
-      Answer answer = draft(missing, holds);
-      recorder.onAnswers(List.of(answer));
-      return answer;
+    Answer latest() {
+      return requireNonNull(latest);
     }
 
-    void give(Answer answer) {
-      latest = answer;
-      recorder.onGiven(answer);
+    private Answer review(Answer answer) {
+      latest = keeper.review(answer);
+      return latest;
     }
 
     private Answer draft(List<Heard> groups) {
@@ -203,7 +222,7 @@ final class ScriptedCluster {
           .confirmed(
               groups.stream().map(this::partOf).toList(),
               Timetable.DEFAULT,
-              replica.catalog().episodes());
+              replica.catalog().pages());
     }
 
     private AnswerAssembler.Part partOf(Heard heard) {
@@ -219,57 +238,58 @@ final class ScriptedCluster {
       return state();
     }
 
-    boolean holdsBackItsAnswer() {
-      return recorder.holdsBack(requireNonNull(latest));
-    }
-
     AlertState state() {
       return requireNonNull(requireNonNull(latest).result().alert());
     }
 
-    /** Whether its latest answer makes it read Alertmanager before the next resend. */
-    boolean overlooksAPage() {
-      look();
-      return states.overlooksAPage();
-    }
-
-    private void look() {
-      Instant now = AlertSnapshot.instantOf(nowUs);
-      AlertSnapshot.Entry alert =
-          new AlertSnapshot.Entry(
-              query(), requireNonNull(latest), replica.catalog().episodes().of(ID));
-      states.update(new AlertSnapshot("c1", null, now, Map.of(ID, alert), Map.of(), Roster.EMPTY));
-    }
-
     /** Brings Alertmanager up to date. */
     void send() {
-      look();
-      Instant now = AlertSnapshot.instantOf(nowUs);
-      states.onAlertmanagerStart("start " + alertmanagerRestarts);
-      List<AlertmanagerAlert> active = List.copyOf(pages.values());
-      List<Change> shown = states.changesShownBy(active);
-      List<AlertmanagerAlert> changes = Reconciler.changes(states, active, true, now);
-      states.onRead(active);
-      states.onDelivered(changes);
-      for (AlertmanagerAlert change : changes) {
-        AlertmanagerAlert page = pages.remove(change.labels());
-        if (change.endsAt().isAfter(now)) {
-          // Alertmanager keeps the earliest start of an alert that is still active.
-          Instant from = page == null ? change.startsAt() : page.startsAt();
-          pages.put(
-              change.labels(),
-              new AlertmanagerAlert(change.labels(), change.annotations(), from, change.endsAt()));
-        } else {
+      List<Page> rows =
+          replica.catalog().pages().of(ID).values().stream().filter(Page::isActive).toList();
+      Answer answer =
+          requireNonNullElse(
+              latest, Answer.unavailable(query(), nowUs, nowUs, Reason.NO_CURRENT_ANSWER));
+      Instant now = Instant.ofEpochMilli(nowUs / 1_000).plusSeconds(15L * resends);
+      AlertSnapshot snapshot =
+          new AlertSnapshot(
+              "c1",
+              null,
+              true,
+              now,
+              Map.of(ID, new AlertSnapshot.Entry(query(), answer, rows)),
+              Map.of(),
+              replica.catalog().pages().ends().all().stream()
+                  .filter(end -> end.query().equals(ID))
+                  .toList());
+      post(mirror.due(snapshot, true), now);
+      List<PageEnds.End> due = mirror.dueEnds(snapshot);
+      if (!due.isEmpty()) {
+        post(mirror.missedStarts(due, snapshot), now);
+        post(mirror.endsOf(due, snapshot), now);
+        replica.propose(
+            new PageChange.BeginPost(1, due.stream().map(end -> end.page().version()).toList()));
+        replica.propose(new PageChange.SettlePost(1, "am"));
+        commit();
+      }
+    }
+
+    private void post(List<AlertmanagerAlert> alerts, Instant now) {
+      mirror.onPosted(alerts, AlertmanagerClient.Fate.TAKEN, now);
+      for (AlertmanagerAlert alert : alerts) {
+        if (alert.endsAt().isAfter(now)) {
+          pages.put(alert.labels(), alert);
+        } else if (pages.remove(alert.labels()) != null) {
           ends++;
         }
       }
-      shown.forEach(change -> write(new RecordEpisodes(List.of(change))));
     }
 
     private void catchUp() {
       while (applied < log.size()) {
         replica.onEntry(applied + 1, log.get(applied++));
       }
+      keeper.reconsider(answers);
+      keeper.flush();
     }
 
     private StandingQuery query() {
@@ -289,12 +309,27 @@ final class ScriptedCluster {
 
     @Override
     public void onApplied(Command command) {
-      if (command instanceof RecordEpisodes recorded) {
-        recorder.onRecorded(recorded);
+      if (command instanceof PageChange.Write write) {
+        keeper.onWritten(write);
       }
     }
 
     @Override
     public void onReplaced() {}
+
+    @Override
+    public void sendToZone(int zone, Frame frame) {}
+
+    @Override
+    public void sendToPeer(String peer, Frame frame) {}
+
+    @Override
+    public void onAnswers(List<Answer> given) {}
+
+    @Override
+    public void onNotice(Notice notice) {}
+
+    @Override
+    public void onDeleted(String query) {}
   }
 }

@@ -1,27 +1,91 @@
 package io.leeway.server.alerting;
 
+import static io.leeway.server.alerting.Snapshots.FIRING;
+import static io.leeway.server.alerting.Snapshots.result;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.Ranked;
 import io.leeway.model.query.Query;
+import io.leeway.protocol.number.Range;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** Whom a page names. The ranking is of load, and older than the alert's revision. */
 class ServerRankingsTest {
-  private static final String ID = "servers-of:Hot";
-  private static final Query RANKING = Query.parse("topk(10, load) within 5%");
+  private final ServerRankings rankings = new ServerRankings();
 
-  @Test
-  void aRankingReplacesOnlyAnotherRanking() {
-    Command put = new Command.PutQuery(ID, RANKING, StandingQuery.RANKING_OWNER);
-
-    assertThat(ServerRankings.harmsUser(put, ownedBy(""))).isTrue();
-    assertThat(ServerRankings.harmsUser(put, ownedBy(StandingQuery.RANKING_OWNER))).isFalse();
-    assertThat(ServerRankings.harmsUser(put, Map.of())).isFalse();
+  @ParameterizedTest
+  @CsvSource({
+    "sum(load) > 500, 900, 20, a",
+    "sum(load) > 500, 900, 600, a b",
+    "sum(load) > 500, 400, 300, a b",
+    "max(load) > 80, 99, 10, a",
+    "max(load) * 100 > 9000, 99, 10, a",
+    "90 < max(load), 99, 10, a",
+    "max(load) > 90 and sum(free) > 1, 99, 10, a",
+    "max(heat) > 90, 99, 10, ''"
+  })
+  void onlyTheServersAtFaultAreNamed(String alert, int a, int b, String named) {
+    assertThat(namesIn(rankings.changes(snapshot(0, alert, List.of(), a, b)))).isEqualTo(named);
   }
 
-  private static Map<String, StandingQuery> ownedBy(String owner) {
-    return Map.of(ID, new StandingQuery(ID, RANKING, 1, 0, owner));
+  @Test
+  void aServerAtFaultStaysNamedWhileItIsMissingAndAnInnocentOneIsNotNamed() {
+    AlertSnapshot snapshot =
+        snapshot(0, "max(load) > 90", List.of("dead", "b"), 99, 10, "dead", "innocent");
+
+    assertThat(namesIn(rankings.changes(snapshot))).isEqualTo("a dead");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"max(heat) > 90, true", "max(load) > 80, false"})
+  void aRankingOfAFormerExpressionIsDeleted(String alert, boolean isDeleted) {
+    rankings.changes(snapshot(0, alert, List.of(), 99, 10));
+
+    List<Command> later = rankings.changes(snapshot(61, alert, List.of(), 99, 10));
+    assertThat(later.contains(new Command.DeleteQuery("servers-of:Hot"))).isEqualTo(isDeleted);
+  }
+
+  private static String namesIn(List<Command> changes) {
+    return changes.stream()
+        .flatMap(
+            change ->
+                change instanceof PageChange.NameServers names
+                    ? names.rows().stream()
+                    : Stream.empty())
+        .flatMap(row -> row.page().servers().stream())
+        .collect(joining(" "));
+  }
+
+  private static AlertSnapshot snapshot(
+      int second, String alert, List<String> named, int a, int b, String... missing) {
+    StandingQuery ranking =
+        new StandingQuery("servers-of:Hot", Query.parse("topk(10, load) within 5%"), 2, 0, "");
+    List<Ranked> leaders =
+        List.of(
+            new Ranked("a", Map.of(), Range.exactly(a), null, 1, 1),
+            new Ranked("b", Map.of(), Range.exactly(b), null, 2, 2));
+    return new AlertSnapshot(
+        "c1",
+        null,
+        true,
+        Instant.ofEpochSecond(second),
+        Map.of(
+            "Hot",
+            Snapshots.entry(
+                Snapshots.query(alert, Map.of()),
+                result(FIRING, List.of(), missing),
+                List.of(Snapshots.page(Map.of()).naming(named)))),
+        Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
+        List.of());
   }
 }

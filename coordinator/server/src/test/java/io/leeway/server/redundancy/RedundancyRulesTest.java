@@ -80,7 +80,9 @@ class RedundancyRulesTest {
   void aCoordinatorThatIsNotHealthyCallsNothingSafe() {
     Survey.Coordinator self =
         new Survey.Coordinator(
-            entry("c1"), true, new SurveyReply(1, false, List.of(), List.of(), List.of()));
+            entry("c1"),
+            true,
+            new SurveyReply(1, false, List.of(), List.of(), List.of(), List.of()));
 
     assertThat(judge(CATALOG, List.of(self, replying("c2"))).processes())
         .allMatch(process -> process.obstacle() != null);
@@ -146,7 +148,7 @@ class RedundancyRulesTest {
 
   private static Survey.Coordinator replying(String id) {
     return new Survey.Coordinator(
-        entry(id), true, new SurveyReply(1, true, List.of(), List.of(), List.of()));
+        entry(id), true, new SurveyReply(1, true, List.of(), List.of(), List.of(), List.of()));
   }
 
   private static CoordinatorEntry entry(String id) {

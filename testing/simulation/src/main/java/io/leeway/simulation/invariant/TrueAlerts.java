@@ -2,7 +2,6 @@ package io.leeway.simulation.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Basis;
@@ -15,52 +14,29 @@ import io.leeway.simulation.truth.TrueValue;
 import io.leeway.simulation.truth.Truth;
 import java.math.BigDecimal;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An alert is firing only if its condition held at every instant of its window, and clear only if
  * it failed at one. With no members it is neither. That is judged by what was so, and not by what
  * any coordinator saw. One that says it was decided over the members that reported is judged by
- * those, and must tolerate the rest. Its window may leave out undecided beats that lacked a witness
- * within the tolerance, but must then reach back over as many more.
+ * those, and must tolerate the rest. Its window may leave out beats for which the coordinator had
+ * no evidence, but must then reach back over as many more.
  */
 final class TrueAlerts implements Invariant {
   private final Truth truth;
 
-  /** What the answers for one instant have said, at any coordinator. */
-  private static final class Beat {
-    /** Whether the latest answer was undecided, and lacked only members that it tolerates. */
-    boolean isGap;
-
-    /** Whether some answer counted a missing member that it did not list. */
-    boolean hasUnlisted;
-
-    final Set<List<String>> everMissing = new HashSet<>();
-    final Set<List<String>> alwaysMissing;
-
-    Beat(Claim first) {
-      alwaysMissing = new HashSet<>(first.missingValues());
-    }
-
-    void add(Claim claim, Alert alert) {
-      Set<List<String>> missing = claim.missingValues();
-      isGap = !mayNotBeSkipped(claim, alert);
-      hasUnlisted |= claim.listedAsMissing() < claim.answer().missing();
-      everMissing.addAll(missing);
-      alwaysMissing.retainAll(missing);
-    }
-  }
-
-  /** By query and group. */
-  private final Map<List<Object>, NavigableMap<Long, Beat>> answered = new HashMap<>();
+  /**
+   * By query and group, whether the last answer for each instant showed that the condition failed.
+   */
+  private final Map<List<Object>, NavigableMap<Long, Boolean>> answered = new HashMap<>();
 
   TrueAlerts(Truth truth) {
     this.truth = truth;
@@ -71,11 +47,11 @@ final class TrueAlerts implements Invariant {
     Alert alert = claim.query().alert();
     AlertState state = claim.answer().result().alert();
     require((alert == null) == (state == null), "only an alert has a state, and each has", claim);
-    NavigableMap<Long, Beat> beats =
+    NavigableMap<Long, Boolean> beats =
         answered.computeIfAbsent(
             List.of(claim.answer().query(), claim.labels()), key -> new TreeMap<>());
     if (alert != null && claim.answer().members() > 0) {
-      beats.computeIfAbsent(claim.answer().timestampUs(), at -> new Beat(claim)).add(claim, alert);
+      beats.put(claim.answer().timestampUs(), showsAFailure(claim, alert));
     }
     if (alert == null || state == AlertState.UNKNOWN) {
       return;
@@ -99,7 +75,10 @@ final class TrueAlerts implements Invariant {
                 || (overReported && isSoOverReported(claim, alert, instantUs, firing));
     require(
         isBorneOut(truth, alert, timestampUs, requireNonNull(state), bearsOut)
-            || (firing && overReported && hasHeldAroundGaps(alert, timestampUs, bearsOut, beats)),
+            || (firing
+                && overReported
+                && hasHeldAroundGaps(
+                    alert, claim.revision().standing().sinceUs(), timestampUs, bearsOut, beats)),
         "it is wrongly " + state,
         claim);
   }
@@ -113,31 +92,29 @@ final class TrueAlerts implements Invariant {
         .anyMatch(window -> firing ? window.allMatch(bearsOut) : window.anyMatch(bearsOut));
   }
 
-  private static boolean mayNotBeSkipped(Claim claim, Alert alert) {
+  private static boolean showsAFailure(Claim claim, Alert alert) {
     Answer answer = claim.answer();
     Threshold threshold = requireNonNull(alert.threshold());
-    Range range = answer.range();
-    AlertDecision.Failure failure = requireNonNull(answer.result().alertDecision()).failure();
-    boolean failed =
-        (range != null && !threshold.passes(range.lo()) && !threshold.passes(range.hi()))
-            || (failure != null && failure.atUs() == answer.timestampUs());
-    return failed
-        || answer.missing() == 0
-        || answer.missing() > claim.mostTolerated(answer.members());
+    Predicate<@Nullable Range> fails =
+        range -> range != null && !threshold.passes(range.lo()) && !threshold.passes(range.hi());
+    return fails.test(answer.range())
+        || (answer.result().actOn() == Basis.REPORTED && fails.test(answer.reported()));
   }
 
   private boolean hasHeldAroundGaps(
-      Alert alert, long timestampUs, LongPredicate holds, NavigableMap<Long, Beat> beats) {
-    long firstAnsweredUs = beats.isEmpty() ? timestampUs : beats.firstKey();
+      Alert alert,
+      long sinceUs,
+      long timestampUs,
+      LongPredicate holds,
+      NavigableMap<Long, Boolean> beats) {
+
     for (Timetable timetable : truth.catalogHistory().timetablesSince(timestampUs)) {
       long needed = window(alert, timestampUs, timetable).count();
       long atUs = timestampUs;
-      for (;
-          needed > 0 && atUs >= firstAnsweredUs - timetable.answerLifetimeUs();
-          atUs = timetable.beatAtOrBefore(atUs - 1)) {
+      for (; needed > 0 && atUs >= sinceUs; atUs = timetable.beatAtOrBefore(atUs - 1)) {
         if (holds.test(atUs)) {
           needed--;
-        } else if (atUs == timestampUs || !lackedAWitness(atUs, holds, beats)) {
+        } else if (atUs == timestampUs || beats.getOrDefault(atUs, false)) {
           break;
         }
       }
@@ -146,22 +123,6 @@ final class TrueAlerts implements Invariant {
       }
     }
     return false;
-  }
-
-  /**
-   * Whether an instant was answered as a gap, without a member that had reported at an earlier one
-   * at which the condition held. That may be before the window, since a witness of an alert that
-   * has fired stays one until the alert fires without it.
-   */
-  private static boolean lackedAWitness(
-      long atUs, LongPredicate holds, NavigableMap<Long, Beat> beats) {
-    Beat gap = beats.get(atUs);
-    return gap != null
-        && gap.isGap
-        && (gap.hasUnlisted
-            || beats.headMap(atUs, false).descendingMap().entrySet().stream()
-                .filter(earlier -> !earlier.getValue().alwaysMissing.containsAll(gap.everMissing))
-                .anyMatch(earlier -> holds.test(earlier.getKey())));
   }
 
   /** Who was missing at an earlier instant is not known here, so anyone may have been. */

@@ -6,7 +6,7 @@ import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.CatalogReplica;
 import io.leeway.catalog.state.Command;
 import io.leeway.catalog.state.FleetChange;
-import io.leeway.catalog.state.RecordEpisodes;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.RosterHistory;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.catalog.state.TimeChange;
@@ -121,7 +121,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
   }
 
   /**
-   * When anything but a query, its episodes or the marks of outliers was last changed, such as the
+   * When anything but a query, its pages or the marks of outliers was last changed, such as the
    * roster or who owns a zone.
    */
   public long clusterChangedUs() {
@@ -175,7 +175,7 @@ public final class CatalogHistory implements CatalogReplica.Observer {
     }
     if (!(command instanceof Command.PutQuery
         || command instanceof Command.DeleteQuery
-        || command instanceof RecordEpisodes
+        || command instanceof PageChange
         || command instanceof FleetChange.MarkOutliers)) {
       clusterChangedUs = timeline.nowUs();
     }

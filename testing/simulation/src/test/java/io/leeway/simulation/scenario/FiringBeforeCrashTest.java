@@ -20,9 +20,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** So many alerts fire, with so many servers dead, that their episodes take several writes. */
+/** So many alerts fire, with so many servers dead, that their lists of the excused are large. */
 class FiringBeforeCrashTest {
   private static final int DEAD = 100;
   private static final long STEP_US = 20_000;
@@ -70,17 +69,25 @@ class FiringBeforeCrashTest {
   }
 
   @Test
-  void aFiringIsToldByTheDeadlineIfItsWriteIsLate() {
-    assertThat(alertsIn(fireWhileWritesAreLost(), AlertState.FIRING)).hasSameElementsAs(ALERTS);
+  void aFiringWhoseWriteIsLateIsAnsweredInTimeAsUnknownAndFiresOnceItIsWritten() {
+    List<Told> told = fireWhileWritesAreLost();
+    assertThat(alertsIn(told, AlertState.UNKNOWN)).hasSameElementsAs(ALERTS);
+    assertThat(alertsIn(told, AlertState.FIRING)).isEmpty();
+
+    assertThat(alertsIn(scene.run(BEAT_US), AlertState.FIRING)).hasSameElementsAs(ALERTS);
   }
 
   @Test
-  @ExpectedToFail("Bug 402: a firing whose write is late is told without it")
-  void aFiringThatWasToldAtTheDeadlineOutlastsTheCrashToo() {
-    fireWhileWritesAreLost();
+  void whateverIsToldWhileWritesAreLateOutlastsTheCrashToo() {
+    Set<String> fired = new HashSet<>(alertsIn(fireWhileWritesAreLost(), AlertState.FIRING));
+    for (long us = 0; us < BEAT_US && fired.isEmpty(); us += STEP_US) {
+      fired.addAll(alertsIn(scene.run(STEP_US), AlertState.FIRING));
+    }
     killAllAndRestartTheCoordinators();
 
-    assertThat(alertsIn(scene.run(10 * BEAT_US), AlertState.CLEAR)).isEmpty();
+    assertThat(fired).isNotEmpty();
+    assertThat(alertsIn(scene.run(10 * BEAT_US), AlertState.CLEAR))
+        .doesNotContainAnyElementsOf(fired);
   }
 
   @Test

@@ -384,10 +384,7 @@ if (subject.combination() == io.leeway.model.keyed.Combination.MAX && !tally.isS
 
     THE_DEATH_OF_THE_SERVER_AT_FAULT_ENDS_AN_ALERT(
         "AlertsEndOnEvidence",
-        new Patch(
-            "coordinator.answer.AlertDecider",
-            "(after.areAwaited() || isHeld)",
-            "(after.areAwaited() && isHeld && episode == null)")),
+        new Patch("coordinator.page.PageRules", "&& seen.isAnswered().test(row.excused())", "")),
 
     AN_ALERT_IS_DECIDED_BEYOND_ITS_TOLERANCE(
         "TrueAlerts", new Patch("coordinator.answer.Condition", "&& coverage.tolerated()", "")),

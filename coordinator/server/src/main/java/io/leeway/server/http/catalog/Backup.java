@@ -9,10 +9,10 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.leeway.catalog.state.Catalog;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.Episodes;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.MaintenanceWindow;
 import io.leeway.catalog.state.OutlierMarks;
+import io.leeway.catalog.state.Page;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Matcher;
@@ -189,7 +189,13 @@ final class Backup {
   @JsonProperty
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
-  private List<SavedEpisodes> episodes = List.of();
+  List<SavedPages> pages = List.of();
+
+  /** A backup of format 1 has these in the place of pages. */
+  @JsonProperty
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
+  List<OldBackup.Episodes> episodes = List.of();
 
   @JsonCreator
   Backup(
@@ -233,11 +239,11 @@ final class Backup {
     List<Member> expected = List.copyOf(catalog.fleet().inventory().values());
     List<MaintenanceWindow> windows = List.copyOf(catalog.fleet().maintenance().windows().values());
     List<OutlierMarks.Saved> marks = catalog.fleet().outliers().save(catalog.rosters());
-    List<Supplier<SavedEpisodes>> open = new ArrayList<>();
+    List<Supplier<SavedPages>> open = new ArrayList<>();
     for (StandingQuery query : queries) {
-      Episodes.OfQuery recorded = catalog.episodes().of(query.id());
-      String owner = catalog.episodes().ownerOf(query);
-      open.add(() -> SavedEpisodes.of(query.id(), owner, recorded));
+      List<Page> recorded = List.copyOf(catalog.pages().of(query.id()).values());
+      String owner = catalog.pages().ownerOf(query);
+      open.add(() -> SavedPages.of(query.id(), owner, recorded));
     }
     return () -> {
       Backup backup =
@@ -258,7 +264,8 @@ final class Backup {
       backup.retired = saveRetired(expected, roster);
       backup.maintenance = windows;
       backup.outliers = marks;
-      backup.episodes = open.stream().map(Supplier::get).filter(some -> !some.isEmpty()).toList();
+      backup.pages =
+          open.stream().map(Supplier::get).filter(some -> !some.groups().isEmpty()).toList();
       return backup;
     };
   }
@@ -321,8 +328,8 @@ final class Backup {
               some -> new FleetChange.RestoreMaintenance(window.withSources(some))));
     }
     List<StandingQuery> standing = queries.stream().map(SavedQuery::standing).toList();
-    Map<String, List<SavedEpisodes>> byQuery =
-        episodes.stream().collect(Collectors.groupingBy(SavedEpisodes::query));
+    Map<String, List<SavedPages>> byQuery =
+        pages.stream().collect(Collectors.groupingBy(SavedPages::query));
     for (StandingQuery query : standing) {
       byQuery
           .getOrDefault(query.id(), List.of())

@@ -1,9 +1,17 @@
 package io.leeway.server.http.catalog;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Converter;
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.OutlierMarks;
+import io.leeway.catalog.state.Page;
 import io.leeway.model.roster.Member;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * Passes a backup of format 1, which protocol versions 1 to 6 wrote, through the {@link Converter}.
@@ -11,10 +19,43 @@ import java.util.List;
 final class OldBackup {
   static final int FORMAT = 1;
 
+  record Episode(
+      @JsonSetter(contentNulls = Nulls.FAIL) SortedMap<String, String> labels,
+      long firedUs,
+      @JsonSetter(contentNulls = Nulls.FAIL) Map<String, List<String>> excused,
+      boolean omitsExcused) {
+    Page pageOf(SortedMap<String, String> group) {
+      List<String> ids =
+          excused.values().stream().flatMap(List::stream).filter(Objects::nonNull).toList();
+      return Page.none(group).opened(firedUs, Excused.of(ids), 0);
+    }
+  }
+
+  record Overflow(Episode episode, List<String> by, String slots) {}
+
+  /** One query's open episodes. */
+  record Episodes(
+      String query,
+      String owner,
+      @JsonSetter(contentNulls = Nulls.FAIL) List<Episode> groups,
+      @JsonSetter(contentNulls = Nulls.FAIL) List<Overflow> overflows) {
+    SavedPages pages() {
+      return SavedPages.of(
+          query,
+          owner,
+          Stream.concat(
+                  groups.stream().map(open -> open.pageOf(open.labels())),
+                  overflows.stream().map(all -> all.episode().pageOf(Page.OVERFLOW)))
+              .toList());
+    }
+  }
+
   private OldBackup() {}
 
   /** Gives a backup that has just been read the contents that it would have today. */
   static void convert(Backup backup) {
+    backup.pages = backup.episodes.stream().map(Episodes::pages).toList();
+    backup.episodes = List.of();
     backup.zones =
         backup.zones.stream()
             .map(zone -> new Backup.SavedZone(zone.name(), sourcesOf(zone.sources())))

@@ -7,16 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.leeway.catalog.state.Command;
-import io.leeway.catalog.state.Episode;
-import io.leeway.catalog.state.Episodes;
+import io.leeway.catalog.state.Excused;
 import io.leeway.catalog.state.FleetChange;
 import io.leeway.catalog.state.LoneReplica;
 import io.leeway.catalog.state.Outcome;
 import io.leeway.catalog.state.OutlierMarks.Change;
 import io.leeway.catalog.state.OutlierMarks.Mark;
-import io.leeway.catalog.state.OverflowScope;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.RandomCommands;
-import io.leeway.catalog.state.RecordEpisodes;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Query;
@@ -170,9 +169,9 @@ class RandomBackupsTest {
   }
 
   @Test
-  void openEpisodesAreBackBeforeTheirQueryAndASecondRestoreReopensNone() throws IOException {
-    LoneReplica original = withEpisodes();
-    Episodes.OfQuery saved = episodesOf(original);
+  void openPagesAreBackBeforeTheirQueryAndASecondRestoreReopensNone() throws IOException {
+    LoneReplica original = withPages();
+    List<Page> saved = openPagesOf(original);
     List<Command> commands =
         Json.read(new ByteArrayInputStream(save(original)), Backup.class).commands();
 
@@ -181,47 +180,51 @@ class RandomBackupsTest {
       assertThat(restored.replica.catalog().queries()).isEmpty();
       assertThat(commit(restored, command, NOW_US).problem()).isEmpty();
     }
-    assertThat(saved.open()).hasSize(300);
-    assertThat(episodesOf(restored)).isEqualTo(saved);
+    assertThat(saved).hasSize(301);
+    assertThat(openPagesOf(restored)).isEqualTo(saved);
 
     commit(restored, new Command.PutQuery("hot", Query.parse("max(load) > 2")), NOW_US);
     commands.forEach(command -> commit(restored, command, NOW_US));
-    assertThat(episodesOf(restored)).isEqualTo(Episodes.OfQuery.NONE);
+    assertThat(openPagesOf(restored)).isEmpty();
   }
 
   @Test
-  void theEpisodesOfARestoreThatBrokeOffPassToNoOtherQuery() throws IOException {
+  void thePagesOfARestoreThatBrokeOffPassToNoOtherQuery() throws IOException {
     LoneReplica restored = newCluster();
-    Json.read(new ByteArrayInputStream(save(withEpisodes())), Backup.class).commands().stream()
+    Json.read(new ByteArrayInputStream(save(withPages())), Backup.class).commands().stream()
         .filter(command -> !(command instanceof Command.RestoreQueries))
         .forEach(command -> commit(restored, command, NOW_US));
 
     commit(restored, new Command.PutQuery("hot", Query.parse("max(load) > 2")), NOW_US);
 
-    assertThat(episodesOf(restored)).isEqualTo(Episodes.OfQuery.NONE);
+    assertThat(openPagesOf(restored)).isEmpty();
   }
 
-  private static LoneReplica withEpisodes() {
+  private static LoneReplica withPages() {
     LoneReplica cluster = newCluster();
     commit(cluster, new Command.DeclareMetric(new Metric("load", "", 0, 100, 1)), NOW_US);
     Query alert = Query.parse("max(load) by (site) > 1 tolerate 2 missing");
     commit(cluster, new Command.PutQuery("hot", alert), NOW_US);
     StandingQuery query = requireNonNull(cluster.replica.catalog().queries().get("hot"));
-    Map<String, Set<String>> excused = Map.of("load", Set.of("dead"));
-    List<RecordEpisodes.Change> changes = new ArrayList<>();
+    Excused dead = Excused.of(Set.of("dead"));
+    List<PageChange.Row> rows = new ArrayList<>();
     for (int site = 0; site < 300; site++) {
-      Episode open = Episode.after(null, new TreeMap<>(Map.of("site", "s" + site)), 7, excused);
-      changes.add(RecordEpisodes.Change.of(query, site % 2 == 0 ? open : open.omittingExcused()));
+      rows.add(
+          PageChange.Row.of(
+              query,
+              Page.none(new TreeMap<>(Map.of("site", "s" + site)))
+                  .opened(7, site % 2 == 0 ? dead : Excused.NOBODY, 5)));
     }
-    OverflowScope scope = new OverflowScope(List.of("site"), aboveIn(3), new BitSet());
-    Episode overflow = Episode.after(null, new TreeMap<>(), 9, excused);
-    changes.add(RecordEpisodes.Change.ofOverflow(query, overflow, scope));
-    commit(cluster, new RecordEpisodes(changes), NOW_US);
+    rows.add(PageChange.Row.of(query, Page.none(Page.OVERFLOW).opened(9, dead, 5)));
+    commit(cluster, new PageChange.Write(rows), NOW_US);
     return cluster;
   }
 
-  private static Episodes.OfQuery episodesOf(LoneReplica cluster) {
-    return cluster.replica.catalog().episodes().of("hot");
+  private static List<Page> openPagesOf(LoneReplica cluster) {
+    return cluster.replica.catalog().pages().of("hot").values().stream()
+        .filter(page -> page.phase() == Page.Phase.OPEN)
+        .map(page -> page.stored(0, page.excused(), page.number()))
+        .toList();
   }
 
   private static BitSet aboveIn(int metric) {

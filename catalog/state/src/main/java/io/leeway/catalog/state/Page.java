@@ -1,0 +1,148 @@
+package io.leeway.catalog.state;
+
+import io.leeway.model.formula.Labels;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The catalog's row for one group of one alert.
+ *
+ * @param group its labels, as an answer has them
+ * @param version given by the catalog. A write counts only if it has the version that it replaces
+ * @param sinceUs when the wait began, or when the alert fired
+ * @param atUs the instant of the evidence on which the row was last written
+ * @param members how many members the query had when the alert fired
+ * @param waited how far the wait of {@code for} had come by {@code atUs}
+ * @param servers those that the page names as at fault, the worst first
+ * @param number zero, unless a late end of an earlier page could otherwise close this one
+ */
+public record Page(
+    SortedMap<String, String> group,
+    long version,
+    Phase phase,
+    long sinceUs,
+    long atUs,
+    Excused excused,
+    int members,
+    Waited waited,
+    List<String> servers,
+    int number) {
+
+  /** The group of the row that stands for all of a query's groups that fired and found no room. */
+  public static final SortedMap<String, String> OVERFLOW =
+      Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", "overflow")));
+
+  /** The stages of a row, in their usual order. */
+  public enum Phase {
+    /** The condition holds, but has not yet for the whole of the alert's {@code for}. */
+    WAITING,
+    /** The alert has fired. */
+    OPEN,
+    /** The alert was found clear. The page ends if it is clear again after this was committed. */
+    CLOSING,
+    /** There is no page. */
+    GONE
+  }
+
+  /**
+   * For how long a condition has been seen to hold, and how long evidence was lacking meanwhile.
+   */
+  public record Waited(long heldUs, long pausedUs) {
+    public static final Waited NOTHING = new Waited(0, 0);
+  }
+
+  /** Returns the row of a group of which the catalog has none. */
+  public static Page none(SortedMap<String, String> group) {
+    return new Page(group, 0, Phase.GONE, 0, 0, Excused.NOBODY, 0, Waited.NOTHING, List.of(), 0);
+  }
+
+  public Labels labels() {
+    return Labels.of(group);
+  }
+
+  /** Returns whether Alertmanager should have the page. */
+  public boolean isActive() {
+    return phase == Phase.OPEN || phase == Phase.CLOSING;
+  }
+
+  public Page waiting(long fromUs, long instantUs, Waited soFar) {
+    return new Page(
+        group, version, Phase.WAITING, fromUs, instantUs, Excused.NOBODY, 0, soFar, List.of(), 0);
+  }
+
+  public Page opened(long instantUs, Excused list, int memberCount) {
+    long fromUs = isActive() ? sinceUs : instantUs;
+    return new Page(
+        group,
+        version,
+        Phase.OPEN,
+        fromUs,
+        instantUs,
+        list,
+        memberCount,
+        Waited.NOTHING,
+        isActive() ? servers : List.of(),
+        number);
+  }
+
+  public Page moved(Phase next, long instantUs) {
+    return new Page(
+        group,
+        version,
+        next,
+        sinceUs,
+        instantUs,
+        next == Phase.GONE ? Excused.NOBODY : excused,
+        members,
+        waited,
+        servers,
+        number);
+  }
+
+  public Page naming(List<String> named) {
+    return new Page(group, version, phase, sinceUs, atUs, excused, members, waited, named, number);
+  }
+
+  /** Returns the same row with the fields that the catalog decides. */
+  public Page stored(long newVersion, Excused list, int newNumber) {
+    return new Page(
+        group, newVersion, phase, sinceUs, atUs, list, members, waited, servers, newNumber);
+  }
+
+  /** Returns the room that the row takes, without its list of the excused. */
+  public long bytes() {
+    return Pages.BYTES_PER_ROW
+        + group.entrySet().stream()
+            .mapToLong(label -> label.getKey().length() + label.getValue().length())
+            .sum();
+  }
+
+  void write(WireWriter out) {
+    out.list(group.entrySet(), (label, o) -> o.text(label.getKey()).text(label.getValue()));
+    out.unsigned(version).choice(phase).signed(sinceUs).signed(atUs);
+    out.shared(excused, Excused::write).unsigned(members);
+    out.unsigned(waited.heldUs).unsigned(waited.pausedUs).texts(servers).unsigned(number);
+  }
+
+  static Page read(WireReader in) {
+    SortedMap<String, String> group = new TreeMap<>();
+    in.list(i -> Map.entry(i.text(), i.text()))
+        .forEach(label -> group.put(label.getKey(), label.getValue()));
+    return new Page(
+        group,
+        in.unsigned(),
+        in.choice(Phase.values()),
+        in.signed(),
+        in.signed(),
+        in.shared(Excused.class, Excused::read),
+        in.index(),
+        new Waited(in.unsigned(), in.unsigned()),
+        in.texts(),
+        in.index());
+  }
+}

@@ -1,0 +1,185 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
+import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Metadata;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages that have ended, and how far each end has been delivered. Alertmanager obeys the last
+ * request to arrive, so a group's next page must not have the labels of an end that is on its way.
+ */
+public final class PageEnds {
+  private static final long MAX_BYTES = 4_000_000;
+
+  /**
+   * A page that has ended.
+   *
+   * @param metadata what its query had then. The query may since have been changed or deleted
+   * @param receivers the Alertmanagers that have taken the end
+   * @param posts when each request that may yet deliver the end was begun, by its id
+   */
+  public record End(
+      String query,
+      Metadata metadata,
+      Page page,
+      SortedSet<String> receivers,
+      SortedMap<Long, Long> posts) {
+    private long bytes() {
+      return page.bytes() + metadata.characters();
+    }
+
+    private void write(WireWriter out) {
+      page.write(out.text(query).shared(metadata, Metadata::write));
+      out.texts(receivers)
+          .list(posts.entrySet(), (post, o) -> o.fixed64(post.getKey()).signed(post.getValue()));
+    }
+
+    private static End read(WireReader in) {
+      End end =
+          new End(
+              in.text(),
+              in.shared(Metadata.class, Metadata::read),
+              Page.read(in),
+              new TreeSet<>(in.texts()),
+              new TreeMap<>());
+      in.list(i -> Map.entry(i.fixed64(), i.signed()))
+          .forEach(post -> end.posts.put(post.getKey(), post.getValue()));
+      return end;
+    }
+
+    private End copy() {
+      return new End(query, metadata, page, new TreeSet<>(receivers), new TreeMap<>(posts));
+    }
+  }
+
+  private record Group(String query, Labels labels) {}
+
+  private final NavigableMap<Long, End> byVersion = new TreeMap<>();
+  private final Map<Group, NavigableSet<Long>> versionsByGroup =
+      new TreeMap<>(Comparator.comparing(Group::query).thenComparing(Group::labels));
+  private long bytes;
+
+  PageEnds() {}
+
+  /** Returns the ends, the oldest first. They never change, so any thread may read them. */
+  public List<End> all() {
+    return List.copyOf(byVersion.values());
+  }
+
+  @Nullable Page latestOf(String query, Labels group) {
+    List<End> ends = of(query, group);
+    return ends.isEmpty() ? null : ends.get(ends.size() - 1).page();
+  }
+
+  void add(StandingQuery query, Page ended, long stampUs) {
+    put(new End(query.id(), query.metadata(), ended, new TreeSet<>(), new TreeMap<>()));
+    while (byVersion.size() > 1) {
+      End oldest = requireNonNull(byVersion.firstEntry()).getValue();
+      if (bytes <= MAX_BYTES && oldest.page.atUs() > stampUs - CatalogTimes.PAGE_VALIDITY_US) {
+        break;
+      }
+      remove(oldest);
+    }
+  }
+
+  /**
+   * Returns the lowest number under which no end of a group is on its way. The end that has that
+   * number is forgotten, since to send it now would close the new page.
+   */
+  int takeNumber(StandingQuery query, Labels group, long stampUs) {
+    List<End> alike =
+        of(query.id(), group).stream()
+            .filter(end -> end.metadata.labels().equals(query.metadata().labels()))
+            .toList();
+    Set<Integer> inDoubt =
+        alike.stream()
+            .filter(end -> end.posts.values().stream().anyMatch(atUs -> mayArrive(atUs, stampUs)))
+            .map(end -> end.page.number())
+            .collect(toSet());
+    int number =
+        IntStream.iterate(0, next -> next + 1)
+            .filter(next -> !inDoubt.contains(next))
+            .findFirst()
+            .orElseThrow();
+    alike.stream().filter(end -> end.page.number() == number).forEach(this::remove);
+    return number;
+  }
+
+  void begin(PageChange.BeginPost begun, long stampUs) {
+    for (long version : begun.versions()) {
+      End end = byVersion.computeIfPresent(version, (same, old) -> old.copy());
+      if (end != null) {
+        end.posts.values().removeIf(atUs -> !mayArrive(atUs, stampUs));
+        end.posts.put(begun.post(), stampUs);
+      }
+    }
+  }
+
+  void settle(PageChange.SettlePost settled) {
+    for (Map.Entry<Long, End> entry : byVersion.entrySet()) {
+      if (entry.getValue().posts.containsKey(settled.post())) {
+        End end = entry.getValue().copy();
+        end.posts.remove(settled.post());
+        if (!settled.receiver().isEmpty()) {
+          end.receivers.add(settled.receiver());
+        }
+        entry.setValue(end);
+      }
+    }
+  }
+
+  void write(WireWriter out) {
+    out.list(byVersion.values(), End::write);
+  }
+
+  void read(WireReader in) {
+    in.list(End::read).forEach(this::put);
+  }
+
+  private static boolean mayArrive(long begunUs, long nowUs) {
+    return begunUs > nowUs - CatalogTimes.LATEST_POST_US;
+  }
+
+  private List<End> of(String query, Labels group) {
+    return versionsByGroup
+        .getOrDefault(new Group(query, group), Collections.emptyNavigableSet())
+        .stream()
+        .map(version -> requireNonNull(byVersion.get(version)))
+        .toList();
+  }
+
+  private void put(End end) {
+    byVersion.put(end.page.version(), end);
+    versionsByGroup
+        .computeIfAbsent(new Group(end.query, end.page.labels()), first -> new TreeSet<>())
+        .add(end.page.version());
+    bytes += end.bytes();
+  }
+
+  private void remove(End end) {
+    byVersion.remove(end.page.version());
+    versionsByGroup.computeIfPresent(
+        new Group(end.query, end.page.labels()),
+        (same, versions) ->
+            versions.remove(end.page.version()) && versions.isEmpty() ? null : versions);
+    bytes -= end.bytes();
+  }
+}

@@ -1,0 +1,248 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.leeway.model.formula.Labels;
+import io.leeway.protocol.wire.WireReader;
+import io.leeway.protocol.wire.WireWriter;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Page} of each group of each alert that is waiting or has fired. */
+public final class Pages {
+  /** A row takes about this much besides its labels, with the servers that it names. */
+  static final int BYTES_PER_ROW = 300;
+
+  private static final long MAX_BYTES_PER_QUERY = 2_000_000;
+  private static final long MAX_BYTES_PER_OWNER = 4_000_000;
+  private static final long MAX_BYTES = 12_000_000;
+  private static final long MAX_BYTES_OF_LISTS = 4_000_000;
+
+  private static final class OfQuery {
+    /** The token whose room the rows take: the query's owner when the first was written. */
+    final String owner;
+
+    final SortedMap<Labels, Page> rows = new TreeMap<>();
+    long bytes;
+
+    OfQuery(String owner) {
+      this.owner = owner;
+    }
+  }
+
+  private record SharedList(Excused list, int rows) {}
+
+  private final SortedMap<String, OfQuery> byQuery = new TreeMap<>();
+  private final Map<String, Long> bytesByOwner = new HashMap<>();
+  private final Map<Excused, SharedList> lists = new HashMap<>();
+  private final PageEnds ends = new PageEnds();
+  private long bytes;
+  private long bytesOfLists;
+  private long lastVersion;
+
+  /** Returns a view of a query's rows that are not gone. */
+  public SortedMap<Labels, Page> of(String query) {
+    OfQuery known = byQuery.get(query);
+    return known == null
+        ? Collections.emptySortedMap()
+        : Collections.unmodifiableSortedMap(known.rows);
+  }
+
+  /** Returns the row that a group's next write must replace. */
+  public Page rowOf(String query, SortedMap<String, String> group) {
+    Labels labels = Labels.of(group);
+    Page row = of(query).get(labels);
+    return row != null ? row : requireNonNullElse(ends.latestOf(query, labels), Page.none(group));
+  }
+
+  public PageEnds ends() {
+    return ends;
+  }
+
+  /** Returns whether a row that is gone could be written. There is always room for an overflow. */
+  public boolean hasRoomFor(StandingQuery query, Page row) {
+    OfQuery known = byQuery.getOrDefault(query.id(), new OfQuery(query.owner()));
+    // Each page is sent with the query's annotations, so long ones leave room for fewer pages.
+    long sentBytes = (known.rows.size() + 1L) * query.metadata().characters();
+    return row.group().equals(Page.OVERFLOW)
+        || (known.bytes + row.bytes() + sentBytes <= MAX_BYTES_PER_QUERY
+            && bytesByOwner.getOrDefault(known.owner, 0L) + row.bytes() <= MAX_BYTES_PER_OWNER
+            && bytes + row.bytes() <= MAX_BYTES);
+  }
+
+  /** Returns the token whose room a query's rows take. */
+  public String ownerOf(StandingQuery query) {
+    OfQuery known = byQuery.get(query.id());
+    return known == null ? query.owner() : known.owner;
+  }
+
+  void apply(PageChange change, Map<String, StandingQuery> queries, long stampUs) {
+    if (change instanceof PageChange.Write write) {
+      forEachCurrent(write.rows(), queries, (query, next) -> replace(query, next, stampUs));
+    } else if (change instanceof PageChange.NameServers names) {
+      forEachCurrent(names.rows(), queries, this::name);
+    } else if (change instanceof PageChange.BeginPost begun) {
+      ends.begin(begun, stampUs);
+    } else if (change instanceof PageChange.SettlePost settled) {
+      ends.settle(settled);
+    } else if (change instanceof PageChange.Restore saved
+        && !queries.containsKey(saved.query().id())) {
+      saved.pages().forEach(page -> restore(saved.query(), page, stampUs));
+    }
+  }
+
+  /**
+   * Follows a put or a deletion. A page ends under labels that its query no longer has, and goes on
+   * under the new ones. If the query asks something else, its pages end once that is clear.
+   */
+  void onQueryChanged(
+      String id, @Nullable StandingQuery old, @Nullable StandingQuery next, long stampUs) {
+    for (Page row : List.copyOf(of(id).values())) {
+      String owner = requireNonNull(byQuery.get(id)).owner;
+      remove(id, row);
+      if (old == null) {
+        // The row is from a restore that never came to its query.
+        continue;
+      } else if (next == null || next.query().alert() == null) {
+        end(old, row, stampUs, stampUs);
+        continue;
+      }
+      int number = row.number();
+      if (row.isActive() && !old.metadata().labels().equals(next.metadata().labels())) {
+        end(old, row, stampUs, stampUs);
+        number = ends.takeNumber(next, row.labels(), stampUs);
+      }
+      if (old.query().meansTheSameAs(next.query())) {
+        add(id, owner, row.stored(++lastVersion, row.excused(), number));
+      } else if (row.isActive()) {
+        add(
+            id,
+            owner,
+            row.moved(Page.Phase.CLOSING, stampUs)
+                .stored(++lastVersion, Excused.EVERYBODY, number));
+      }
+    }
+  }
+
+  void write(WireWriter out) {
+    out.unsigned(lastVersion)
+        .list(
+            byQuery.entrySet(),
+            (query, o) ->
+                o.text(query.getKey())
+                    .text(query.getValue().owner)
+                    .list(query.getValue().rows.values(), Page::write));
+    ends.write(out);
+  }
+
+  void read(WireReader in) {
+    lastVersion = in.unsigned();
+    for (int left = in.length(); left > 0; left--) {
+      String query = in.text();
+      String owner = in.text();
+      in.list(Page::read).forEach(row -> add(query, owner, row));
+    }
+    ends.read(in);
+  }
+
+  private void forEachCurrent(
+      List<PageChange.Row> rows,
+      Map<String, StandingQuery> queries,
+      BiConsumer<StandingQuery, Page> action) {
+    for (PageChange.Row row : rows) {
+      StandingQuery query = queries.get(row.query());
+      if (query != null
+          && query.sinceUs() == row.sinceUs()
+          && rowOf(query.id(), row.page().group()).version() == row.page().version()) {
+        action.accept(query, row.page());
+      }
+    }
+  }
+
+  private void replace(StandingQuery query, Page next, long stampUs) {
+    Page old = rowOf(query.id(), next.group());
+    String owner = ownerOf(query);
+    if (old.phase() != Page.Phase.GONE) {
+      remove(query.id(), old);
+    } else if (!hasRoomFor(query, next)) {
+      return;
+    }
+    if (!next.isActive()) {
+      end(query, old, next.atUs(), stampUs);
+    }
+    if (next.phase() != Page.Phase.GONE) {
+      boolean starts = next.isActive() && !old.isActive();
+      int number = starts ? ends.takeNumber(query, next.labels(), stampUs) : old.number();
+      Page named = next.naming(old.isActive() ? old.servers() : List.of());
+      add(query.id(), owner, named.stored(++lastVersion, next.excused(), number));
+    }
+  }
+
+  private void name(StandingQuery query, Page named) {
+    OfQuery known = byQuery.get(query.id());
+    if (known != null) {
+      known.rows.computeIfPresent(named.labels(), (same, row) -> row.naming(named.servers()));
+    }
+  }
+
+  private void restore(StandingQuery query, Page saved, long stampUs) {
+    Page row =
+        hasRoomFor(query, saved)
+            ? saved
+            : Page.none(Page.OVERFLOW).opened(saved.sinceUs(), Excused.NOBODY, 0);
+    SortedMap<Labels, Page> rows = of(query.id());
+    if (saved.isActive() && !rows.containsKey(saved.labels()) && !rows.containsKey(row.labels())) {
+      int number = Math.max(row.number(), ends.takeNumber(query, row.labels(), stampUs));
+      add(query.id(), query.owner(), row.stored(++lastVersion, row.excused(), number));
+    }
+  }
+
+  private void end(StandingQuery query, Page row, long instantUs, long stampUs) {
+    if (row.isActive()) {
+      ends.add(
+          query,
+          row.moved(Page.Phase.GONE, instantUs).stored(++lastVersion, Excused.NOBODY, row.number()),
+          stampUs);
+    }
+  }
+
+  /** Equal lists are kept once. A row whose list finds no room excuses nobody. */
+  private void add(String query, String owner, Page row) {
+    boolean fits =
+        lists.containsKey(row.excused())
+            || bytesOfLists + row.excused().bytes() <= MAX_BYTES_OF_LISTS;
+    Excused list = fits ? row.excused() : Excused.NOBODY;
+    SharedList shared = lists.getOrDefault(list, new SharedList(list, 0));
+    lists.put(list, new SharedList(shared.list, shared.rows + 1));
+    bytesOfLists += shared.rows == 0 ? list.bytes() : 0;
+    OfQuery known = byQuery.computeIfAbsent(query, first -> new OfQuery(owner));
+    known.rows.put(row.labels(), row.stored(row.version(), shared.list, row.number()));
+    count(known, row.bytes());
+  }
+
+  private void remove(String query, Page row) {
+    lists.computeIfPresent(
+        row.excused(),
+        (same, shared) -> shared.rows == 1 ? null : new SharedList(shared.list, shared.rows - 1));
+    bytesOfLists -= lists.containsKey(row.excused()) ? 0 : row.excused().bytes();
+    OfQuery known = requireNonNull(byQuery.get(query));
+    known.rows.remove(row.labels());
+    count(known, -row.bytes());
+    if (known.rows.isEmpty()) {
+      byQuery.remove(query);
+    }
+  }
+
+  private void count(OfQuery known, long more) {
+    known.bytes += more;
+    bytes += more;
+    bytesByOwner.merge(known.owner, more, (one, other) -> one + other == 0 ? null : one + other);
+  }
+}

@@ -1,0 +1,161 @@
+package io.leeway.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
+import io.leeway.model.query.Query;
+import io.leeway.model.roster.Progress;
+import io.leeway.model.roster.RosterScanner;
+import io.leeway.protocol.time.CatalogTimes;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PagesTest {
+  private static final String TEXT = "max(load) by (site) > 9 tolerate 2 missing";
+  private static final Excused DEAD = Excused.of(Set.of("dead"));
+
+  private final Catalog catalog = new Catalog(new RosterScanner(Progress.IGNORED));
+  private long nowUs = 1_000;
+
+  PagesTest() {
+    apply(new Command.DeclareMetric(new Metric("load", "", 0, 100, 1)));
+    put("hot", TEXT, Map.of());
+    put("other", TEXT, Map.of());
+  }
+
+  @Test
+  void aWriteThatWasDecidedOnAnOlderVersionIsIgnored() {
+    Page first = row("ams").opened(1, DEAD, 3);
+    write("hot", first);
+    Page closing = row("ams").moved(Page.Phase.CLOSING, 2);
+    write("hot", row("ams").opened(2, Excused.NOBODY, 3));
+    write("hot", closing);
+    assertThat(row("ams").phase()).isEqualTo(Page.Phase.OPEN);
+
+    end("ams");
+    write("hot", first);
+    assertThat(row("ams").phase()).isEqualTo(Page.Phase.GONE);
+  }
+
+  @Test
+  void aSnapshotHasTheRowsAndTheEndsAndEachListOnce() {
+    Excused many =
+        Excused.of(IntStream.range(0, 2_000).mapToObj("server-%05d"::formatted).toList());
+    IntStream.range(0, 100).forEach(site -> write("hot", row("s" + site).opened(1, many, 3)));
+    apply(new PageChange.BeginPost(7, List.of(end("s0"))));
+
+    Catalog read = Catalog.fromSnapshot(catalog.toSnapshot(), new RosterScanner(Progress.IGNORED));
+    assertThat(read.pages().of("hot")).hasSize(99).isEqualTo(catalog.pages().of("hot"));
+    assertThat(read.pages().ends().all()).hasSize(1).isEqualTo(catalog.pages().ends().all());
+    assertThat(catalog.toSnapshot()).hasSizeLessThan(40_000);
+  }
+
+  @Test
+  void aPageOutlastsANewBoundAwaitsNobodyUnderANewConditionAndEndsWithItsQuery() {
+    open("ams");
+    put("hot", TEXT.replace("tolerate", "within 1% tolerate"), Map.of());
+    assertThat(row("ams").phase()).isEqualTo(Page.Phase.OPEN);
+    assertThat(row("ams").excused()).isEqualTo(DEAD);
+
+    put("hot", TEXT.replace('9', '8'), Map.of());
+    assertThat(row("ams").phase()).isEqualTo(Page.Phase.CLOSING);
+    assertThat(row("ams").excused().contains("anyone")).isTrue();
+
+    apply(new Command.DeleteQuery("hot"));
+    assertThat(catalog.pages().of("hot")).isEmpty();
+    assertThat(catalog.pages().ends().all()).extracting(PageEnds.End::query).containsExactly("hot");
+  }
+
+  @Test
+  void aPageEndsUnderItsOldLabelsAndGoesOnUnderTheNew() {
+    open("ams");
+    put("hot", TEXT, Map.of("team", "web"));
+
+    assertThat(row("ams").excused()).isEqualTo(DEAD);
+    assertThat(catalog.pages().ends().all())
+        .extracting(PageEnds.End::metadata)
+        .containsExactly(Metadata.NONE);
+  }
+
+  @Test
+  void aPageIsNumberedOnlyWhileAnEndOfItsGroupMayBeOnItsWay() {
+    open("ams");
+    apply(new PageChange.BeginPost(1, List.of(end("ams"))));
+    apply(new PageChange.SettlePost(1, "am"));
+    assertThat(open("ams").number()).isZero();
+    assertThat(catalog.pages().ends().all()).isEmpty();
+
+    apply(new PageChange.BeginPost(2, List.of(end("ams"))));
+    assertThat(open("ams").number()).isEqualTo(1);
+
+    end("ams");
+    nowUs += CatalogTimes.LATEST_POST_US;
+    assertThat(open("ams").number()).isZero();
+  }
+
+  @Test
+  void aFloodLeavesRoomForItsOverflowAndAnotherQueryAndItsOldestEndsAreForgotten() {
+    List<String> sites =
+        IntStream.range(0, 1_000).mapToObj(site -> site + "x".repeat(5_000)).toList();
+    sites.forEach(this::open);
+    assertThat(catalog.pages().of("hot")).hasSizeBetween(300, 400);
+    write("hot", Page.none(Page.OVERFLOW).opened(1, DEAD, 3));
+    write("other", Page.none(new TreeMap<>()).opened(1, DEAD, 3));
+    assertThat(catalog.pages().rowOf("hot", Page.OVERFLOW).isActive()).isTrue();
+    assertThat(catalog.pages().of("other")).hasSize(1);
+
+    for (String site : sites) {
+      open(site);
+      end(site);
+    }
+    assertThat(catalog.pages().ends().all())
+        .hasSizeBetween(700, 800)
+        .last()
+        .matches(end -> end.page().labels().get("site").startsWith("999"));
+  }
+
+  @Test
+  void listsOfTheExcusedCrowdOutNoPage() {
+    for (int site = 0; site < 100; site++) {
+      write("hot", row("s" + site).opened(1, Excused.of(Set.of(site + "x".repeat(50_000))), 3));
+    }
+
+    assertThat(catalog.pages().of("hot")).hasSize(100);
+    assertThat(row("s0").excused().ids()).hasSize(1);
+    assertThat(row("s99").excused()).isEqualTo(Excused.NOBODY);
+  }
+
+  private Page open(String site) {
+    write("hot", row(site).opened(nowUs, DEAD, 3));
+    return row(site);
+  }
+
+  private long end(String site) {
+    write("hot", row(site).moved(Page.Phase.GONE, nowUs));
+    return row(site).version();
+  }
+
+  private Page row(String site) {
+    return catalog.pages().rowOf("hot", new TreeMap<>(Map.of("site", site)));
+  }
+
+  private void write(String query, Page row) {
+    apply(
+        new PageChange.Write(
+            List.of(PageChange.Row.of(requireNonNull(catalog.queries().get(query)), row))));
+  }
+
+  private void put(String id, String text, Map<String, String> labels) {
+    apply(new Command.PutQuery(id, Query.parse(text), "", Metadata.of(labels, Map.of())));
+  }
+
+  private void apply(Command command) {
+    catalog.apply(new LogEntry.Request("", command), ++nowUs);
+  }
+}

@@ -1,2 +1,0 @@
-/** Records in the catalog which alerts have fired, and whose silence they may overlook. */
-package io.leeway.coordinator.episode;

@@ -1,0 +1,219 @@
+package io.leeway.coordinator.page;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.Pages;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Finding;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.model.formula.Labels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Holds one alert's latest answer against its rows, and says what to tell and what to write. */
+final class AlertPages {
+  /** The answer that clients may be given, and the rows that should replace the catalog's. */
+  record Review(Answer told, List<Page> writes) {}
+
+  private record Unwritten(SortedMap<String, String> group, Sighting firing) {}
+
+  private final Absentees absentees;
+
+  /** The firings that no row has yet stood for. Each is written again until one does. */
+  private final Map<Labels, Unwritten> unwritten = new TreeMap<>();
+
+  /** One firing for all of those, which the overflow takes if any of them finds no room. */
+  private @Nullable Sighting ofAnyGroup;
+
+  /** When each row that is closing was first seen here, by its version. */
+  private Map<Long, Long> closingSinceUs = Map.of();
+
+  AlertPages(Recalls recalls) {
+    this.absentees = new Absentees(recalls);
+  }
+
+  /** Must see every version of the rows, or a firing that another wrote would be paged again. */
+  void onRowsChanged(String query, Pages pages, long nowUs) {
+    unwritten
+        .values()
+        .removeIf(
+            one -> {
+              Page row = pages.rowOf(query, one.group());
+              return row.isActive() && PageRules.next(row, one.firing(), nowUs, 0).equals(row);
+            });
+    Map<Long, Long> sinceUs = new HashMap<>();
+    for (Page row : pages.of(query).values()) {
+      if (row.phase() == Page.Phase.CLOSING) {
+        sinceUs.put(
+            row.version(), Math.min(nowUs, closingSinceUs.getOrDefault(row.version(), nowUs)));
+      }
+    }
+    closingSinceUs = sinceUs;
+  }
+
+  Review review(StandingQuery query, Answer answer, Catalog catalog, long nowUs) {
+    Sightings sightings = new Sightings(query.query(), answer, catalog, absentees);
+    List<Answer.Group> groups = sightings.groups();
+    onRowsChanged(query.id(), catalog.pages(), nowUs);
+    ofAnyGroup = unwritten.isEmpty() ? null : ofAnyGroup;
+    if (catalog.pages().of(query.id()).isEmpty()
+        && unwritten.isEmpty()
+        && groups.stream()
+            .allMatch(
+                group ->
+                    requireNonNull(group.result().alertDecision())
+                        .finding()
+                        .equals(Finding.NONE))) {
+      absentees.stopFollowing();
+      return new Review(answer, List.of());
+    } else if (!query.query().tolerance().isNone()) {
+      absentees.follow(answer, catalog);
+    }
+    return new Pass(query, answer, catalog.pages(), sightings).over(groups);
+  }
+
+  /** One review. A group that has no row of its own is judged under the query's overflow too. */
+  private final class Pass {
+    private final StandingQuery query;
+    private final Answer answer;
+    private final Pages pages;
+    private final Sightings sightings;
+    private final Page overflow;
+    private final Map<Labels, Page> writes = new TreeMap<>();
+    private boolean isOverflowClear = true;
+
+    Pass(StandingQuery query, Answer answer, Pages pages, Sightings sightings) {
+      this.query = query;
+      this.answer = answer;
+      this.pages = pages;
+      this.sightings = sightings;
+      this.overflow = pages.rowOf(query.id(), Page.OVERFLOW);
+    }
+
+    Review over(List<Answer.Group> groups) {
+      Map<Labels, AlertDecision> decisions = new TreeMap<>();
+      groups.forEach(group -> decisions.put(Labels.of(group.labels()), decide(group)));
+      Answer told =
+          answer.withAlerts(
+              group -> decisions.getOrDefault(Labels.of(group.labels()), AlertDecision.UNKNOWN),
+              unlisted -> tell(sightings.of(unlisted), underOverflow(sightings.of(unlisted))));
+      long instantUs = answer.timestampUs();
+      for (Page row : pages.of(query.id()).values()) {
+        if (row.equals(overflow) && !sightings.hidesGroups()) {
+          advance(row, isOverflowClear ? Sighting.clear(instantUs) : Sighting.unknown(instantUs));
+        } else if (!decisions.containsKey(row.labels())) {
+          advance(row, sightings.ofAbsent(row));
+        }
+      }
+      writeFirings();
+      return new Review(
+          told,
+          answer.reason() == Reason.CATALOG_UNCONFIRMED ? List.of() : List.copyOf(writes.values()));
+    }
+
+    private AlertDecision decide(Answer.Group group) {
+      Page row = pages.rowOf(query.id(), group.labels());
+      Sighting seen = sightings.of(group.result());
+      advance(row, seen);
+      if (row.isActive()) {
+        return tell(seen, under(row, seen));
+      }
+      AlertState shared = underOverflow(seen);
+      if (seen.fires()) {
+        return tell(seen, lacksRoom(row) ? shared : AlertState.UNKNOWN);
+      }
+      return tell(seen, shared == AlertState.CLEAR ? under(row, seen) : AlertState.UNKNOWN);
+    }
+
+    private AlertState underOverflow(Sighting seen) {
+      AlertState state = under(overflow, seen);
+      isOverflowClear &= state == AlertState.CLEAR;
+      return state;
+    }
+
+    /** A firing that is still to be written keeps a tolerance from clearing its group. */
+    private AlertState under(Page row, Sighting seen) {
+      Unwritten earlier = seen.fires() ? null : unwritten.get(row.labels());
+      return PageRules.stateUnder(earlier == null ? row : afterFiring(row, earlier.firing()), seen);
+    }
+
+    /** An alert without a tolerance overlooks nobody, so its state depends on no row. */
+    private AlertDecision tell(Sighting seen, AlertState underRow) {
+      AlertState state = query.query().tolerance().isNone() ? seen.decision().state() : underRow;
+      return state == AlertState.UNKNOWN
+          ? AlertDecision.UNKNOWN
+          : new AlertDecision(state, seen.decision().basis());
+    }
+
+    private void advance(Page row, Sighting seen) {
+      long knownUs = closingSinceUs.getOrDefault(row.version(), Long.MAX_VALUE);
+      Page next = PageRules.next(row, seen, knownUs, requireNonNull(query.query().alert()).forUs());
+      if (next.equals(row)) {
+        return;
+      }
+      if (seen.fires()) {
+        remember(
+            row.group(), Sighting.firing(seen.instantUs(), seen.silent().get(), seen.members()));
+      } else if (!lacksRoom(row)) {
+        writes.put(row.labels(), next);
+      }
+    }
+
+    private void remember(SortedMap<String, String> group, Sighting firing) {
+      unwritten.merge(
+          Labels.of(group),
+          new Unwritten(group, firing),
+          (earlier, later) -> new Unwritten(group, earlier.firing().and(firing)));
+    }
+
+    private void writeFirings() {
+      if (!unwritten.isEmpty() && answer.result().alert() == AlertState.FIRING) {
+        Sighting whole = sightings.of(answer.result());
+        ofAnyGroup = requireNonNullElse(ofAnyGroup, whole).and(whole);
+      }
+      if (ofAnyGroup != null
+          && unwritten.values().removeIf(one -> lacksRoom(pages.rowOf(query.id(), one.group())))) {
+        remember(Page.OVERFLOW, ofAnyGroup);
+      }
+      for (Unwritten one : List.copyOf(unwritten.values())) {
+        Page row = pages.rowOf(query.id(), one.group());
+        Page next = afterFiring(row, one.firing());
+        if (next.equals(row)) {
+          unwritten.remove(row.labels());
+        } else {
+          writes.put(row.labels(), next);
+        }
+      }
+    }
+
+    private Page afterFiring(Page row, Sighting firing) {
+      Set<String> silent = firing.silent().get();
+      if (!row.isActive() && overflow.isActive()) {
+        // The group may have fired without room, through a member that has been missing since.
+        silent = overflow.excused().among(silent).ids();
+      }
+      // An end that was written meanwhile did not know of this firing, however late it is dated.
+      long instantUs =
+          row.isActive()
+              ? firing.instantUs()
+              : Math.max(firing.instantUs(), Math.min(row.atUs(), answer.expiresUs()));
+      return PageRules.next(
+          row, Sighting.firing(instantUs, silent, firing.members()), Long.MAX_VALUE, 0);
+    }
+
+    private boolean lacksRoom(Page row) {
+      return row.phase() == Page.Phase.GONE && !pages.hasRoomFor(query, row);
+    }
+  }
+}

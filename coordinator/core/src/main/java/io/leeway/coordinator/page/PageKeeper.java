@@ -1,0 +1,190 @@
+package io.leeway.coordinator.page;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.CatalogReplica;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.delivery.LatestAnswers;
+import io.leeway.coordinator.failure.FailureListener;
+import io.leeway.link.Recall;
+import io.leeway.link.Recalled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * Reviews every answer to an alert before clients get it, and writes the rows that follow from it.
+ * Every coordinator does, and all but the first write of a row do nothing. No answer waits: one
+ * that a row or a missing value leaves unknown is offered again when that has come.
+ */
+public final class PageKeeper {
+  /** One write is under way at a time, and it takes no more rows once it has this much. */
+  private static final long BYTES_PER_WRITE = 100_000;
+
+  private static final class Followed {
+    final long sinceUs;
+    final AlertPages pages;
+
+    /** As the evidence alone has it. */
+    Answer latest;
+
+    Followed(long sinceUs, AlertPages pages, Answer latest) {
+      this.sinceUs = sinceUs;
+      this.pages = pages;
+      this.latest = latest;
+    }
+  }
+
+  private final CatalogReplica replica;
+  private final Recalls recalls;
+  private final LongSupplier latestTimeUs;
+  private final FailureListener failures;
+  private final Map<String, Followed> byQuery = new HashMap<>();
+
+  /** The queries whose rows or missing values have changed since they were reviewed. */
+  private final Set<String> stale = new LinkedHashSet<>();
+
+  /** The rows to be written, by query, in the order of their turns. */
+  private final Map<String, Iterator<PageChange.Row>> due = new LinkedHashMap<>();
+
+  private boolean isWriting;
+  private boolean isReconsidering;
+
+  /** Takes a clock that gives the latest that the time may be. */
+  public PageKeeper(
+      CatalogReplica replica,
+      Recalls recalls,
+      LongSupplier latestTimeUs,
+      FailureListener failures) {
+    this.replica = replica;
+    this.recalls = recalls;
+    this.latestTimeUs = latestTimeUs;
+    this.failures = failures;
+  }
+
+  /** Returns an alert's answer as clients may be given it. */
+  public Answer review(Answer answer) {
+    StandingQuery query = replica.catalog().queries().get(answer.query());
+    if (query == null
+        || query.revision() != answer.revision()
+        || answer.timestampUs() < query.sinceUs()) {
+      return undecided(answer);
+    }
+    Followed followed = byQuery.get(query.id());
+    if (followed == null || followed.sinceUs != query.sinceUs()) {
+      followed = new Followed(query.sinceUs(), new AlertPages(recalls), answer);
+      byQuery.put(query.id(), followed);
+    } else if (answer.timestampUs() < followed.latest.timestampUs()) {
+      return undecided(answer);
+    }
+    followed.latest = answer;
+    try {
+      AlertPages.Review review =
+          followed.pages.review(query, answer, replica.catalog(), latestTimeUs.getAsLong());
+      queue(query, review.writes());
+      return review.told();
+    } catch (RuntimeException e) {
+      // A relay's last values are not checked as its digests are, and must cost only this alert.
+      failures.onFailure("reviewing the alert " + query.id(), e);
+      return undecided(answer);
+    }
+  }
+
+  public void onWritten(PageChange.Write write) {
+    for (String query : write.rows().stream().map(PageChange.Row::query).distinct().toList()) {
+      Followed followed = byQuery.get(query);
+      if (followed != null) {
+        followed.pages.onRowsChanged(query, replica.catalog().pages(), latestTimeUs.getAsLong());
+        stale.add(query);
+      }
+    }
+  }
+
+  public void onDeleted(String query) {
+    byQuery.remove(query);
+    due.remove(query);
+  }
+
+  /** The whole catalog has been replaced, so what became of the firings seen here is not known. */
+  public void onReplaced() {
+    byQuery.clear();
+    due.clear();
+  }
+
+  public void onRecall(Recall recall) {
+    recalls.forward(recall);
+  }
+
+  public void onRecalled(Recalled reply) {
+    stale.addAll(recalls.onReply(reply));
+  }
+
+  /** Offers again each answer that is still current and may now be decided otherwise. */
+  public void reconsider(LatestAnswers answers) {
+    if (stale.isEmpty()) {
+      return;
+    }
+    isReconsidering = true;
+    for (String id : stale) {
+      StandingQuery query = replica.catalog().queries().get(id);
+      Followed followed = byQuery.get(id);
+      Answer given = query == null ? null : answers.current(query, latestTimeUs.getAsLong());
+      if (followed != null
+          && given != null
+          && given.timestampUs() == followed.latest.timestampUs()) {
+        answers.offer(followed.latest);
+      }
+    }
+    isReconsidering = false;
+    stale.clear();
+  }
+
+  /** Sends what the reviews have asked for. Queries take turns, so that none holds up another. */
+  public void flush() {
+    recalls.send(replica.catalog().placement());
+    if (isWriting || due.isEmpty()) {
+      return;
+    }
+    List<PageChange.Row> rows = new ArrayList<>();
+    Set<Excused> lists = new HashSet<>();
+    for (long bytes = 0; !due.isEmpty() && bytes < BYTES_PER_WRITE; ) {
+      String query = due.keySet().iterator().next();
+      Iterator<PageChange.Row> rest = requireNonNull(due.remove(query));
+      PageChange.Row row = rest.next();
+      rows.add(row);
+      bytes +=
+          row.page().bytes() + (lists.add(row.page().excused()) ? row.page().excused().bytes() : 0);
+      if (rest.hasNext()) {
+        due.put(query, rest);
+      }
+    }
+    isWriting = true;
+    replica.submitUrgently(new PageChange.Write(rows), outcome -> isWriting = false);
+  }
+
+  /** An old answer writes no wait, which a coordinator with a newer one may just have removed. */
+  private void queue(StandingQuery query, List<Page> writes) {
+    List<PageChange.Row> rows =
+        writes.stream()
+            .filter(row -> !isReconsidering || row.phase() != Page.Phase.WAITING)
+            .map(row -> PageChange.Row.of(query, row))
+            .toList();
+    due.compute(query.id(), (id, earlier) -> rows.isEmpty() ? null : rows.iterator());
+  }
+
+  private static Answer undecided(Answer answer) {
+    return answer.withAlerts(group -> AlertDecision.UNKNOWN, unlisted -> AlertDecision.UNKNOWN);
+  }
+}

@@ -1,0 +1,109 @@
+package io.leeway.coordinator.page;
+
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Finding;
+import io.leeway.model.formula.Truth;
+import io.leeway.protocol.time.CatalogTimes;
+
+/**
+ * Takes a group's row and what an answer shows of the group to the next row.
+ *
+ * <pre>
+ * the row          the group                                       the next row
+ * gone, waiting    holds, and its "for" is running                 waiting
+ * waiting          starts its wait again                           gone
+ * gone, waiting    fires                                           open, excusing the silent
+ * open, closing    fires                                           open, excusing none that reported
+ * open             is clear                                        closing
+ * closing          is clear at an instant after that was written   gone
+ * </pre>
+ *
+ * <p>A firing is told only under an open row that was read after its instant. So it is older than
+ * the write of any {@code closing} that follows, and the evidence that ends the page is newer.
+ * {@code PageModelTest} searches every interleaving of two coordinators that use these functions.
+ */
+final class PageRules {
+  /** A crash of every coordinator loses about one such part of a wait. */
+  private static final int RECORDS_PER_WAIT = 16;
+
+  private PageRules() {}
+
+  /**
+   * Returns the row itself if it is to stay as it is.
+   *
+   * @param knownUs a time by which this version of the row had been committed
+   */
+  static Page next(Page row, Sighting seen, long knownUs, long forUs) {
+    long instantUs = seen.instantUs();
+    boolean isNews = !isAfter(row.atUs(), instantUs);
+    if (!row.isActive()) {
+      if (seen.fires()) {
+        return isNews
+            ? row.opened(instantUs, Excused.of(seen.silent().get()), seen.members())
+            : row;
+      }
+      return isNews ? afterWaiting(row, seen.decision().finding(), instantUs, forUs) : row;
+    } else if (seen.fires()) {
+      Excused fewer = row.excused().among(seen.silent().get());
+      boolean reopens = row.phase() == Page.Phase.CLOSING && isNews;
+      return reopens || !fewer.equals(row.excused())
+          ? row.opened(isNews ? instantUs : row.atUs(), fewer, seen.members())
+          : row;
+    } else if (!isNews || row.atUs() == instantUs || stateUnder(row, seen) != AlertState.CLEAR) {
+      return row;
+    } else if (row.phase() == Page.Phase.OPEN) {
+      return row.moved(Page.Phase.CLOSING, instantUs);
+    }
+    return knownUs < instantUs ? row.moved(Page.Phase.GONE, instantUs) : row;
+  }
+
+  /** Returns what clients may be told of a tolerant alert while the catalog has this row. */
+  static AlertState stateUnder(Page row, Sighting seen) {
+    AlertDecision decision = seen.decision();
+    boolean stands =
+        switch (decision.state()) {
+          case FIRING ->
+              row.phase() == Page.Phase.OPEN && row.excused().isWithin(seen.silent().get());
+          case CLEAR -> !row.isActive() || decision.basis() == Basis.ALL || hasRecovered(row, seen);
+          case UNKNOWN -> false;
+        };
+    return stands ? decision.state() : AlertState.UNKNOWN;
+  }
+
+  /**
+   * An alert with a "for" is clear for a window after a failure, but that failure may have
+   * overlooked a server at fault, unless the row was closed on it.
+   */
+  private static boolean hasRecovered(Page row, Sighting seen) {
+    Truth holds = seen.decision().finding().holds();
+    return (holds == Truth.FALSE || (holds == Truth.TRUE && row.phase() == Page.Phase.CLOSING))
+        && seen.isAnswered().test(row.excused());
+  }
+
+  private static Page afterWaiting(Page row, Finding found, long instantUs, long forUs) {
+    Page.Waited waited = found.waited();
+    boolean isWaiting = row.phase() == Page.Phase.WAITING;
+    boolean goesOn = isWaiting && found.restartedUs() <= row.sinceUs() && row.atUs() <= instantUs;
+    if (found.holds() == Truth.TRUE && waited.heldUs() > 0) {
+      if (!goesOn) {
+        return row.waiting(instantUs, instantUs, waited);
+      }
+      long stepUs = Math.min(forUs / RECORDS_PER_WAIT, CatalogTimes.WAIT_RECORD_US);
+      // A row that nobody has added to for a window is of a wait that has run out of pauses.
+      boolean isDue =
+          waited.heldUs() > row.waited().heldUs() + stepUs || instantUs - row.atUs() > forUs;
+      return isDue ? row.waiting(row.sinceUs(), instantUs, waited) : row;
+    }
+    boolean hasLapsed = waited.heldUs() == 0 && instantUs - row.atUs() > 2 * forUs;
+    return isWaiting && (!goesOn || hasLapsed) ? row.moved(Page.Phase.GONE, instantUs) : row;
+  }
+
+  /** A time that a wrong clock has recorded must not stop a page from starting or ending. */
+  private static boolean isAfter(long recordedUs, long instantUs) {
+    return instantUs < recordedUs && recordedUs <= instantUs + CatalogTimes.WRONG_PAGE_US;
+  }
+}

@@ -1,0 +1,123 @@
+package io.leeway.coordinator.page;
+
+import io.leeway.catalog.state.CoordinatorEntry;
+import io.leeway.catalog.state.Placement;
+import io.leeway.link.Frame;
+import io.leeway.link.Recall;
+import io.leeway.link.Recalled;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the values with which missing servers were last heard, through the owners of their zones.
+ * A value is asked for after the instant that it is used for, so no firing before then used a later
+ * one. A request that is lost only leaves a page open until the next answer.
+ */
+public final class Recalls {
+  /** The ways to the relays and to the other coordinators. */
+  public interface Links {
+    /** Does nothing unless this coordinator has a session for the zone. */
+    void sendToZone(int zone, Frame frame);
+
+    void sendToPeer(String peer, Frame frame);
+  }
+
+  /** An answer for which so many later instants have been asked about has been replaced. */
+  private static final int MAX_INSTANTS = 16;
+
+  private static final class OfZone {
+    final Set<Recall.Item> asked = new HashSet<>();
+    final List<Recall.Item> unsent = new ArrayList<>();
+    final Map<Recall.Item, Recalled.LastValue> values = new HashMap<>();
+    final Set<String> queries = new TreeSet<>();
+    int awaited;
+  }
+
+  private final String self;
+  private final Links links;
+  private final Map<Long, Map<Integer, OfZone>> byInstant = new LinkedHashMap<>();
+  private boolean hasUnsent;
+
+  public Recalls(String self, Links links) {
+    this.self = self;
+    this.links = links;
+  }
+
+  /** Returns the value if it has come, and otherwise has it asked for. */
+  Recalled.@Nullable LastValue find(String query, long instantUs, int zone, Recall.Item item) {
+    OfZone known =
+        byInstant
+            .computeIfAbsent(instantUs, first -> new TreeMap<>())
+            .computeIfAbsent(zone, first -> new OfZone());
+    if (known.asked.add(item)) {
+      known.unsent.add(item);
+      hasUnsent = true;
+    }
+    if (known.awaited > 0 || !known.unsent.isEmpty()) {
+      known.queries.add(query);
+    }
+    return known.values.get(item);
+  }
+
+  void send(Placement placement) {
+    if (hasUnsent) {
+      hasUnsent = false;
+      while (byInstant.size() > MAX_INSTANTS) {
+        byInstant.remove(byInstant.keySet().iterator().next());
+      }
+      byInstant.forEach(
+          (instantUs, zones) ->
+              zones.forEach((zone, known) -> send(instantUs, zone, known, placement)));
+    }
+  }
+
+  /** Passes a coordinator's request on to the relay. */
+  void forward(Recall recall) {
+    links.sendToZone(recall.zone(), recall);
+  }
+
+  /** Takes a reply or passes it on, and returns the queries that now await no other. */
+  Set<String> onReply(Recalled reply) {
+    if (!reply.asker().equals(self)) {
+      links.sendToPeer(reply.asker(), reply);
+      return Set.of();
+    }
+    Map<Integer, OfZone> zones = byInstant.getOrDefault(reply.instantUs(), Map.of());
+    OfZone known = zones.get(reply.zone());
+    if (known == null || known.awaited == 0) {
+      return Set.of();
+    }
+    reply.values().stream()
+        .filter(value -> known.asked.contains(value.item()))
+        .forEach(value -> known.values.put(value.item(), value));
+    known.awaited--;
+    Set<String> served = new TreeSet<>(known.queries);
+    zones.values().stream()
+        .filter(other -> other.awaited > 0)
+        .forEach(other -> served.removeAll(other.queries));
+    return served;
+  }
+
+  private void send(long instantUs, int zone, OfZone known, Placement placement) {
+    CoordinatorEntry owner = placement.ownerOf(zone);
+    if (known.unsent.isEmpty() || owner == null) {
+      return;
+    }
+    Recall recall = new Recall(self, zone, instantUs, List.copyOf(known.unsent));
+    known.unsent.clear();
+    known.awaited++;
+    if (owner.id().equals(self)) {
+      forward(recall);
+    } else {
+      links.sendToPeer(owner.id(), recall);
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.leeway.coordinator.page;
+
+import static java.util.Objects.requireNonNull;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.Finding;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.coordinator.answer.Reason;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.coordinator.answer.Silence;
+import io.leeway.coordinator.answer.Status;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Expression;
+import io.leeway.model.query.Query;
+import io.leeway.model.query.Schema;
+import io.leeway.model.roster.Zone;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Reads what one answer shows of each group. */
+final class Sightings {
+  private record Assumed(Silence silence, Excused excused) {}
+
+  private final Expression expression;
+  private final boolean isTolerant;
+  private final Answer answer;
+  private final Catalog catalog;
+  private final Absentees absentees;
+
+  /* Groups of series share their members, so what follows from those is worked out once. */
+  private final Map<MissingMembers, Set<String>> silent = new HashMap<>();
+  private final Map<Assumed, Predicate<Labels>> failures = new HashMap<>();
+
+  Sightings(Query query, Answer answer, Catalog catalog, Absentees absentees) {
+    this.expression = query.expression();
+    this.isTolerant = !query.tolerance().isNone();
+    this.answer = answer;
+    this.catalog = catalog;
+    this.absentees = absentees;
+  }
+
+  /** Returns the groups that the answer speaks of. One without labels is its own only group. */
+  List<Answer.Group> groups() {
+    if (hasNoData()) {
+      return List.of();
+    } else if (!expression.hasLabels() && answer.hasSubject(expression)) {
+      return List.of(new Answer.Group(Collections.emptySortedMap(), answer.result()));
+    }
+    return Stream.concat(answer.groups().stream(), answer.unlisted().gone().stream()).toList();
+  }
+
+  Sighting of(Result result) {
+    AlertDecision decision = requireNonNull(result.alertDecision());
+    MissingMembers missing = result.coverage().missing();
+    return new Sighting(
+        answer.timestampUs(),
+        decision,
+        () ->
+            isTolerant
+                ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
+                : Set.of(),
+        answer.members(),
+        excused -> areExcused(missing, excused) || failsAsLastHeard(decision.finding(), excused));
+  }
+
+  /** Returns the sighting of a row's group that is not among the {@link #groups}. */
+  Sighting ofAbsent(Page row) {
+    boolean isOver =
+        hidesGroups()
+            ? hasNoData() && wasEndedByOperator(row)
+            : answer.unlisted().others().stream()
+                .noneMatch(
+                    members -> row.group().entrySet().containsAll(members.labels().entrySet()));
+    return isOver ? Sighting.clear(answer.timestampUs()) : Sighting.unknown(answer.timestampUs());
+  }
+
+  boolean hidesGroups() {
+    return answer.status() == Status.UNAVAILABLE || answer.reason() == Reason.CATALOG_UNCONFIRMED;
+  }
+
+  private boolean failsAsLastHeard(Finding found, Excused excused) {
+    Silence silence = found.silence();
+    Silence.Memory memory =
+        (server, question) ->
+            excused.contains(server)
+                ? Absentees.nothingOf(server)
+                : absentees.valueOf(server, question, answer, catalog);
+    return silence != null
+        && failures
+            .computeIfAbsent(new Assumed(silence, excused), first -> silence.failuresWith(memory))
+            .test(found.series());
+  }
+
+  private static boolean areExcused(MissingMembers missing, Excused excused) {
+    return missing.areAllListed() && missing.sources().stream().allMatch(excused::contains);
+  }
+
+  private boolean hasNoData() {
+    return answer.status() == Status.UNAVAILABLE
+        && (answer.reason() == Reason.NO_MEMBERS || answer.reason() == Reason.NO_SERIES);
+  }
+
+  /**
+   * Exporters that are starting leave a query without data too, so that ends a page only if the
+   * query has been changed, or the page's servers are no longer members.
+   */
+  private boolean wasEndedByOperator(Page row) {
+    if (answer.members() == 0 || row.excused().equals(Excused.EVERYBODY)) {
+      return true;
+    }
+    String own = row.labels().get(Schema.INSTANCE);
+    if (!own.isEmpty() && !expression.replacedLabels().contains(Schema.INSTANCE)) {
+      return !isMember(own);
+    }
+    return areExcused(answer.result().coverage().missing(), row.excused())
+        && (row.servers().isEmpty()
+            ? answer.members() < row.members()
+            : row.servers().stream().noneMatch(this::isMember));
+  }
+
+  private boolean isMember(String server) {
+    Zone zone = catalog.rosters().zoneOf(server);
+    return zone != null && !zone.maintenance().containsKey(server);
+  }
+}

@@ -1,0 +1,93 @@
+package io.leeway.server.alerting;
+
+import io.leeway.coordinator.CoordinatorApi;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks at a coordinator's alerts a few times a beat, names the servers at fault, and has pages
+ * sent.
+ */
+public final class Alerting implements MeterBinder, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Alerting.class);
+
+  private static final Duration LOOK_INTERVAL = Duration.ofMillis(300);
+
+  private final List<Notifier> notifiers;
+  private final ServerRankings rankings = new ServerRankings();
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
+
+  public Alerting(AlertingOptions options) {
+    notifiers = options.alertmanagers().stream().map(url -> new Notifier(url, options)).toList();
+  }
+
+  /**
+   * Starts its threads. Each Alertmanager has its own, so that a slow one delays no other.
+   *
+   * @param coordinatorThread runs a task as an event of the coordinator's
+   */
+  public void start(CoordinatorApi api, Executor coordinatorThread) {
+    CoordinatorAccess coordinator = new CoordinatorAccess(api, coordinatorThread);
+    notifiers.forEach(
+        notifier -> threads.add(new Thread(() -> notifier.run(coordinator), "notifier")));
+    threads.add(new Thread(() -> run(coordinator), "alerting"));
+    for (Thread thread : threads) {
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    for (Notifier notifier : notifiers) {
+      Gauge.builder("leeway.alertmanager.up", () -> notifier.problem() == null ? 1 : 0)
+          .description("0 if the latest attempt to send alerts to this Alertmanager failed")
+          .tag("alertmanager", notifier.receiver())
+          .register(registry);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+    notifiers.forEach(Notifier::close);
+  }
+
+  private void run(CoordinatorAccess coordinator) {
+    try {
+      while (true) {
+        Thread.sleep(LOOK_INTERVAL.toMillis());
+        look(coordinator);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void look(CoordinatorAccess coordinator) throws InterruptedException {
+    try {
+      AlertSnapshot snapshot = coordinator.snapshot();
+      notifiers.forEach(notifier -> notifier.offer(snapshot));
+      List<String> problems =
+          notifiers.stream().flatMap(notifier -> Stream.ofNullable(notifier.problem())).toList();
+      coordinator.thread().execute(() -> coordinator.api().setDeliveryProblems(problems));
+      CompletableFuture.allOf(
+              rankings.changes(snapshot).stream()
+                  .map(coordinator::submit)
+                  .toArray(CompletableFuture[]::new))
+          .get();
+    } catch (ExecutionException | RuntimeException e) {
+      LOG.warn("Cannot look at the alerts, and will try again", e);
+    }
+  }
+}

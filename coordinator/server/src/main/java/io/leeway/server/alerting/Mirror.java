@@ -1,0 +1,190 @@
+package io.leeway.server.alerting;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.leeway.catalog.state.PageEnds;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.protocol.time.CatalogTimes;
+import io.leeway.server.alerting.AlertmanagerClient.Fate;
+import io.leeway.server.series.LabelOrder;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Works out what to post so that one Alertmanager has the catalog's active pages and no others. It
+ * remembers only what this coordinator has posted.
+ */
+final class Mirror {
+  /** Everything is posted this often, since Alertmanager may have restarted and forgotten it. */
+  private static final Duration RESEND_INTERVAL = Duration.ofSeconds(15);
+
+  /**
+   * The latest post of an alert.
+   *
+   * @param mayReviveUntil until when a start that had no reply may still arrive, and undo an end
+   */
+  private record Posted(
+      AlertmanagerAlert alert, Instant at, boolean wasTaken, Instant mayReviveUntil) {
+    boolean isEnd() {
+      return !alert.endsAt().isAfter(at);
+    }
+
+    boolean needsEnd(Instant now) {
+      return !isEnd() || !wasTaken || isOld(at, now);
+    }
+  }
+
+  private final String receiver;
+  private final AlertMessages messages;
+  private final OwnAlerts ownAlerts;
+  private final Map<Map<String, String>, Posted> posted = LabelOrder.newMap();
+  private Instant startedAt = Instant.MAX;
+
+  Mirror(String receiver, AlertingOptions options) {
+    this.receiver = receiver;
+    this.messages = new AlertMessages(options.labels());
+    this.ownAlerts = new OwnAlerts(messages, options.unknownAfter());
+  }
+
+  static boolean isOld(Instant postedAt, Instant now) {
+    return now.isBefore(postedAt) || !now.isBefore(postedAt.plus(RESEND_INTERVAL));
+  }
+
+  /**
+   * Returns all that is to be posted but the catalog's ends, the longest due first.
+   *
+   * @param isConfirmed whether the rows are known to be current. No page is posted otherwise
+   */
+  List<AlertmanagerAlert> due(AlertSnapshot snapshot, boolean isConfirmed) {
+    Instant now = snapshot.now();
+    startedAt = startedAt.isAfter(now) ? now : startedAt;
+    Map<Map<String, String>, AlertmanagerAlert> wanted = LabelOrder.newMap();
+    ownAlerts.after(snapshot).forEach(alert -> wanted.put(alert.labels(), alert));
+    if (isConfirmed) {
+      snapshot.alerts().values().stream()
+          .filter(alert -> !alert.pages().isEmpty())
+          .flatMap(alert -> pagesOf(alert, snapshot))
+          .forEach(page -> wanted.put(page.labels(), page));
+    }
+    List<AlertmanagerAlert> due = new ArrayList<>(wanted.values());
+    due.removeIf(alert -> isUpToDate(alert, now));
+    if (isConfirmed
+        && snapshot.problem() == null
+        && !wanted.keySet().containsAll(posted.keySet())) {
+      // Leeway's own alerts have no rows, and nor has an end for which the catalog had no room.
+      Map<Map<String, String>, Posted> left = LabelOrder.newMap();
+      left.putAll(posted);
+      wanted.keySet().forEach(left::remove);
+      snapshot.ends().forEach(end -> left.remove(labelsOf(end)));
+      left.values().stream()
+          .filter(last -> last.needsEnd(now))
+          .forEach(last -> due.add(last.isEnd() ? last.alert : last.alert.endingAt(now)));
+    }
+    due.sort(
+        Comparator.comparing(
+            alert ->
+                Optional.ofNullable(posted.get(alert.labels()))
+                    .map(Posted::at)
+                    .orElse(Instant.MIN)));
+    return due;
+  }
+
+  /**
+   * Returns the ends that no coordinator has delivered, and those of pages that this one posted.
+   */
+  List<PageEnds.End> dueEnds(AlertSnapshot snapshot) {
+    Set<String> queries =
+        posted.keySet().stream()
+            .map(labels -> labels.getOrDefault(AlertmanagerAlert.QUERY_LABEL, ""))
+            .collect(toSet());
+    return snapshot.ends().stream()
+        .filter(
+            end -> {
+              Posted last = queries.contains(end.query()) ? posted.get(labelsOf(end)) : null;
+              return last == null
+                  ? !end.receivers().contains(receiver)
+                  : last.needsEnd(snapshot.now());
+            })
+        .toList();
+  }
+
+  /**
+   * Returns the starts of those pages that came and went before any coordinator could post them.
+   */
+  List<AlertmanagerAlert> missedStarts(List<PageEnds.End> ends, AlertSnapshot snapshot) {
+    return ends.stream()
+        .filter(end -> !posted.containsKey(labelsOf(end)) && !end.receivers().contains(receiver))
+        .filter(end -> !snapshot.pastInstantOf(end.page().sinceUs()).isBefore(startedAt))
+        .map(end -> startOf(end, snapshot))
+        .toList();
+  }
+
+  List<AlertmanagerAlert> endsOf(List<PageEnds.End> ends, AlertSnapshot snapshot) {
+    return ends.stream()
+        .map(end -> startOf(end, snapshot).endingAt(snapshot.pastInstantOf(end.page().atUs())))
+        .toList();
+  }
+
+  void onPosted(List<AlertmanagerAlert> alerts, Fate fate, Instant now) {
+    for (AlertmanagerAlert alert : fate == Fate.UNSENT ? List.<AlertmanagerAlert>of() : alerts) {
+      Posted last = posted.get(alert.labels());
+      Instant until = last == null ? Instant.MIN : last.mayReviveUntil;
+      if (fate == Fate.IN_DOUBT && alert.endsAt().isAfter(now)) {
+        until = now.plus(CatalogTimes.LATEST_POST_US, ChronoUnit.MICROS);
+      }
+      Posted next = new Posted(alert, now, fate == Fate.TAKEN, until);
+      boolean isOver = !next.needsEnd(now) && until.isBefore(now);
+      posted.compute(alert.labels(), (same, old) -> isOver ? null : next);
+    }
+  }
+
+  private Stream<AlertmanagerAlert> pagesOf(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
+    PageFacts facts = new PageFacts(alert, snapshot);
+    StandingQuery query = alert.query();
+    return alert.pages().stream()
+        .map(
+            page -> {
+              Posted last = posted.get(messages.labels(query.id(), query.metadata(), page));
+              Map<String, String> before =
+                  last == null || last.isEnd() ? Map.of() : last.alert.annotations();
+              return messages.page(
+                  query.id(), query.metadata(), page, facts.of(page, before), snapshot);
+            });
+  }
+
+  /** Who is at fault must reach Alertmanager at once. A new value can wait for the next resend. */
+  private boolean isUpToDate(AlertmanagerAlert alert, Instant now) {
+    Posted last = posted.get(alert.labels());
+    return last != null
+        && last.wasTaken
+        && !last.isEnd()
+        && !isOld(last.at, now)
+        && last.alert.annotations().keySet().equals(alert.annotations().keySet())
+        && Stream.of(PageFacts.SERVERS, PageFacts.WAITING_FOR)
+            .allMatch(
+                name ->
+                    Objects.equals(
+                        last.alert.annotations().get(name), alert.annotations().get(name)));
+  }
+
+  private AlertmanagerAlert startOf(PageEnds.End end, AlertSnapshot snapshot) {
+    Posted last = posted.get(labelsOf(end));
+    return last != null
+        ? last.alert
+        : messages.page(
+            end.query(), end.metadata(), end.page(), PageFacts.ofEnded(end.page()), snapshot);
+  }
+
+  private Map<String, String> labelsOf(PageEnds.End end) {
+    return messages.labels(end.query(), end.metadata(), end.page());
+  }
+}

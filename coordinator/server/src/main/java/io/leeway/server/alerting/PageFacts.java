@@ -1,0 +1,170 @@
+package io.leeway.server.alerting;
+
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertState;
+import io.leeway.coordinator.answer.Basis;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Schema;
+import io.leeway.model.query.ServerRanking;
+import io.leeway.protocol.number.Range;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Says what is known of one alert's pages, as the annotations that Leeway gives them. */
+final class PageFacts {
+  static final String SERVERS = "servers";
+  static final String WAITING_FOR = "waiting_for";
+
+  private static final String EXPRESSION = "expression";
+  private static final String VALUE = "value";
+  private static final String MISSING = "missing";
+  private static final int DIGITS = 4;
+  private static final int MAX_MISSING_NAMED = 20;
+
+  private final AlertSnapshot.Entry alert;
+  private final Map<Labels, Result> results;
+  private final Map<Labels, Result> counts;
+
+  PageFacts(AlertSnapshot.Entry alert, AlertSnapshot snapshot) {
+    this.alert = alert;
+    this.results = alert.results();
+    this.counts = ServerRankings.countsOf(alert.query(), snapshot);
+  }
+
+  /** Takes the annotations that the page last had, whose value stays while it is not firing. */
+  Map<String, String> of(Page page, Map<String, String> before) {
+    Result result = resultOf(page);
+    Map<String, String> facts = of(alert.query(), result);
+    if (result.alert() != AlertState.FIRING) {
+      for (String name : List.of(VALUE, MISSING)) {
+        boolean isUsers = alert.query().metadata().annotations().containsKey(name);
+        facts.compute(name, (same, now) -> isUsers ? null : before.get(name));
+      }
+    }
+    facts.put(SERVERS, list(serversOf(page), serversInAll(page)));
+    facts.put(WAITING_FOR, holdersOf(page, result));
+    facts.put("groups_total", Objects.toString(groupsInAll(), ""));
+    facts.values().removeIf(String::isEmpty);
+    return facts;
+  }
+
+  static Map<String, String> ofEnded(Page page) {
+    return serversOf(page).isEmpty()
+        ? Map.of()
+        : Map.of(SERVERS, String.join(", ", serversOf(page)));
+  }
+
+  static Map<String, String> of(StandingQuery query, Result result) {
+    Map<String, String> facts = new HashMap<>(Map.of(EXPRESSION, query.query().toString()));
+    boolean onReported =
+        result.alertDecision() != null
+            && result.alertDecision().basis() == Basis.REPORTED
+            && result.reported() != null;
+    Range value = onReported ? result.reported() : result.range();
+    if (value != null) {
+      facts.put(VALUE, spell(value) + (onReported ? " over the servers that reported" : ""));
+    }
+    if (result.missing() > 0) {
+      List<String> named = result.missingSources().stream().limit(MAX_MISSING_NAMED).toList();
+      facts.put(
+          MISSING,
+          "%d of %d: %s"
+              .formatted(result.missing(), result.members(), list(named, result.missing())));
+    }
+    return facts;
+  }
+
+  static List<String> serversOf(Page page) {
+    String own = page.labels().get(Schema.INSTANCE);
+    return own.isEmpty() ? page.servers() : List.of(own);
+  }
+
+  /**
+   * Returns how many servers are at fault, or null if the list may be cut and they are not yet
+   * counted.
+   */
+  @Nullable Integer serversInAll(Page page) {
+    int named = serversOf(page).size();
+    Result result = resultOf(page);
+    if (named < ServerRanking.SERVERS) {
+      return named;
+    } else if (ServerRankings.blamesTheMissing(alert.query().query(), result)) {
+      return Math.max(named, result.missing());
+    } else if (counts.isEmpty() && ServerRanking.countOf(alert.query().query()).isEmpty()) {
+      // Every member has a part in a sum, and the list has those with the greatest.
+      return Math.max(named, result.members());
+    }
+    Integer counted = valueOf(counts.get(page.labels()));
+    long silent =
+        page.servers().stream().filter(result.coverage().missing().sources()::contains).count();
+    return counted == null ? null : Integer.valueOf(Math.max(named, counted + (int) silent));
+  }
+
+  /** Returns for how many series the condition holds, if the answer lists only some of them. */
+  @Nullable Integer groupsInAll() {
+    Integer counted = ServerRankings.listsTooFew(alert) ? valueOf(counts.get(Labels.NONE)) : null;
+    return counted != null && counted > alert.answer().groups().size() ? counted : null;
+  }
+
+  /** The whole answer stands in for a group that it hides. */
+  private Result resultOf(Page page) {
+    return results.getOrDefault(page.labels(), alert.answer().result());
+  }
+
+  /** Returns the missing members that may be holding a page open, with those at fault first. */
+  private String holdersOf(Page page, Result result) {
+    Set<String> missing = result.coverage().missing().sources();
+    String own = page.labels().get(Schema.INSTANCE);
+    if (!own.isEmpty()
+        && !alert.query().query().expression().replacedLabels().contains(Schema.INSTANCE)) {
+      if (missing.contains(own) || result.alert() != AlertState.UNKNOWN) {
+        return missing.contains(own) ? own : "";
+      }
+    }
+    List<String> holders =
+        Stream.concat(page.servers().stream().filter(missing::contains), missing.stream().sorted())
+            .distinct()
+            .filter(server -> !page.excused().contains(server))
+            .toList();
+    return list(holders.stream().limit(MAX_MISSING_NAMED).toList(), holders.size());
+  }
+
+  private static String list(List<String> named, @Nullable Integer inAll) {
+    String rest =
+        inAll == null
+            ? ", and perhaps more"
+            : inAll > named.size() ? ", and %d more".formatted(inAll - named.size()) : "";
+    return String.join(", ", named) + rest;
+  }
+
+  private static @Nullable Integer valueOf(@Nullable Result count) {
+    Range range =
+        count == null ? null : count.reported() == null ? count.range() : count.reported();
+    return range == null || range.isOpen() ? null : Integer.valueOf((int) range.lo());
+  }
+
+  /** Rounded outwards, so that it still holds the true value. */
+  private static String spell(Range range) {
+    String lo = spell(range.lo(), RoundingMode.FLOOR);
+    String hi = spell(range.hi(), RoundingMode.CEILING);
+    return lo.equals(hi) ? lo : lo + " to " + hi;
+  }
+
+  private static String spell(double number, RoundingMode rounding) {
+    if (Double.isInfinite(number)) {
+      return Double.toString(number);
+    }
+    BigDecimal rounded = BigDecimal.valueOf(number).round(new MathContext(DIGITS, rounding));
+    return rounded.stripTrailingZeros().toPlainString();
+  }
+}

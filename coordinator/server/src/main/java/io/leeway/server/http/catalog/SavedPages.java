@@ -1,0 +1,62 @@
+package io.leeway.server.http.catalog;
+
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.leeway.catalog.state.Command;
+import io.leeway.catalog.state.Excused;
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageChange;
+import io.leeway.catalog.state.StandingQuery;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * One query's active pages in a backup. Without them, an alert would be clear after a restore
+ * although the server that made it fire was still silent.
+ */
+record SavedPages(
+    String query, String owner, @JsonSetter(contentNulls = Nulls.FAIL) List<Open> groups) {
+  private static final int PAGES_PER_COMMAND = 200;
+
+  record Open(
+      @JsonSetter(contentNulls = Nulls.FAIL) SortedMap<String, String> labels,
+      long firedUs,
+      @JsonSetter(contentNulls = Nulls.FAIL) List<String> excused,
+      int members,
+      @JsonSetter(contentNulls = Nulls.FAIL) List<String> servers,
+      int number) {
+    static Open of(Page page) {
+      return new Open(
+          page.group(),
+          page.sinceUs(),
+          List.copyOf(page.excused().ids()),
+          page.members(),
+          page.servers(),
+          page.number());
+    }
+
+    Page page() {
+      if (members < 0 || number < 0) {
+        throw new IllegalArgumentException("a page's members and number must not be negative");
+      }
+      Excused list = Excused.of(excused);
+      return Page.none(labels)
+          .opened(firedUs, list, members)
+          .naming(servers)
+          .stored(0, list, number);
+    }
+  }
+
+  static SavedPages of(String query, String owner, List<Page> rows) {
+    return new SavedPages(
+        query, owner, rows.stream().filter(Page::isActive).map(Open::of).toList());
+  }
+
+  List<Command> commands(StandingQuery saved) {
+    StandingQuery owned = new StandingQuery(query, saved.query(), saved.revision(), 0, owner);
+    return Batches.of(
+        groups.stream().map(Open::page).toList(),
+        PAGES_PER_COMMAND,
+        some -> new PageChange.Restore(owned, some));
+  }
+}

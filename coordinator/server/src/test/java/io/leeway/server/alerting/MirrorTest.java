@@ -1,0 +1,205 @@
+package io.leeway.server.alerting;
+
+import static io.leeway.server.alerting.Snapshots.FIRING;
+import static io.leeway.server.alerting.Snapshots.page;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.leeway.catalog.state.Page;
+import io.leeway.catalog.state.PageEnds;
+import io.leeway.catalog.state.StandingQuery;
+import io.leeway.coordinator.answer.AlertDecision;
+import io.leeway.coordinator.answer.Result;
+import io.leeway.server.alerting.AlertmanagerClient.Fate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class MirrorTest {
+  private final Mirror mirror =
+      new Mirror("am", new AlertingOptions(List.of(), Map.of(), Duration.ofMinutes(1)));
+  private final StandingQuery query =
+      Snapshots.query("max(load) > 90 tolerate 30 missing", Map.of("team", "ops"));
+  private Result result = Snapshots.result(FIRING, List.of());
+  private List<Page> pages = List.of(page(Map.of()));
+  private List<PageEnds.End> ends = List.of();
+  private @Nullable String problem;
+  private int second = 110;
+
+  @Test
+  void aPageIsPostedAtOnceAndThenEveryFifteenSecondsButOnlyFromAConfirmedCatalog() {
+    assertThat(mirror.due(snapshot(), false)).isEmpty();
+    assertThat(post(Fate.UNSENT)).hasSize(1);
+    assertThat(post(Fate.TAKEN)).hasSize(1);
+    second += 14;
+    assertThat(post(Fate.TAKEN)).isEmpty();
+    second++;
+    assertThat(post(Fate.TAKEN))
+        .extracting(AlertmanagerAlert::startsAt)
+        .containsExactly(Instant.ofEpochSecond(100));
+  }
+
+  @Test
+  void aPageThatIsUnknownKeepsItsValueAndSaysAtOnceWhomItWaitsFor() {
+    post(Fate.TAKEN);
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "b", "c");
+
+    assertThat(post(Fate.TAKEN).get(0).annotations())
+        .containsEntry("value", "1 to 2")
+        .containsEntry("waiting_for", "b");
+  }
+
+  @Test
+  void aListThatIsCutSaysHowManyMoreThereAre() {
+    result =
+        Snapshots.result(
+            FIRING,
+            List.of(),
+            IntStream.range(0, 25).mapToObj(index -> "s" + index).toArray(String[]::new));
+
+    Map<String, String> annotations = post(Fate.TAKEN).get(0).annotations();
+    assertThat(annotations.get("waiting_for")).endsWith(", and 5 more");
+    assertThat(annotations.get("missing")).startsWith("25 of 28: ").endsWith(", and 5 more");
+  }
+
+  @Test
+  void anEndIsSentWithItsOwnDateUntilItIsTakenEvenIfAnotherCoordinatorHasDeliveredIt() {
+    post(Fate.TAKEN);
+    end("am");
+
+    for (Fate fate : List.of(Fate.REFUSED, Fate.TAKEN)) {
+      second++;
+      assertThat(post(fate))
+          .extracting(AlertmanagerAlert::endsAt)
+          .containsExactly(Instant.ofEpochSecond(110));
+    }
+    assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  @Test
+  void aCoordinatorThatHasRestartedSendsOnlyTheEndsThatNobodyHasDelivered() {
+    end("am");
+    assertThat(post(Fate.TAKEN)).isEmpty();
+    end("another");
+    assertThat(post(Fate.TAKEN))
+        .extracting(AlertmanagerAlert::endsAt)
+        .containsExactly(Instant.ofEpochSecond(110));
+  }
+
+  @Test
+  void aPageThatCameAndWentIsStartedBeforeItIsEnded() {
+    second = 90;
+    pages = List.of();
+    post(Fate.TAKEN);
+    second = 110;
+    end("another");
+
+    assertThat(post(Fate.TAKEN))
+        .extracting(alert -> alert.endsAt().isAfter(snapshot().now()))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void anEndIsRepeatedWhileAStartThatHadNoReplyMayStillArrive() {
+    post(Fate.IN_DOUBT);
+    end("am");
+    for (int wait : List.of(0, 15, 900, 60)) {
+      second += wait;
+      assertThat(post(Fate.TAKEN)).hasSize(1);
+    }
+    second += 15;
+    assertThat(post(Fate.TAKEN)).isEmpty();
+  }
+
+  @Test
+  void everyPageGetsItsTurnThoughOnlySomeFitInEachRound() {
+    pages = IntStream.range(0, 500).mapToObj(site -> page(Map.of("site", "s" + site))).toList();
+    Set<Map<String, String>> received = new HashSet<>();
+    for (int round = 0; round < 3; round++) {
+      List<AlertmanagerAlert> some = mirror.due(snapshot(), true).subList(0, 200);
+      mirror.onPosted(some, Fate.TAKEN, snapshot().now());
+      some.forEach(alert -> received.add(alert.labels()));
+      second += 20;
+    }
+    assertThat(received).hasSize(500);
+  }
+
+  @Test
+  void aServersLabelsNeitherReplaceTheQuerysNorMakeTwoGroupsOneAlert() {
+    pages = List.of(page(Map.of("team", "x", "leeway_page", "1")), page(Map.of("team", "y")));
+
+    assertThat(post(Fate.TAKEN))
+        .extracting(AlertmanagerAlert::labels)
+        .doesNotHaveDuplicates()
+        .hasSize(2)
+        .allSatisfy(
+            labels ->
+                assertThat(labels)
+                    .containsEntry("team", "ops")
+                    .containsKey("exported_team")
+                    .doesNotContainKey("leeway_page"));
+  }
+
+  @Test
+  void beingUnknownIsAnAlertOnlyWhileItHasLastedAndACoordinatorThatIsCutOffBlamesItself() {
+    pages = List.of();
+    result = Snapshots.result(AlertDecision.UNKNOWN, List.of(), "b");
+    assertThat(post(Fate.TAKEN)).isEmpty();
+    second += 61;
+    assertThat(post(Fate.TAKEN))
+        .extracting(alert -> alert.labels().get("alertname"))
+        .containsExactly("LeewayAlertUnknown");
+
+    problem = "it is cut off";
+    assertThat(post(Fate.TAKEN))
+        .extracting(alert -> alert.labels().get("alertname"))
+        .containsExactly("LeewayCoordinatorCannotDecide");
+
+    problem = null;
+    result = Snapshots.result(FIRING, List.of());
+    assertThat(post(Fate.TAKEN))
+        .hasSize(2)
+        .allMatch(alert -> alert.endsAt().equals(snapshot().now()));
+  }
+
+  private void end(String deliveredTo) {
+    pages = List.of();
+    Page ended = page(Map.of()).moved(Page.Phase.GONE, second * 1_000_000L);
+    ends =
+        List.of(
+            new PageEnds.End(
+                "Hot",
+                query.metadata(),
+                ended,
+                new TreeSet<>(Set.of(deliveredTo)),
+                new TreeMap<>()));
+  }
+
+  private List<AlertmanagerAlert> post(Fate fate) {
+    AlertSnapshot snapshot = snapshot();
+    List<AlertmanagerAlert> alerts = new ArrayList<>(mirror.due(snapshot, true));
+    alerts.addAll(mirror.missedStarts(mirror.dueEnds(snapshot), snapshot));
+    alerts.addAll(mirror.endsOf(mirror.dueEnds(snapshot), snapshot));
+    mirror.onPosted(alerts, fate, snapshot.now());
+    return alerts;
+  }
+
+  private AlertSnapshot snapshot() {
+    return new AlertSnapshot(
+        "c1",
+        problem,
+        true,
+        Instant.ofEpochSecond(second),
+        Map.of("Hot", Snapshots.entry(query, result, pages)),
+        Map.of(),
+        ends);
+  }
+}
