@@ -1,6 +1,7 @@
 package io.leeway.cli.node;
 
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,12 +12,15 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Serves {@code GET /metrics} for an agent or a relay, in plain HTTP and to anyone. */
 final class MetricsServer implements AutoCloseable {
   /** More than one, so that a client which stalls in mid-request holds up no other. */
   private static final int THREADS = 2;
+
+  private static final long NO_BODY = -1;
 
   private final HttpServer server;
   private final ExecutorService threads =
@@ -32,6 +36,18 @@ final class MetricsServer implements AutoCloseable {
     server.createContext("/metrics", exchange -> reply(exchange, writer));
     server.setExecutor(threads);
     server.start();
+  }
+
+  /** Also serves {@code GET /ready}, which gives 200 while a test passes and 503 otherwise. */
+  void serveReadiness(BooleanSupplier isReady) {
+    server.createContext(
+        "/ready",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(
+                isReady.getAsBoolean() ? HTTP_OK : HTTP_UNAVAILABLE, NO_BODY);
+          }
+        });
   }
 
   InetSocketAddress address() {

@@ -430,7 +430,6 @@ public final class Catalog {
     out.optional(leaseChange, LeaseChange::write);
     fleet.write(out);
     knownRelays.write(out);
-    fleet.writeExpectedLabels(out);
     writeOrder.write(out);
     readInstants.write(out);
     pages.write(out);
@@ -459,7 +458,6 @@ public final class Catalog {
     catalog.leaseChange = in.optional(LeaseChange::read);
     catalog.fleet.read(in);
     catalog.knownRelays.read(in);
-    catalog.fleet.readExpectedLabels(in);
     catalog.writeOrder.read(in);
     catalog.readInstants.read(in);
     catalog.pages.read(in);

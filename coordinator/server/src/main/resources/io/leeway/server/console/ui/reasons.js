@@ -15,7 +15,7 @@ const REASONS = {
   },
   division_by_zero: {
     title: "Division by zero",
-    meaning: "The ratio's denominator is zero, or too near it to tell.",
+    meaning: "The ratio's denominator is zero or too near it to tell, or the value is NaN.",
     advice: "Nothing, if that is expected. Otherwise check the denominator's selector.",
   },
   value_too_large: {
@@ -23,6 +23,11 @@ const REASONS = {
     meaning: "A value is infinite, or too large to add up exactly, so one end is open.",
     advice:
       "Check that server's input. If the value is real, declare a wider range for the metric.",
+  },
+  agent_outdated: {
+    title: "Agent outdated",
+    meaning: "The agent of some server is of an earlier release, so only its gauges count.",
+    advice: "Upgrade that agent.",
   },
   warming_up: {
     title: "Warming up",
