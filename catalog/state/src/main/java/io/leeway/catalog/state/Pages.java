@@ -24,6 +24,7 @@ public final class Pages {
   private static final long MAX_BYTES_PER_OWNER = 4_000_000;
   private static final long MAX_BYTES = 12_000_000;
   private static final long MAX_BYTES_OF_LISTS = 4_000_000;
+  private static final long MORE_FOR_LISTS_OF_OVERFLOWS = 1_000_000;
 
   private static final class OfQuery {
     /** The token whose room the rows take: the query's owner when the first was written. */
@@ -215,9 +216,9 @@ public final class Pages {
 
   /** Equal lists are kept once. A row whose list finds no room excuses nobody. */
   private void add(String query, String owner, Page row) {
-    boolean fits =
-        lists.containsKey(row.excused())
-            || bytesOfLists + row.excused().bytes() <= MAX_BYTES_OF_LISTS;
+    long room =
+        MAX_BYTES_OF_LISTS + (row.group().equals(Page.OVERFLOW) ? MORE_FOR_LISTS_OF_OVERFLOWS : 0);
+    boolean fits = lists.containsKey(row.excused()) || bytesOfLists + row.excused().bytes() <= room;
     Excused list = fits ? row.excused() : Excused.NOBODY;
     SharedList shared = lists.getOrDefault(list, new SharedList(list, 0));
     lists.put(list, new SharedList(shared.list, shared.rows + 1));

@@ -2,6 +2,7 @@ package io.leeway.coordinator.page;
 
 import io.leeway.catalog.state.Catalog;
 import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
 import io.leeway.link.Recall;
 import io.leeway.link.Recalled;
 import io.leeway.model.keyed.Question;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Says what the missing members of one alert count for, when it is asked whether a page may end.
  */
 final class Absentees {
-  private static final int NO_ZONE = -1;
+  private static final int UNKNOWN_ZONE = -1;
 
   private final Recalls recalls;
 
@@ -32,10 +33,14 @@ final class Absentees {
       return;
     }
     Map<String, Integer> next = new HashMap<>();
-    for (String server : answer.result().coverage().missing().sources()) {
-      int zone = zoneOf(server, catalog);
-      if (zone != NO_ZONE) {
-        next.put(server, lostIn == null ? NO_ZONE : lostIn.getOrDefault(server, zone));
+    for (MissingMembers.Part part : answer.result().coverage().missing().parts()) {
+      for (int member = 0;
+          member < part.sources().size() && !part.zone().isOfUnenrolled();
+          member++) {
+        String server = part.id(member);
+        next.put(
+            server,
+            lostIn == null ? UNKNOWN_ZONE : lostIn.getOrDefault(server, part.zone().number()));
       }
     }
     lostIn = next;
@@ -53,7 +58,8 @@ final class Absentees {
       String server, Function<Zone, Question> question, Answer answer, Catalog catalog) {
     Zone home = catalog.rosters().zoneOf(server);
     if (home == null || home.isOfUnenrolled()) {
-      return nothingOf(server);
+      // One that has just been retired still counts at this instant.
+      return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
     }
     int zone = home.number();
     Recalled.LastValue last =
@@ -62,16 +68,11 @@ final class Absentees {
             answer.timestampUs(),
             zone,
             new Recall.Item(server, question.apply(home).key()));
-    boolean mayHaveMoved = lostIn == null || lostIn.getOrDefault(server, NO_ZONE) != zone;
+    boolean mayHaveMoved = lostIn == null || lostIn.getOrDefault(server, UNKNOWN_ZONE) != zone;
     return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
   }
 
   static Recalled.LastValue nothingOf(String server) {
     return Recalled.LastValue.nothingOf(new Recall.Item(server, 0));
-  }
-
-  private static int zoneOf(String server, Catalog catalog) {
-    Zone zone = catalog.rosters().zoneOf(server);
-    return zone == null || zone.isOfUnenrolled() ? NO_ZONE : zone.number();
   }
 }

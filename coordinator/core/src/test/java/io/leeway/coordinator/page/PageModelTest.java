@@ -24,14 +24,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Searches every interleaving of two coordinators that follow {@link PageRules} and remember
- * nothing, so that either may crash at any step. At each beat each hears any of two servers, and
- * may or may not get the last values of the rest. Its write commits at any later step, or never.
+ * nothing, so that either may crash at any step. At each beat each hears any of two servers, any
+ * number of times, and may or may not get the last values of the rest. Its write commits at any
+ * later step, or never.
  *
  * <p>The model's promise: once a firing has been told while a server reported at fault, the page is
  * active until that server has been heard well at a later beat.
  */
 class PageModelTest {
-  private static final int BEATS = 5;
+  private static final int BEATS = 4;
   private static final int EVERYONE = 0b11;
   private static final int MAX_PENDING = 2;
 
@@ -44,8 +45,9 @@ class PageModelTest {
   }
 
   /**
-   * The sets of servers and of coordinators are bits.
+   * The sets of servers are bits.
    *
+   * @param recalledAtFault as the beat began, since no last value that is used for it is older
    * @param owed the servers for which the page must be active
    * @param writtenAt the beat during which the row was committed
    */
@@ -53,7 +55,7 @@ class PageModelTest {
       int beat,
       int atFault,
       int lastHeardAtFault,
-      int acted,
+      int recalledAtFault,
       Page row,
       int writtenAt,
       Set<Page> pending,
@@ -113,7 +115,7 @@ class PageModelTest {
   }
 
   private static Set<State> search(Flaw flaw) {
-    State first = new State(0, 0, 0, EVERYONE, Page.none(new TreeMap<>()), 0, Set.of(), 0);
+    State first = new State(0, 0, 0, 0, Page.none(new TreeMap<>()), 0, Set.of(), 0);
     Set<State> reached = new HashSet<>(Set.of(first));
     Deque<State> queue = new ArrayDeque<>(reached);
     while (!queue.isEmpty() && !breaksThePromise(queue.element())) {
@@ -131,7 +133,7 @@ class PageModelTest {
               now.beat,
               now.atFault,
               now.lastHeardAtFault,
-              now.acted,
+              now.recalledAtFault,
               write,
               now.beat,
               Set.of(),
@@ -142,7 +144,7 @@ class PageModelTest {
               now.beat,
               now.atFault,
               now.lastHeardAtFault,
-              now.acted,
+              now.recalledAtFault,
               now.row,
               now.writtenAt,
               rest,
@@ -155,27 +157,22 @@ class PageModelTest {
                 now.beat + 1,
                 servers,
                 now.lastHeardAtFault,
-                0,
+                now.lastHeardAtFault,
                 now.row,
                 now.beat,
                 now.pending,
                 now.owed));
       }
-      for (int coordinator : List.of(0b01, 0b10)) {
-        if ((now.acted & coordinator) == 0) {
-          next.add(answer(now, coordinator, servers, true, flaw));
-          next.add(answer(now, coordinator, servers, false, flaw));
-        }
-      }
+      next.add(answer(now, servers, true, flaw));
+      next.add(answer(now, servers, false, flaw));
     }
     return next;
   }
 
-  private static State answer(
-      State now, int coordinator, int heard, boolean hasLastValues, Flaw flaw) {
+  private static State answer(State now, int heard, boolean hasLastValues, Flaw flaw) {
     int lastHeardAtFault = (now.lastHeardAtFault & ~heard) | (now.atFault & heard);
     int suspects =
-        flaw == Flaw.TAKES_SILENCE_FOR_HEALTH ? 0 : hasLastValues ? lastHeardAtFault : EVERYONE;
+        flaw == Flaw.TAKES_SILENCE_FOR_HEALTH ? 0 : hasLastValues ? now.recalledAtFault : EVERYONE;
     Sighting seen = sighting(now.beat, heard, now.atFault, suspects);
     boolean tells =
         flaw == Flaw.TELLS_BEFORE_THE_WRITE
@@ -196,7 +193,7 @@ class PageModelTest {
         now.beat,
         now.atFault,
         lastHeardAtFault,
-        now.acted | coordinator,
+        now.recalledAtFault,
         now.row,
         now.writtenAt,
         pending,

@@ -226,7 +226,7 @@ class PageRacesTest {
       beat(cluster, Set.of("b", "z"), false);
       assertThat(cluster.page()).isNotNull();
     }
-    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+    assertThat(beat(cluster, Set.of(), false)).isEqualTo(CLEAR);
     cluster.repeatBeat();
     assertThat(cluster.page()).isNull();
   }
