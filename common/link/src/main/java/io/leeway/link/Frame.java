@@ -34,6 +34,7 @@ public interface Frame extends MessageCodec.Message {
         .with(120, OverheardRuns.class, OverheardRuns::read)
         .with(123, Recall.class, Recall::read)
         .with(124, Recalled.class, Recalled::read)
+        .with(117, Stamp.class, Stamp::read)
         .with(115, NewCertificate.class, NewCertificate::read)
         .with(20, PeerHello.class, PeerHello::read);
   }

@@ -12,6 +12,7 @@ import io.leeway.simulation.trial.TrialResults;
 import io.leeway.simulation.trial.TrialResults.Failure;
 import java.io.PrintWriter;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,6 +81,11 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Make the trials harsher, with any of: ${COMPLETION-CANDIDATES}.")
   Set<Hardship> hardships = EnumSet.noneOf(Hardship.class);
 
+  @Option(
+      names = "--no-churn",
+      description = "Leave out the constant joins, goodbyes, crashes, relabellings and twins.")
+  boolean noChurn;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   boolean trace;
 
@@ -95,10 +101,14 @@ final class SimulateCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     ClusterSize size = large ? ClusterSize.LARGE : ClusterSize.SMALL;
     Inputs inputs = series ? Inputs.GAUGES_AND_SERIES : Inputs.GAUGES;
+    Set<Hardship> all = new HashSet<>(hardships);
+    if (!noChurn) {
+      all.add(Hardship.CHURN);
+    }
     TrialResults findings =
         trace
-            ? Trial.run(firstSeed, size, inputs, hardships, out::println)
-            : Campaign.run(firstSeed, seeds, size, inputs, hardships, threads, this::showProgress);
+            ? Trial.run(firstSeed, size, inputs, all, out::println)
+            : Campaign.run(firstSeed, seeds, size, inputs, all, threads, this::showProgress);
     CheckCounts checked = findings.checked();
     out.printf(
         "Through %,d faults: %,d bounded, %,d widened and %,d unavailable answers, %,d notices and %,d estimates.%n",
@@ -144,6 +154,7 @@ final class SimulateCommand implements Callable<Integer> {
               first.seed(),
               (large ? " --large" : "")
                   + (series ? " --series" : "")
+                  + (noChurn ? " --no-churn" : "")
                   + hardships.stream()
                       .map(one -> " --hardship " + one)
                       .collect(Collectors.joining()));

@@ -28,6 +28,7 @@ import io.leeway.link.RelayHello;
 import io.leeway.link.RelayKeys;
 import io.leeway.link.Route;
 import io.leeway.link.RunClaims;
+import io.leeway.link.Stamp;
 import io.leeway.link.evidence.Digest;
 import io.leeway.model.membership.Pins;
 import io.leeway.model.membership.RunClaim;
@@ -408,10 +409,15 @@ public final class RelayManager {
       if (relaySession != null) {
         Claims claims =
             ownedZone.read(relaySession, confined(digest, connection, ownedZone), nowUs);
-        if (digest.undescribed().extent() != UndescribedRuns.Extent.UNGREETED) {
-          (health.trustsClock() ? ownedZone.admit(claims, now) : List.of(claims))
-              .forEach(listener::onDigest);
+        if (digest.undescribed().extent() != UndescribedRuns.Extent.UNGREETED
+            && health.trustsClock()) {
+          ownedZone.admit(claims, now).forEach(listener::onDigest);
         }
+      }
+    } else if (frame instanceof Stamp stamp) {
+      connection.echoNext(stamp.sentAtUs(), nowUs);
+      if (health.trustsClock() && ownedZone.isActive(connection)) {
+        ownedZone.onStamp(stamp.sentAtUs(), now).forEach(listener::onDigest);
       }
     } else if (frame instanceof AgentAddresses directory) {
       ownedZone.onDirectory(connection, directory, nowUs);
