@@ -181,37 +181,58 @@ def _lacks_a_witness(r, told, coordinators):
     return any(r.named - each.named for each in firings)
 
 
-def _follows(r, earlier):
-    """Whether no beat lies between two results, and the earlier names all that it lacks."""
-    return earlier is not None and earlier.names_all and r.at_us - earlier.at_us <= BEAT_US
+def _holds_as_last_heard(r, heard_us):
+    """Whether the condition certainly holds if each member keeps a value that it had when it was
+    last heard. A relay may have heard it up to a beat after the stream did."""
+
+    def values(metric, pick):
+        spans = ((id, at_us - BEAT_US / 4, at_us + BEAT_US) for id, at_us in heard_us.items())
+        return [pick(r.truth.held(id, metric, *span), default=math.nan) for id, *span in spans]
+
+    operands = [values(r.query["metric"], min)]
+    if "divisor" in r.query:
+        operands.append(values(r.query["divisor"], max))
+    is_known = not any(math.isnan(value) for operand in operands for value in operand)
+    return is_known and aggregate(r.query, *operands) > r.query["alert_above"]
 
 
 def no_witness_is_overlooked(record):
-    """On one stream, no tolerance clears an alert while one that reported when it fired is away."""
+    """On one stream, no tolerance clears an alert that has fired while its condition holds with
+    each missing member as it was last heard."""
     for told in _tolerant_alerts(record).values():
-        unheard, fired, excused = {}, {}, {}
+        heard = {}
         for r in (r for r in told if r.answer["actor"].startswith("watcher")):
             watch = r.answer["actor"], r.answer["stream"], r.answer["data"]["revision"]
-            if r.said.get("alert") == "firing":
-                goes_on = _follows(r, fired.get(watch)) and unheard[watch] is None
-                excused[watch] = r.named & excused[watch] if goes_on else r.named
-                fired[watch], unheard[watch] = r, None
-            elif watch in fired and r.at_us > fired[watch].at_us and fired[watch].names_all:
-                away = r.named - excused[watch]
-                unheard[watch] = away if unheard[watch] is None else unheard[watch] & away
-                if unheard[watch] and r.said.get("alert_on") != "all":
-                    yield r.said.get("alert") != "clear", (r.evidence, fired[watch].answer)
+            state, before = r.said.get("alert"), heard.pop(watch, None)
+            if not r.names_all or not r.reporters or (before is None and state != "firing"):
+                continue
+            away = {id: at_us for id, at_us in (before or {}).items() if id in r.named}
+            worlds = [away | dict.fromkeys(reporters, r.at_us) for reporters in r.reporters]
+            if away and r.said.get("alert_on") != "all":
+                if all(_holds_as_last_heard(r, heard_us) for heard_us in worlds):
+                    yield state != "clear", (r.evidence, away)
+            if state != "clear":
+                heard[watch] = min(worlds, key=len)
+
+
+def _may_await_its_row(r, told):
+    """Whether a firing follows within a beat, or nothing more is told while the row is written."""
+    later = [each for each in told if r.at_us <= each.at_us <= r.at_us + BEAT_US]
+    decided = [each.said["alert"] for each in later if each.said.get("alert") != "unknown"]
+    return "firing" in decided or all(each.at_us == r.at_us for each in later)
 
 
 def tolerant_alerts_are_decided(record):
-    """Whenever the missing are tolerated, and `reported` is wholly on one side. It is not clear
-    while a witness is missing, which the check above demands."""
+    """Whenever the missing are tolerated, and `reported` is wholly on one side. It may wait
+    for a server that reported while it fired, and a firing may wait for its row to be written."""
     told, coordinators = _tolerant_alerts(record), record.end["coordinators"]
     for r in results(record, "widened"):
         if "alert_above" in r.query and r.named and r.is_tolerated and not r.is_unconfirmed:
             reported, level = r.said.get("reported"), r.query["alert_above"]
             if reported and not reported["lo"] <= level < reported["hi"]:
                 may_wait = r.said["alert"] == "unknown" and reported["hi"] <= level
+                if reported["lo"] > level and _may_await_its_row(r, told[_alert_of(r)]):
+                    continue
                 if not (may_wait and _lacks_a_witness(r, told[_alert_of(r)], coordinators)):
                     yield r.said["alert"] != "unknown", r.evidence
 

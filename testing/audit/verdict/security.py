@@ -20,12 +20,12 @@ def refused_attacks_change_nothing(record):
     """Other clients put queries meanwhile, and alerts fire and clear. A backup leaves out a part
     that is empty."""
     before, after = (state["backup"] for state in record.states)
-    for part in (before.keys() | after.keys()) - {"revision", "queries", "episodes"}:
+    for part in (before.keys() | after.keys()) - {"revision", "queries", "pages"}:
         yield before.get(part) == after.get(part), (part, before.get(part), after.get(part))
-    yield from _episodes_follow_answers(record, *map(_episodes_in, (before, after)))
+    yield from _pages_follow_answers(record, *map(_pages_in, (before, after)))
 
 
-def _episodes_follow_answers(record, before, after):
+def _pages_follow_answers(record, before, after):
     """One may begin only where an answer fired, and end only if a later one was clear."""
     instants = defaultdict(list)
     for r in results(record, "bounded", "widened"):
@@ -43,15 +43,13 @@ def _episodes_follow_answers(record, before, after):
         yield is_due or id in rewritten, (key, before.get(key), after.get(key))
 
 
-def _episodes_in(backup):
-    """By query, group and beginning. An overflow has no group, so no answer accounts for it."""
-    episodes = {}
-    for saved in backup.get("episodes", ()):
-        for each in saved["groups"]:
-            episodes[saved["query"], _group_of(each), each["fired_us"]] = saved["owner"], each
-        for each in saved["overflows"]:
-            episodes[saved["query"], None, each["episode"]["fired_us"]] = saved["owner"], each
-    return episodes
+def _pages_in(backup):
+    """By query, group and beginning, the owner of each page and the servers that it excuses."""
+    return {
+        (saved["query"], _group_of(each), each["fired_us"]): (saved["owner"], each["excused"])
+        for saved in backup.get("pages", ())
+        for each in saved["groups"]
+    }
 
 
 def _group_of(said):

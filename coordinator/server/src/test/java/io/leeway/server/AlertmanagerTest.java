@@ -148,6 +148,43 @@ class AlertmanagerTest {
     assertThat(client.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
   }
 
+  /** Some server is always rebooting, and others are replaced far faster than 1% a minute. */
+  @Test
+  void inALivingFleetARatiosPageEndsWithItsTroubleAndOutlastsItsServerAndEveryRestart()
+      throws Exception {
+    CoordinatorHost first = cluster.coordinator("c1");
+    RelayHost relay = cluster.relay("ams", first);
+    LeewayClient client = cluster.client(first);
+    client.putMetric(Cluster.LOAD);
+    LivingFleet fleet = new LivingFleet(cluster, relay.address(), client);
+    client.putQuery(
+        HOT,
+        "sum(avg_over_time(failed[6s])) / sum(avg_over_time(served[6s])) > 0.02 tolerate 50% missing");
+    fleet.liveUntil(
+        () -> client.answer(HOT).alert() == Alert.CLEAR && client.answer(HOT).missing() > 1);
+    fleet.failuresOfCulprit().set(100);
+    fleet.liveUntil(() -> annotations(HOT, "servers").toString().contains("culprit"));
+    fleet.live(5);
+
+    fleet.failuresOfCulprit().set(0);
+    fleet.liveUntil(() -> alertmanager.told(HOT).size() > 1);
+    assertThat(alertmanager.told(HOT)).containsExactly("firing", "resolved");
+
+    fleet.failuresOfCulprit().set(100);
+    fleet.liveUntil(() -> alertmanager.told(HOT).size() > 2);
+    fleet.killCulprit();
+    fleet.live(5);
+    LeewayClient ofSecond = cluster.client(cluster.coordinator("c2"));
+    await(ofSecond::status, status -> status.problem() == null);
+    first.close();
+    alertmanager.restart();
+
+    await(() -> ofSecond.answer(HOT), now -> now.actOn() != null);
+    await(() -> annotations(HOT, "waiting_for").toString(), names -> names.contains("culprit"));
+    assertThat(ofSecond.answer(HOT).alert()).isEqualTo(Alert.UNKNOWN);
+    assertThat(alertmanager.told(HOT)).containsOnlyOnce("resolved");
+  }
+
   /** Makes a tolerant alert fire, and then silences the server at fault, which it returns. */
   private Agent fireAndFallSilent(CoordinatorHost host, LeewayClient client) throws Exception {
     RelayHost relay = cluster.relay("ams", host);

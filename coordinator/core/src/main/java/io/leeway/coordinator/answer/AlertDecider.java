@@ -45,7 +45,7 @@ final class AlertDecider {
     AlertState certain =
         overAll.observe(forUs, AlertState.of(condition.overAll()), instantUs, timetable);
     AlertState tolerant =
-        overTolerated.observe(forUs, verdictOn(query, value, condition), instantUs, timetable);
+        overTolerated.observe(forUs, verdictOn(query, value, condition, row), instantUs, timetable);
     if (value.condition() == null) {
       return AlertDecision.UNKNOWN;
     }
@@ -67,11 +67,13 @@ final class AlertDecider {
         overlooks ? silence : null);
   }
 
-  private AlertHistory.Verdict verdictOn(Query query, Value value, Condition condition) {
+  private AlertHistory.Verdict verdictOn(
+      Query query, Value value, Condition condition, @Nullable Page row) {
     Coverage coverage = value.result().coverage();
     boolean lacksEvidence =
         condition.overAll() == Truth.UNKNOWN
             && !coverage.isComplete()
+            && (row == null || !coverage.missing().areAllAmong(row.excused()))
             && switch (condition.overTolerated()) {
               case TRUE -> false;
               case FALSE -> overTolerated.waited().heldUs() > 0 && lacksItsOwnServer(query, value);

@@ -1,5 +1,6 @@
 package io.leeway.coordinator.answer;
 
+import io.leeway.catalog.state.Excused;
 import io.leeway.model.query.Expression;
 import io.leeway.model.query.Term;
 import io.leeway.model.roster.Grouping;
@@ -137,6 +138,10 @@ public final class MissingMembers {
    */
   public Set<String> excusable(Expression expression) {
     return expression.terms().size() == 1 ? sources() : lackingAllOf(expression);
+  }
+
+  public boolean areAllAmong(Excused excused) {
+    return areAllListed() && sources().stream().allMatch(excused::contains);
   }
 
   private Set<String> lackingAllOf(Expression expression) {

@@ -178,7 +178,7 @@ public final class LatestAnswers {
     } else if (answer.status() != last.status()) {
       return answer.status().compareTo(last.status()) < 0;
     }
-    // An alert may skip a beat that lacks its witnesses, so clients are told who was missing then.
+    // An alert may skip a beat that lacks evidence, so clients are told who was missing then.
     boolean namesTheMissing = last.members() == 0 && answer.missing() > 0;
     return answer.revision() > last.revision()
         || answer.doubts() < last.doubts()

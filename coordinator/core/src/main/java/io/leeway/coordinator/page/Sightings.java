@@ -69,7 +69,7 @@ final class Sightings {
                 ? silent.computeIfAbsent(missing, first -> missing.excusable(expression))
                 : Set.of(),
         answer.members(),
-        excused -> areExcused(missing, excused) || failsAsLastHeard(decision.finding(), excused));
+        excused -> missing.areAllAmong(excused) || failsAsLastHeard(decision.finding(), excused));
   }
 
   /** Returns the sighting of a row's group that is not among the {@link #groups}. */
@@ -100,10 +100,6 @@ final class Sightings {
             .test(found.series());
   }
 
-  private static boolean areExcused(MissingMembers missing, Excused excused) {
-    return missing.areAllListed() && missing.sources().stream().allMatch(excused::contains);
-  }
-
   private boolean hasNoData() {
     return answer.status() == Status.UNAVAILABLE
         && (answer.reason() == Reason.NO_MEMBERS || answer.reason() == Reason.NO_SERIES);
@@ -121,7 +117,7 @@ final class Sightings {
     if (!own.isEmpty() && !expression.replacedLabels().contains(Schema.INSTANCE)) {
       return !isMember(own);
     }
-    return areExcused(answer.result().coverage().missing(), row.excused())
+    return answer.result().coverage().missing().areAllAmong(row.excused())
         && (row.servers().isEmpty()
             ? answer.members() < row.members()
             : row.servers().stream().noneMatch(this::isMember));

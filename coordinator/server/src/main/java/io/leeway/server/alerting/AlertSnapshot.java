@@ -8,6 +8,7 @@ import io.leeway.coordinator.CoordinatorApi;
 import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.roster.Roster;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -33,7 +34,8 @@ public record AlertSnapshot(
     Instant now,
     Map<String, Entry> alerts,
     Map<String, Entry> rankings,
-    List<PageEnds.End> ends) {
+    List<PageEnds.End> ends,
+    Roster roster) {
 
   /** A query, its latest answer and its active pages. */
   public record Entry(StandingQuery query, Answer answer, List<Page> pages) {
@@ -67,7 +69,8 @@ public record AlertSnapshot(
         instantOf(api.nowUs()),
         alerts,
         rankings,
-        catalog.pages().ends().all());
+        catalog.pages().ends().all(),
+        catalog.rosters().latest());
   }
 
   /** Returns a recorded time, or the present if a wrong clock has put that in the future. */

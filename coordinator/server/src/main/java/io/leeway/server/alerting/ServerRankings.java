@@ -205,7 +205,10 @@ final class ServerRankings {
         || Math.max(snapshot.rankings().size(), putAt.size()) >= MAX_RANKINGS) {
       return Optional.empty();
     }
-    Optional<Query> wanted = derive.apply(alert.query());
+    // A ranking cannot be made for groups of series, and a refused one would take another's place.
+    boolean isOfSeries =
+        alert.query().expression().by().stream().anyMatch(snapshot.roster()::lacksLabel);
+    Optional<Query> wanted = isOfSeries ? Optional.empty() : derive.apply(alert.query());
     wanted.ifPresent(unused -> putAt.put(id, snapshot.now()));
     return wanted.map(
         query -> new Command.PutQuery(id, query, StandingQuery.RANKING_OWNER, Metadata.NONE));

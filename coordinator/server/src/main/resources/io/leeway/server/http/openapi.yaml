@@ -1080,7 +1080,7 @@ components:
           type: integer
           format: int64
           description: >-
-            When this coordinator first found it firing. Being unknown for a while does not end that.
+            When it fired. Being unknown for a while does not end that.
         unknown_since_us: {type: integer, format: int64, description: Absent if there is no answer at all.}
         labels: {$ref: "#/components/schemas/AlertLabels"}
         annotations:
@@ -1091,6 +1091,12 @@ components:
           type: array
           items: {type: string}
           description: Those at fault, the worst first, if there is a ranking of them.
+        servers_total:
+          type: integer
+          description: How many are at fault. Absent while a list that may be cut is being counted.
+        groups_total:
+          type: integer
+          description: For how many series the condition holds, if the query lists only some of them.
 
     Explanation:
       type: object
@@ -1255,14 +1261,16 @@ components:
           description: Whether its agent has an input of series, and so may have any metric. Left out, it is true.
         salt: {type: integer, format: int64, description: Names the key that the source enrolled with. It is no secret.}
 
-    SavedEpisode:
+    SavedPage:
       type: object
-      required: [labels, fired_us, excused, omits_excused]
+      required: [labels, fired_us, excused, members, servers, number]
       properties:
         labels: {type: object, additionalProperties: {type: string}}
         fired_us: {type: integer, format: int64}
-        excused: {type: object, additionalProperties: {type: array, items: {type: string}}}
-        omits_excused: {type: boolean}
+        excused: {type: array, items: {type: string}}
+        members: {type: integer}
+        servers: {type: array, items: {type: string}}
+        number: {type: integer}
 
     Backup:
       type: object
@@ -1299,25 +1307,16 @@ components:
                     enum: [above, below, was_above, was_below, unchecked_above, unchecked_below,
                            unheard_above, unheard_below]
         maintenance: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
-        episodes:
+        pages:
           type: array
-          description: The open episodes of each alert that has any.
+          description: The open pages of each alert that has any.
           items:
             type: object
-            required: [query, owner, groups, overflows]
+            required: [query, owner, groups]
             properties:
               query: {type: string}
               owner: {type: string}
-              groups: {type: array, items: {$ref: "#/components/schemas/SavedEpisode"}}
-              overflows:
-                type: array
-                items:
-                  type: object
-                  required: [episode, by, slots]
-                  properties:
-                    episode: {$ref: "#/components/schemas/SavedEpisode"}
-                    by: {type: array, items: {type: string}}
-                    slots: {type: string, description: 'A set of bits, in Base64.'}
+              groups: {type: array, items: {$ref: "#/components/schemas/SavedPage"}}
         queries:
           type: array
           items:

@@ -16,6 +16,7 @@ import io.leeway.coordinator.answer.Reason;
 import io.leeway.coordinator.answer.Result;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.ActiveAlerts.Item;
 import java.time.Instant;
 import java.util.List;
@@ -102,7 +103,8 @@ class ActiveAlertsTest {
   private static AlertSnapshot snapshot(Answer answer) {
     Map<String, AlertSnapshot.Entry> alerts =
         Map.of("Hot", new AlertSnapshot.Entry(QUERY, answer, List.of()));
-    return new AlertSnapshot("c1", null, true, Instant.EPOCH, alerts, Map.of(), List.of());
+    return new AlertSnapshot(
+        "c1", null, true, Instant.EPOCH, alerts, Map.of(), List.of(), Roster.EMPTY);
   }
 
   private static Answer answer(long timestampUs, AlertState ams, AlertState fra) {

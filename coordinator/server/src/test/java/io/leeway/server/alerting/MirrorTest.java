@@ -9,6 +9,7 @@ import io.leeway.catalog.state.PageEnds;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.AlertDecision;
 import io.leeway.coordinator.answer.Result;
+import io.leeway.model.roster.Roster;
 import io.leeway.server.alerting.AlertmanagerClient.Fate;
 import java.time.Duration;
 import java.time.Instant;
@@ -200,6 +201,7 @@ class MirrorTest {
         Instant.ofEpochSecond(second),
         Map.of("Hot", Snapshots.entry(query, result, pages)),
         Map.of(),
-        ends);
+        ends,
+        Roster.EMPTY);
   }
 }

@@ -27,6 +27,7 @@ import io.leeway.link.Frame;
 import io.leeway.model.metric.Metric;
 import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.time.ManualClock;
 import io.leeway.protocol.time.Timetable;
 import java.time.Duration;
@@ -260,7 +261,8 @@ final class ScriptedCluster {
               Map.of(),
               replica.catalog().pages().ends().all().stream()
                   .filter(end -> end.query().equals(ID))
-                  .toList());
+                  .toList(),
+              Roster.EMPTY);
       post(mirror.due(snapshot, true), now);
       List<PageEnds.End> due = mirror.dueEnds(snapshot);
       if (!due.isEmpty()) {

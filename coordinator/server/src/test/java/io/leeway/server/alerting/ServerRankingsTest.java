@@ -10,10 +10,13 @@ import io.leeway.catalog.state.PageChange;
 import io.leeway.catalog.state.StandingQuery;
 import io.leeway.coordinator.answer.Ranked;
 import io.leeway.model.query.Query;
+import io.leeway.model.roster.Member;
+import io.leeway.model.roster.Roster;
 import io.leeway.protocol.number.Range;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +58,13 @@ class ServerRankingsTest {
     assertThat(later.contains(new Command.DeleteQuery("servers-of:Hot"))).isEqualTo(isDeleted);
   }
 
+  @ParameterizedTest
+  @CsvSource({"customer, 0", "pool, 1"})
+  void noRankingIsAskedForGroupsOfSeries(String label, int puts) {
+    assertThat(rankings.changes(snapshot(0, "sum by (" + label + ") (lag) > 30", List.of(), 1, 1)))
+        .hasSize(puts);
+  }
+
   private static String namesIn(List<Command> changes) {
     return changes.stream()
         .flatMap(
@@ -86,6 +96,8 @@ class ServerRankingsTest {
                 result(FIRING, List.of(), missing),
                 List.of(Snapshots.page(Map.of()).naming(named)))),
         Map.of(ranking.id(), Snapshots.entry(ranking, result(null, leaders, missing), List.of())),
-        List.of());
+        List.of(),
+        Roster.EMPTY.withZone(
+            1, 0, "ams", List.of(new Member("a", new TreeMap<>(Map.of("pool", "web"))))));
   }
 }

@@ -14,6 +14,7 @@ import io.leeway.coordinator.answer.Answer;
 import io.leeway.coordinator.answer.AnswerListener;
 import io.leeway.coordinator.answer.Notice;
 import io.leeway.model.metric.Metric;
+import io.leeway.model.query.Metadata;
 import io.leeway.model.query.Query;
 import io.leeway.protocol.time.Timetable;
 import io.leeway.simulation.world.CoordinatorHost;
@@ -121,9 +122,13 @@ final class ExporterFleet {
 
   /** Lets the servers enrol, and then registers a query. */
   void put(String id, String query) {
+    put(id, query, Metadata.NONE);
+  }
+
+  void put(String id, String query, Metadata metadata) {
     runBeats(4);
     writes.submit(
-        new Command.PutQuery(id, Query.parse(query)),
+        new Command.PutQuery(id, Query.parse(query), "", metadata),
         outcome -> assertThat(outcome.kind()).isEqualTo(Outcome.Kind.DONE));
     runBeats(1);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.leeway.catalog.state.Page;
 import io.leeway.coordinator.answer.AlertState;
 import io.leeway.model.formula.Labels;
+import io.leeway.model.query.Metadata;
 import io.leeway.simulation.world.Host;
 import io.leeway.simulation.world.SourceHost;
 import java.util.List;
@@ -19,7 +20,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** More groups of one alert fire, and fall silent, than the catalog keeps rows for. */
 class PageOverflowTest {
   private static final int VOLUMES = 100;
-  private static final int SERVERS_WITH_ROOM = 62;
+  private static final int SERVERS_WITH_ROOM = 20;
+
+  /** This leaves an alert room for just over 2,000 rows. */
+  private static final Metadata WORDY = Metadata.of(Map.of(), Map.of("summary", "x".repeat(660)));
+
   private static final Labels OVERFLOW = Labels.of(Page.OVERFLOW);
 
   private final ExporterFleet fleet = new ExporterFleet(2);
@@ -34,7 +39,7 @@ class PageOverflowTest {
     servers.forEach(server -> fleet.show(server, "used", "volume", Map.of("root", 1.0)));
     SourceHost last = servers.get(SERVERS_WITH_ROOM);
     SourceHost dead = servers.get(SERVERS_WITH_ROOM + 1);
-    fleet.put("full", condition + " tolerate 64 missing");
+    fleet.put("full", condition + " tolerate 22 missing", WORDY);
     fail(dead);
     for (SourceHost server : servers.subList(0, SERVERS_WITH_ROOM + 1)) {
       fleet.show(server, "used", "volume", fullVolumesOf(server));
@@ -75,7 +80,7 @@ class PageOverflowTest {
     List<SourceHost> ofB = List.of(fleet.addServer("b0", "b"), fleet.addServer("b1", "b"));
     ofA.forEach(this::recover);
     ofB.forEach(this::recover);
-    fleet.put("full", "sum by (site, volume) (used) > 90 tolerate 64 missing");
+    fleet.put("full", "sum by (site, volume) (used) > 90 tolerate 22 missing", WORDY);
     for (SourceHost server : ofA.subList(0, full)) {
       fleet.show(server, "used", "volume", fullVolumesOf(server));
       fleet.runBeats(2);

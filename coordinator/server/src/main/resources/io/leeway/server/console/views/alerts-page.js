@@ -123,14 +123,17 @@ function since({ firing_since_us: firingUs, unknown_since_us: unknownUs, state }
   return [unknownUs && `for ${text(unknownUs)}`, firingUs && badge("firing", "was firing")];
 }
 
-function details({ annotations, servers, state }, answer) {
+function details(alert, answer) {
+  const { annotations, servers, state, servers_total: atFault, groups_total: series } = alert;
+  const more = atFault > servers.length ? `, and ${atFault - servers.length} more` : "";
   const line = (name, text) => text && [html("dt", name), html("dd", text)];
   const { summary, ...others } = annotations;
   return html(
     "dl.facts",
     line("summary", summary),
     Object.entries(others).map(([name, text]) => line(name, linked(text))),
-    line("Servers at fault", servers.join(", ")),
+    line("Servers at fault", servers.join(", ") + more),
+    line("Series at fault", series && `${series}, of which only the worst are listed`),
     line(
       "Missing",
       answer.missing > 0 && `${whoIsMissing(answer)}. Reporting: ${coverageOf(answer)}`,
