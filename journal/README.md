@@ -121,8 +121,9 @@ An entry with no command was decided by argument, or measured with a temporary p
 | [client-memory](client-memory.md) | Clients forget old notices and TLS sessions. |
 | [console](console.md) | The console redraws from its data five times a second, so it cannot show an expired answer. |
 | [lost-redundancy](lost-redundancy.md) | The status surveys the cluster when it is asked, and the catalog remembers each zone's pair of relays. |
-| [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). |
-| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bug-402-silence-resolves-a-page.md). |
+| [alertmanager](alertmanager.md) | Every coordinator reconciles with Alertmanager, which was the only memory of what is firing until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
+| [ending-alerts](ending-alerts.md) | A tolerance never overlooks a server that reported when the condition last held, and a page told a restarted coordinator who those were, until [episodes](bug-402-silence-resolves-a-page.md). *Replaced by [pages](pages.md).* |
+| [pages](pages.md) | A page is one row of the catalog, missing members count as last heard, and the sender only mirrors rows. |
 | [explain](explain.md) | A query's cost is predicted from its members' values and noise. |
 | [edges-fail-aloud](edges-fail-aloud.md) | Arguments are UTF-8, an autoscaler gets an error and never an empty interval, and discovery takes what Prometheus takes. |
 
@@ -239,10 +240,10 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [316](bug-316-unconfirmed-retirement.md) | `retire` reported a success that nobody had confirmed. |
 | [317](bug-317-reload-and-negative-gauges.md) | A reload could end the daemon, and negative DogStatsD gauges accumulated. |
 | [401](bug-401-colliding-label-names.md) | One exporter's label names stopped every page. |
-| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Partly open.* |
-| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Partly open.* |
+| [402](bug-402-silence-resolves-a-page.md) | Silence resolved a page. *Replaced by [pages](pages.md).* |
+| [403](bug-403-page-lost-with-its-server.md) | A page was lost with its server. *Replaced by [pages](pages.md).* |
 | [404](bug-404-for-fires-on-spikes.md) | `for` fired on single spikes. |
-| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Partly open.* |
+| [405](bug-405-expired-verdicts.md) | A coordinator posted verdicts that had expired. *Replaced by [pages](pages.md).* |
 | [406](bug-406-clusters-resolve-each-other.md) | Two clusters resolved each other's pages. |
 | [407](bug-407-wide-incident-never-fires.md) | An alert on each series with a `for` never fired in a wide incident. |
 | [408](bug-408-all-clear-without-a-catalog.md) | A coordinator without a catalog said that nothing was firing. |
@@ -407,7 +408,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1200](bug-1200-upgrade-clears-an-alert.md) | A rolling upgrade cleared an alert whose server was silent. *Ended by one-version.* |
 | [1201](bug-1201-parameters-are-dropped.md) | A URL's parameters beyond the 1,024th were dropped. |
 | [1202](bug-1202-held-firings-of-groups.md) | The held firings of bug 402 lost short pages of groups. |
-| [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. *Partly open.* |
+| [1203](bug-1203-mark-outlasts-a-restart.md) | One restart early in a wide incident left its pages open. *Replaced by [pages](pages.md).* |
 | [1240](bug-1240-late-relabelling.md) | A relabelling that reached the catalog late undid a later restart. |
 | [1241](bug-1241-twins-after-a-failover.md) | After a failover one twin was taken for the only one. |
 | [1242](bug-1242-twins-stand-in-lacks-series.md) | A twin's stand-in lacked its server's series. |
@@ -422,7 +423,7 @@ Each entry says how a bug showed, what caused it, how it was mended, which test 
 | [1266](bug-1266-replaced-log-with-old-lines.md) | The old lines of a log that replaced another were counted again. *Partly open.* |
 | [1267](bug-1267-bursts-look-like-returns.md) | The fix of 1261 let two healthy OTLP processes keep each other unknown. |
 | [1268](bug-1268-signed-histogram.md) | The fix of 1264 let one signed histogram make every query of its sum unknown. |
-| [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. *Open.* |
+| [1280](bug-1280-brief-firing-during-a-read.md) | A firing that ends while Alertmanager is being read is never sent. *Replaced by [pages](pages.md).* |
 | [1281](bug-1281-new-pins-remove-a-server.md) | The fix of 1071 let new pins take an unchanged server out of its queries. |
 | [1300](bug-1300-page-outlasts-a-slow-clock.md) | A page never ended if Alertmanager's clock was behind. |
 | [1301](bug-1301-ends-an-alert-of-prometheus.md) | A cluster ended an alert that Prometheus had sent. |

@@ -1,5 +1,7 @@
 # Bug 1203: one restart early in a wide incident left its pages open
 
+*Replaced by [pages](pages.md).*
+
 Found by a tester of the fix of [bug 402](bug-402-silence-resolves-a-page.md), with real processes.
 
 **How it showed.** 300 tolerant alerts fired at once, with 100 servers long dead. One of three coordinators was restarted a second later. After the incident 273 alerts stayed unknown, and their pages active.

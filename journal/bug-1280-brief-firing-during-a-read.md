@@ -1,5 +1,7 @@
 # Bug 1280: a firing that ends while Alertmanager is being read is never sent
 
+*Replaced by [pages](pages.md).*
+
 Found by a review of the promises that had been reworded, by reading. It is the rest of [bug 1005](bug-1005-brief-firing.md), and is open.
 
 **How it shows.** An alert fires and clears while its notifier waits for Alertmanager's reply to a read or to an earlier post. Watchers see it fire, and Alertmanager receives nothing, although it is in reach.

@@ -1,5 +1,7 @@
 # Bug 402: silence resolved a page
 
+*Replaced by [pages](pages.md).*
+
 Found by the reviews of alerts and clients, of the promises on real processes and of the limits that the documents admitted that examined bbc28c73.
 
 **How it showed.** Two servers were at fault. One died, the other recovered, and the page was resolved. So was the page of one silent server, after a

@@ -1,5 +1,7 @@
 # Bug 403: a page was lost with its server
 
+*Replaced by [pages](pages.md).*
+
 Found by the reviews of alerts and clients and of the limits that the documents admitted that examined bbc28c73.
 
 **How it showed.** A server made an alert fire and then died. If Alertmanager restarted, or was down or slow at that moment, the page never came, or never came back.

@@ -1,5 +1,7 @@
 # Bug 405: a coordinator posted verdicts that had expired
 
+*Replaced by [pages](pages.md).*
+
 Found by the reviews of the promises on real processes and of a failed audit over lossy links that examined bbc28c73.
 
 **How it showed.** After a coordinator's path to Alertmanager had stalled for some seconds, a resolved page fired again for a moment, and a firing one was resolved.

@@ -1,5 +1,7 @@
 # An alert ends only on evidence
 
+*Replaced by [pages](pages.md).*
+
 Partly replaced: the catalog now remembers what has fired and whom it waits for ([bug 402](bug-402-silence-resolves-a-page.md)), and a silent beat seldom pauses a `for` ([bug 404](bug-404-for-fires-on-spikes.md)).
 
 ## The problem

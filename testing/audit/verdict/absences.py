@@ -204,7 +204,7 @@ def no_witness_is_overlooked(record):
         for r in (r for r in told if r.answer["actor"].startswith("watcher")):
             watch = r.answer["actor"], r.answer["stream"], r.answer["data"]["revision"]
             state, before = r.said.get("alert"), heard.pop(watch, None)
-            if not r.names_all or not r.reporters or (before is None and state != "firing"):
+            if not r.names_all or not r.rosters or (before is None and state != "firing"):
                 continue
             away = {id: at_us for id, at_us in (before or {}).items() if id in r.named}
             worlds = [away | dict.fromkeys(reporters, r.at_us) for reporters in r.reporters]

@@ -1,0 +1,48 @@
+# A page is one row of the catalog
+
+## The problem
+
+Five known issues could lose a page or end it wrongly (402, 403, 405, 1203, 1280). "Who may be at fault" was kept in six places: witnesses, episodes, marks, overflows, overflowed groups and
+Alertmanager's annotations, which were read back. Each patch had made pages harder to end, until the opposite fault was the ordinary one. A sum's witnesses all had to be heard at one instant,
+which never happens while some server is always joining or rebooting (1411, 1412). A stall of 3 s in every 25 kept `for 30s` from ever paging (1413).
+
+## What was chosen, and what each part gains
+
+| change | by itself it mends | it costs |
+| --- | --- | --- |
+| A tolerant alert fires only under an open row, and a page ends through `closing`. | 402 and 1203. Marks and the holding of answers go. | One write before `firing`, and one beat before the end. |
+| A missing member counts as it was last heard. | 1411 and 1412. Witnesses, and the rules of innocence for a max, go. | A relay keeps one value for each server and question. A round trip to it at each beat at which only the missing hold a page. |
+| The row records the wait of `for`. | 1413 and 1414 | Up to 16 writes for a wait, or one in 30 s. |
+| The sender only posts, and ends stay in the catalog. | 1280 and 1416 | A page that no catalog recorded is not ended, and lapses in a day. |
+| A post of ends is written to the catalog before it is sent. | 405 | Two small writes for each batch of ends, at each coordinator. |
+| Groups without room share a row that is itself a page. | 403 | Those groups have one list of the excused between them. |
+
+`PageModelTest` searches the product's own `PageRules` over four beats, two servers, and writes that commit at any time or never. It finds a wrong end if a firing is told before its write,
+if a page may end on evidence from before its `closing` was committed, or if silence is taken for health.
+
+## Options
+
+**Where last values come from.**
+
+- *From the coordinators' own history.* If every member has been heard at some beat of a run of failures, call the alert clear. It needs no message, and is right for a max. It is wrong for a sum:
+  two servers at 300 each, against a threshold of 500, end the page by taking turns to be silent. `silence-changes-nothing.test` keeps that case.
+- *In every digest.* No round trip, but every zone with a dead server would pay at every beat, for every term, to serve the few pages that are about to end.
+- *Asked for at one beat and used at the next.* With 60,000 servers and 1% replaced a minute, 18 go missing at each beat, so some value would always be a beat too late.
+- *Asked for and used within the beat* (chosen). The answer is given as unknown, and again when the values come. They are asked for after the instant, so no earlier firing used a later one.
+
+A relay vouches only for what it counted in its present session. To date each value and compare it with the latest firing would keep more through a failover, but needs a write for every firing beat, which is what marks were.
+
+**How a joiner is excused.** A coordinator could add it to the row's list, but that write may commit after another coordinator has heard the joiner at fault. So lists only shrink, and the relay says that the server joined
+in its session and has given nothing. A server that has moved from another zone looks the same there, so this is believed only if the coordinator saw it go missing in that zone.
+
+**A late end.** To number every page is simplest, but a silence that was made from a page has all its labels, and would not match the next. To number a page after the sender's own failed post is not enough,
+since another coordinator starts the next page. So the doubt is in the catalog before the post leaves.
+
+**A pause in `for`.** A coordinator that was cut off remembers that the condition had held, while the others have since seen it fail. So its pause counts only while the catalog still has a row from before that beat.
+The wait is not written at a clean stop, since the bundled catalog stops in the same moment. That loses at most a sixteenth of it.
+
+## Wrong guesses
+
+- That a server which the latest roster lacks has never given a value. One that has just been retired still counts for a beat or two, and the simulation caught the alert clearing early.
+- That a fired alert may pause whoever is missing. With its only culprit retired and an excused server silent, that server's first bad beat fired at once (bug 1090 again). A beat now pauses only if someone who is not excused is missing.
+- That the model needed only one answer from each coordinator at a beat. It then found nothing wrong with ending on evidence from before the close. An instant is answered several times, and with that the search finds it.
