@@ -162,7 +162,8 @@ class OverflowRacesTest {
       }
       owed += culprits.size();
       beat(cluster, NOBODY, NOBODY);
-      cluster.repeatBeat(); assertThat(SITES).allMatch(site -> pageOf(cluster, site) == null);
+      cluster.repeatBeat();
+      assertThat(SITES).allMatch(site -> pageOf(cluster, site) == null);
     }
     assertThat(owed).as("servers at fault that fell silent").isGreaterThan(20);
   }

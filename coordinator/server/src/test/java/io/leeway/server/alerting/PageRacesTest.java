@@ -104,11 +104,12 @@ class PageRacesTest {
     assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
     assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
 
-    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR); cluster.repeatBeat(); cluster.restart(0);
+    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
+    cluster.repeatBeat();
+    cluster.restart(0);
     assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(CLEAR);
   }
 
-  
   @ParameterizedTest
   @CsvSource({"1", "5"})
   void aLaterRowDoesNotExcuseTheServerOfOneThatHadNoRoom(int deleted) {
@@ -119,8 +120,7 @@ class PageRacesTest {
 
     assertThat(beat(cluster, Set.of("b", "z"), false)).isEqualTo(UNKNOWN);
     assertThat(waitingFor(cluster)).isEqualTo("b");
-    assertThat(beat(cluster,  Set.of("z"), false))
-        .isEqualTo(CLEAR);
+    assertThat(beat(cluster, Set.of("z"), false)).isEqualTo(CLEAR);
     cluster.repeatBeat();
     assertThat(cluster.page()).isNull();
   }
