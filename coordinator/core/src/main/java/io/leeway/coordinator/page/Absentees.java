@@ -1,0 +1,78 @@
+package io.leeway.coordinator.page;
+
+import io.leeway.catalog.state.Catalog;
+import io.leeway.coordinator.answer.Answer;
+import io.leeway.coordinator.answer.MissingMembers;
+import io.leeway.link.Recall;
+import io.leeway.link.Recalled;
+import io.leeway.model.keyed.Question;
+import io.leeway.model.roster.Zone;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what the missing members of one alert count for, when it is asked whether a page may end.
+ */
+final class Absentees {
+  private static final int UNKNOWN_ZONE = -1;
+
+  private final Recalls recalls;
+
+  /** The zone in which each missing server went missing, or null while they are not followed. */
+  private @Nullable Map<String, Integer> lostIn;
+
+  Absentees(Recalls recalls) {
+    this.recalls = recalls;
+  }
+
+  /** Takes each answer while the alert has pages. */
+  void follow(Answer answer, Catalog catalog) {
+    if (answer.members() == 0) {
+      return;
+    }
+    Map<String, Integer> next = new HashMap<>();
+    for (MissingMembers.Part part : answer.result().coverage().missing().parts()) {
+      for (int member = 0;
+          member < part.sources().size() && !part.zone().isOfUnenrolled();
+          member++) {
+        String server = part.id(member);
+        next.put(
+            server,
+            lostIn == null ? UNKNOWN_ZONE : lostIn.getOrDefault(server, part.zone().number()));
+      }
+    }
+    lostIn = next;
+  }
+
+  void stopFollowing() {
+    lostIn = null;
+  }
+
+  /**
+   * Returns a missing server's last values: none if it has no record or has given none yet, and
+   * null if they are not known. A server that is new to its zone may have been heard in another.
+   */
+  Recalled.@Nullable LastValue valueOf(
+      String server, Function<Zone, Question> question, Answer answer, Catalog catalog) {
+    Zone home = catalog.rosters().zoneOf(server);
+    if (home == null || home.isOfUnenrolled()) {
+      // One that has just been retired still counts at this instant.
+      return lostIn == null || lostIn.containsKey(server) ? null : nothingOf(server);
+    }
+    int zone = home.number();
+    Recalled.LastValue last =
+        recalls.find(
+            answer.query(),
+            answer.timestampUs(),
+            zone,
+            new Recall.Item(server, question.apply(home).key()));
+    boolean mayHaveMoved = lostIn == null || lostIn.getOrDefault(server, UNKNOWN_ZONE) != zone;
+    return last == null || (last.count() == 0 && mayHaveMoved) ? null : last;
+  }
+
+  static Recalled.LastValue nothingOf(String server) {
+    return Recalled.LastValue.nothingOf(new Recall.Item(server, 0));
+  }
+}
