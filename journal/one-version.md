@@ -47,6 +47,14 @@ Every release since the first already stops at an entry of a version that it doe
 
 Each figure is one run, from the start of the process to a 200 of `/readyz`, on three cores of a busy machine. 5f83fb2f had restored each catalog from a backup.
 
+## What old data cannot say
+
+Version 5 recorded no outliers and no firings, and a backup of format 1 does not name its version. We first thought of leaving those empty, as a restore always had.
+But the stored catalogs have a server that died at 950 in a range of 0 to 100, which would then be assumed inside the range, and its tolerant alert would be clear.
+So ranges are unchecked until a server is heard, and each tolerant alert gets an overflow row for which nobody is paged. A backup of version 6 that lists neither outliers nor episodes pays the same price needlessly.
+
+For bug 1341 a retired server's whole entry stays in the inventory. Its labels then hold against other zones' pins, and the next load still drops none of them.
+
 ## How it was checked
 
 `StoredDataTest` opens the folders and backups of fa388a0, bbc28c73 and 5f83fb2f. Their tails have writes that were refused.

@@ -103,7 +103,7 @@ class StoredDataTest {
       assertThat(30.0).isBetween(sum.path("lo").asDouble(), sum.path("hi").asDouble());
       assertThat(awaitBounded(host, age + "-none").path("alert").asText()).isEqualTo("firing");
       assertThat(answerOf(host, age + "-alert").path("hi").isNumber()).isFalse();
-      if (saved.has("episodes")) {
+      if (queriesOf(saved).containsKey(age + "-tolerant")) {
         assertThat(answerOf(host, age + "-tolerant").path("groups"))
             .isNotEmpty()
             .allMatch(group -> group.path("alert").asText().equals("unknown"));

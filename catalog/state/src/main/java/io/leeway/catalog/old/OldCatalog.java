@@ -81,8 +81,8 @@ public final class OldCatalog {
     return writes.sequence();
   }
 
-  /** Returns whether the catalog recorded which sources were outside their ranges. */
-  public boolean hasMarks() {
+  /** Returns whether the catalog recorded its outliers, and which alerts had fired. */
+public boolean hasRecords() {
     return version >= 6;
   }
 

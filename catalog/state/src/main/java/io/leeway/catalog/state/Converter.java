@@ -78,7 +78,7 @@ public final class Converter {
 
   private void restoreFleet() {
     // A metric that is declared after the sources leaves the range of each of them unchecked.
-    if (old.hasMarks()) {
+    if (old.hasRecords()) {
       restoreMetrics();
       restoreSources();
     } else {
@@ -164,12 +164,16 @@ public final class Converter {
     }
     unnamedUs.ifPresent(
         firedUs -> pages.add(Page.none(Page.OVERFLOW).opened(firedUs, Excused.NOBODY, 0)));
-    if (!pages.isEmpty()) {
+    if (!old.hasRecords()) { pages.addAll(presumedPagesOf(query.query())); }
+if (!pages.isEmpty()) {
       apply(new PageChange.Restore(query, pages));
     }
   }
 
-  /** Returns the query of today that means what a stored text of an earlier version did. */
+  /** Returns the rows of a query whose old data does not say whether it has fired. */
+public static List<Page> presumedPagesOf(Query query) { return query.alert() == null || query.tolerance().isNone() ? List.of() : List.of(Page.presumed()); }
+
+/** Returns the query of today that means what a stored text of an earlier version did. */
   public static Query queryOf(String text) {
     return OldQuery.parse(text).keepingZeros();
   }

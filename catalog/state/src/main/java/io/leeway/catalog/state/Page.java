@@ -61,12 +61,29 @@ public record Page(
     return new Page(group, 0, Phase.GONE, 0, 0, Excused.NOBODY, 0, Waited.NOTHING, List.of(), 0);
   }
 
+  /**
+   * Returns the overflow of an alert whose old data does not say whether it has fired. It keeps a
+   * tolerance from clearing the alert, like any other, but nobody is paged for it.
+   */
+  public static Page presumed() {
+    return none(OVERFLOW).opened(0, Excused.NOBODY, 0);
+  }
+
+  public boolean isPresumed() {
+    return isActive() && sinceUs == 0 && group.equals(OVERFLOW);
+  }
+
+  /** Returns whether Alertmanager should have the page. */
+  public boolean isSent() {
+    return isActive() && !isPresumed();
+  }
+
   public Labels labels() {
     return Labels.of(group);
   }
 
-  /** Returns whether Alertmanager should have the page. */
-  public boolean isActive() {
+  /** Returns whether the alert may have fired, and has not been shown to have recovered. */
+public boolean isActive() {
     return phase == Phase.OPEN || phase == Phase.CLOSING;
   }
 
@@ -76,7 +93,7 @@ public record Page(
   }
 
   public Page opened(long instantUs, Excused list, int memberCount) {
-    long fromUs = isActive() ? sinceUs : instantUs;
+    long fromUs = isSent() ? sinceUs : instantUs;
     return new Page(
         group,
         version,

@@ -205,9 +205,7 @@ public final class Pages {
     }
   }
 
-  private void end(StandingQuery query, Page row, long instantUs, long stampUs) {
-    if (row.isActive()) {
-      ends.add(
+  private void end(StandingQuery query, Page row, long instantUs, long stampUs) { if (row.isSent()) { ends.add(
           query,
           row.moved(Page.Phase.GONE, instantUs).stored(++lastVersion, Excused.NOBODY, row.number()),
           stampUs);

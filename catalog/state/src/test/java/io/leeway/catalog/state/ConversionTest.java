@@ -155,7 +155,17 @@ class ConversionTest {
   }
 
   @Test
-  void aCatalogOfALaterVersionIsRefused() {
+void nobodyIsPagedForAnAlertThatMayHaveFiredUntilItDoes() {
+  Page row = Converter.presumedPagesOf(Query.parse("max(m) > 9 tolerate 1 missing")).get(0);
+
+  assertThat(row.isActive()).isTrue();
+  assertThat(row.isSent()).isFalse();
+  assertThat(row.moved(Page.Phase.CLOSING, NOW_US).isSent()).isFalse();
+  assertThat(row.opened(NOW_US, Excused.NOBODY, 1).isSent()).isTrue();
+  assertThat(Converter.presumedPagesOf(Query.parse("max(m) > 9"))).isEmpty();
+}
+
+@Test void aCatalogOfALaterVersionIsRefused() {
     byte[] entry =
         new WireWriter()
             .fixed64(0)

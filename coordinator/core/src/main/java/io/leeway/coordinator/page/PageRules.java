@@ -49,7 +49,7 @@ final class PageRules {
       return isNews ? afterWaiting(row, seen.decision().finding(), instantUs, forUs) : row;
     } else if (seen.fires()) {
       Excused fewer = row.excused().among(seen.silent().get());
-      boolean reopens = row.phase() == Page.Phase.CLOSING && isNews;
+      boolean reopens = (row.phase() == Page.Phase.CLOSING || row.isPresumed()) && isNews;
       return reopens || !fewer.equals(row.excused())
           ? row.opened(isNews ? instantUs : row.atUs(), fewer, seen.members())
           : row;

@@ -55,7 +55,7 @@ public record AlertSnapshot(
     for (StandingQuery query : catalog.queries().values()) {
       if (query.query().alert() != null) {
         List<Page> pages =
-            catalog.pages().of(query.id()).values().stream().filter(Page::isActive).toList();
+            catalog.pages().of(query.id()).values().stream().filter(Page::isSent).toList();
         alerts.put(query.id(), new Entry(query, api.latest(query), pages));
       } else if (query.isAlertRanking()) {
         api.keepAnswering(Set.of(query.id()));

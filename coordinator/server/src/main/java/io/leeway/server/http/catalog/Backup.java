@@ -197,8 +197,10 @@ final class Backup {
   @JsonSetter(nulls = Nulls.FAIL, contentNulls = Nulls.FAIL)
   List<OldBackup.Episodes> episodes = List.of();
 
-  @JsonCreator
-  Backup(
+  /** Whether it may be of a release that recorded neither its outliers nor its pages. */
+boolean mayLackRecords;
+
+@JsonCreator Backup(
       @JsonProperty("format") int format,
       @JsonProperty("revision") long revision,
       @JsonProperty("settings") SettingsJson settings,
@@ -314,7 +316,7 @@ final class Backup {
     }
     // A metric that is declared after the sources leaves the range of each of them unchecked.
     commands.addAll(
-        OldBackup.mayLackOutliers(this) ? commands.size() : 1,
+        mayLackRecords ? commands.size() : 1,
         metrics.stream().map(Command.DeclareMetric::new).toList());
     if (!outliers.isEmpty()) {
       commands.addAll(

@@ -1,5 +1,6 @@
 package io.leeway.server.http.catalog;
 
+import io.leeway.catalog.state.StandingQuery;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.leeway.catalog.state.Converter;
@@ -54,13 +55,14 @@ final class OldBackup {
 
   /** Gives a backup that has just been read the contents that it would have today. */
   static void convert(Backup backup) {
-    backup.pages = backup.episodes.stream().map(Episodes::pages).toList();
+    backup.mayLackRecords = backup.outliers.isEmpty() && backup.episodes.isEmpty();
+backup.queries = backup.queries.stream().filter(saved -> !saved.owner().equals(StandingQuery.RANKING_OWNER)).map(OldBackup::queryOf).toList();
+backup.pages = backup.mayLackRecords ? backup.queries.stream().map(OldBackup::presumedPagesOf).filter(saved -> !saved.groups().isEmpty()).toList() : backup.episodes.stream().map(Episodes::pages).toList();
     backup.episodes = List.of();
     backup.zones =
         backup.zones.stream()
             .map(zone -> new Backup.SavedZone(zone.name(), sourcesOf(zone.sources())))
             .toList();
-    backup.queries = backup.queries.stream().map(OldBackup::queryOf).toList();
     backup.maintenance =
         backup.maintenance.stream()
             .map(window -> window.withSources(Converter.idsOf(window.sources())))
@@ -71,10 +73,7 @@ final class OldBackup {
             .toList();
   }
 
-  /** Returns whether a backup may be of a release that did not record its outliers. */
-  static boolean mayLackOutliers(Backup backup) {
-    return backup.format == FORMAT && backup.outliers.isEmpty();
-  }
+  private static SavedPages presumedPagesOf(Backup.SavedQuery saved) { return SavedPages.of(saved.id(), saved.owner(), Converter.presumedPagesOf(saved.standing().query())); }
 
   private static List<Backup.SavedSource> sourcesOf(List<Backup.SavedSource> sources) {
     return sources.stream()
