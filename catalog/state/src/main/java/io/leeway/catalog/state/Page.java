@@ -37,7 +37,9 @@ public record Page(
   public static final SortedMap<String, String> OVERFLOW =
       Collections.unmodifiableSortedMap(new TreeMap<>(Map.of("", "overflow")));
 
-  /** The stages of a row, in their usual order. */
+  private static final long NO_INSTANT = -1;
+
+/** The stages of a row, in their usual order. */
   public enum Phase {
     /** The condition holds, but has not yet for the whole of the alert's {@code for}. */
     WAITING,
@@ -66,11 +68,11 @@ public record Page(
    * tolerance from clearing the alert, like any other, but nobody is paged for it.
    */
   public static Page presumed() {
-    return none(OVERFLOW).opened(0, Excused.NOBODY, 0);
+    return none(OVERFLOW).opened(NO_INSTANT, Excused.NOBODY, 0);
   }
 
   public boolean isPresumed() {
-    return isActive() && sinceUs == 0 && group.equals(OVERFLOW);
+    return isActive() && sinceUs == NO_INSTANT && group.equals(OVERFLOW);
   }
 
   /** Returns whether Alertmanager should have the page. */
